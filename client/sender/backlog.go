@@ -15,13 +15,15 @@ const (
 	gaugeEvery = 2 * protocol.Heartbeat
 )
 
-// backlog is what waits because the connections are too slow. A few slow ones do not
-// count, since their nodes get it from their peers. Places are bytes since the first call.
+// backlog measures what waits because the connections are too slow. The f
+// slowest do not count, since their nodes get the calls from peers. A place is
+// a count of bytes queued since the first call.
 type backlog struct {
 	place     int64 // of the first flight that waits
 	replaying bool
 
-	// speed is the bytes a second by which place moved, up to the place and time of a mark. It is known if gauged.
+	// speed is how fast place moved, in bytes a second, until it reached mark at
+	// the time marked. It is valid if gauged is set.
 	speed  float64
 	gauged bool
 	mark   int64
@@ -45,7 +47,8 @@ func (s *Sender) gauge(now time.Time) {
 	}
 }
 
-// laggard returns the link that is furthest behind but for f, or the one that forwards. It is nil if that has nothing to write.
+// laggard returns the (f+1)-th slowest link, or the forwarding link. It returns
+// nil if that link has nothing to write.
 func (s *Sender) laggard() *link {
 	var space [protocol.MaxOperators]*link
 	behind, spared := space[:0], s.Vouchers()-1
@@ -64,8 +67,9 @@ func (s *Sender) laggard() *link {
 	return behind[spared]
 }
 
-// wouldGoStale reports whether a new flight with so long a life could not be written in time. A
-// replay is slow on purpose, so behind one it may wait for as long as it lives.
+// wouldGoStale reports whether a new flight with the given life could not be
+// written in time. A replay is slow on purpose, so behind a replay the flight
+// may wait its whole life.
 func (s *Sender) wouldGoStale(life time.Duration) bool {
 	b := &s.backlog
 	if !b.gauged {

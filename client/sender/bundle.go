@@ -14,7 +14,8 @@ type Bundle struct {
 	Chain *Chain
 	// Calls are admitted, and no more than Fit allows.
 	Calls []protocol.UnsignedCall
-	// Alone takes only the chain's lifetime. The bundle comes after After, if that is not zero, and none comes after it.
+	// Alone keeps the bundle out of the chain's order, so that it uses only the
+	// chain's lifetime. Its predecessor is After, if that is not zero.
 	Alone bool
 	After protocol.ID
 	// Signed, if not nil, is a whole bundle, in place of all the above. Its flight goes to Start, and is not linked or signed.
@@ -27,13 +28,14 @@ type Bundle struct {
 	Unasked bool
 }
 
-// bundle is what a Flight keeps of one.
+// bundle is a Flight's state for a Bundle.
 type bundle struct {
 	calls int
 	chain *Chain // nil if it was signed elsewhere
 	alone bool
 	after protocol.ID
-	// chained means that its chain hears of its end. next is the one after it there.
+	// chained means that the chain is told when the bundle ends. next is the
+	// following bundle in the chain.
 	chained bool
 	next    *Flight
 
@@ -45,7 +47,7 @@ type bundle struct {
 
 	resends int
 	missing bool          // see Chain.noteHole
-	refusal protocol.Code // the last that more nodes gave than can lie
+	refusal protocol.Code // the last refusal that f+1 nodes gave
 	pruned  set           // the nodes that say that they have pruned its time
 }
 
@@ -134,8 +136,9 @@ func (b *bundle) encode(signed protocol.Bundle, forward bool) {
 	b.body = b.frame.plain[protocol.SubmitBundleOverhead:]
 }
 
-// Link gives a prepared bundle its expiry, its place in its chain and in the order of the calls, and so its ID.
-// Nothing later is written to any node until Sign and Signed have followed.
+// Link gives a prepared bundle its expiry and predecessor, queues it, and
+// returns its ID. No later flight is written to any node until the caller has
+// called Sign and Signed.
 func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
 	b, c := f.bundle, f.bundle.chain
 	expiry := s.expiry(c, now)
@@ -153,8 +156,9 @@ func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
 	return id
 }
 
-// Sign signs a linked bundle with each of its accounts, and returns it, not to be changed. It may run on any
-// goroutine while the Sender is in use, and beside that of the next bundle.
+// Sign signs a linked bundle with each of its accounts, and returns it. The
+// caller must not change it. Sign may run on any goroutine, while the Sender is
+// in use and other bundles are being signed.
 func (f *Flight) Sign() protocol.Bundle {
 	b := f.bundle
 	b.encode(b.draft.Sign(), f.forward)
@@ -177,10 +181,12 @@ func (f *Flight) unsigned() bool { return f.bundle != nil && f.bundle.signing }
 // unsent reports whether f is a bundle of which nobody else can have a copy.
 func (f *Flight) unsent() bool { return f.bundle != nil && f.bundle.chain != nil && f.wrote == nil }
 
-// heed notes why a bundle is refused, once an honest node is among those that say so. It ends nothing.
+// heed records why a bundle was refused, once enough nodes agree that one must
+// be honest. A refusal never ends a bundle.
 func (s *Sender) heed(it *item, from *link, now time.Time) {
 	f := it.flight
-	// A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
+	// A node does not watch a copy that it refused, so ask again. Do that once
+	// for each copy, or a node could make work at will.
 	if f.looked.has(from.number) && !f.roaming {
 		if f.looked.remove(from.number); !from.advising(now) {
 			from.watchSoon(f, now)
@@ -215,8 +221,9 @@ func (s *Sender) spurned(f *Flight, now time.Time) bool {
 	return (early || !s.awaits(f, shedders)) && s.shedding(now)
 }
 
-// resendDue reports whether a bundle that was sent to all needs another copy. One that some node has admitted
-// is relayed. In an overload, a copy is only worth its cost if the bundle is urgent, or by Sender.mend.
+// resendDue reports whether a bundle that was sent to all needs another copy.
+// If any node admitted it, the others get it by relay. In an overload, only
+// urgent bundles are resent here: Sender.mend handles the rest.
 func (s *Sender) resendDue(f *Flight, now time.Time) bool {
 	b, waited := f.bundle, now.Sub(f.sent)
 	needed := b.next != nil || b.alone

@@ -30,9 +30,10 @@ func (s *Sender) askAnother(f *Flight, l *link, now time.Time) bool {
 	return true
 }
 
-// raiseAlarm acts on a late flight of a client that sends too seldom to get Heads from
-// all. It hears only from the node that it asked, which may lie, and it has no word that
-// the others read the frame. So it probes them, once, and asks enough that one is honest.
+// raiseAlarm handles a late flight of a client that sends too seldom to get
+// Heads from all nodes. Such a client hears only from the node that it asked,
+// which may lie. So raiseAlarm probes the other nodes once, and asks f+1 for
+// the receipts.
 func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
 	w := f.watcher
 	if w == nil || !w.carried(f.asked) || w.strained(now) && now.Sub(f.sent) < blindWait {
@@ -48,7 +49,8 @@ func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
 	if f.late = true; !w.strained(now) {
 		s.Refresh(now)
 	}
-	// The oldest stands for all, or a stall would have a busy client ask for everything f+1 times.
+	// Ask only about the oldest flight, or in a stall a busy client would ask for
+	// everything f+1 times.
 	if f != s.queue.oldest {
 		return
 	}
@@ -69,7 +71,8 @@ func (s *Sender) chase(f *Flight, now time.Time) {
 		f.ask(s.source, now)
 		return
 	case !f.rewatched && f.lapsed(s.Clock(now)):
-		// No more copies will ask, and a node that refused the last one watches only for a while.
+		// Watch anew after the expiry. No more copies will ask for the receipts,
+		// and a node that refused the last copy watches only for a while.
 		f.rewatched = s.askAnother(f, s.source, now)
 		return
 	case !f.watchers.has(s.source.number) && !f.watcher.healthy(now, s.view) && s.source.healthy(now, s.view):

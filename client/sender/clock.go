@@ -14,8 +14,9 @@ const MaxSkew = time.Second
 // clockDoubt is how long Heads must go on saying that a node's clock has gone back, before that is believed.
 const clockDoubt = 2 * time.Second
 
-// hear notes a Head. One that waited out a pause of this program has an old clock in it, and may be the
-// last that an idle client gets: by it, the client would sign what has expired.
+// hear records a Head. It ignores a step back of the node's clock for
+// clockDoubt. A Head that was queued while this program paused has an old
+// clock, by which an idle client would sign calls that have already expired.
 func (h *health) hear(head *protocol.Head, now time.Time) {
 	clock := head.Clock
 	if expected := h.clock + protocol.SpanOf(now.Sub(h.heard)); !h.head.Ready || clock >= expected-protocol.SpanOf(MaxSkew) {
@@ -26,9 +27,10 @@ func (h *health) hear(head *protocol.Head, now time.Time) {
 	h.head, h.heard, h.clock = *head, now, clock
 }
 
-// measureClock measures this machine's clock against the nodes' median. The client goes
-// by that only if liars cannot hold it: a relay could otherwise stretch the life of what
-// is signed, and send it when it likes.
+// measureClock measures this machine's clock against the nodes' median. The
+// client adopts the median only if it comes from at least 2f+1 operators. A
+// lying clock could otherwise lengthen the life of signed calls, which a relay
+// could then send when it liked.
 func (s *Sender) measureClock() {
 	var space [protocol.MaxOperators]protocol.Stamp
 	offsets := space[:0]
@@ -59,7 +61,8 @@ func (s *Sender) AskTheTime(since, now time.Time) (old int) {
 	return old
 }
 
-// SetClock gives the operators' time at now. Their Heads overrule it, and those of relays do not. It is safe for concurrent use.
+// SetClock gives the operators' time at now. Operators' Heads override it, but
+// relays' Heads do not. It is safe for concurrent use.
 func (s *Sender) SetClock(clock protocol.Stamp, now time.Time) {
 	s.offset.Store(int64(clock - protocol.StampOf(now)))
 }

@@ -31,7 +31,7 @@ var (
 type NeverError struct {
 	// Proof is verified. For a call on a Stream, its ID is the bundle's.
 	Proof *protocol.NeverProof
-	// Refusal is what more operators than can lie gave as their reason, or zero.
+	// Refusal is the reason that f+1 operators gave, or zero.
 	Refusal protocol.Code
 }
 
@@ -48,7 +48,8 @@ func (e *NeverError) Is(target error) bool { return target == ErrNever }
 // Unwrap makes protocol.CodeOf see the refusal, or else CodeExpired.
 func (e *NeverError) Unwrap() error { return cmp.Or(e.Refusal, protocol.CodeExpired).Err() }
 
-// UnknownError says that the wait for a call has ended, and the call has not. It may be ordered, or may yet be.
+// UnknownError means that the client stopped waiting before it knew a call's
+// outcome. The call may have been ordered, or may still be.
 type UnknownError struct {
 	// ID is the call's, by which to ask later.
 	ID    protocol.ID

@@ -13,7 +13,8 @@ type Flight struct {
 	bundle   *bundle // nil unless it is one, and then it has one item
 	awaiting bool    // it has IDs only, and sends nothing but Watches
 	quest    *quest  // nil until a proof of never is sought
-	// It was last swept at swept, and needs no sweep before due, unless the Sender is upset.
+	// The flight was last swept at swept. It needs no sweep before due, unless
+	// Sender.upset is later than swept.
 	swept, due time.Time
 
 	done      func([]Outcome)
@@ -23,8 +24,8 @@ type Flight struct {
 	named     bool // the caller chose them
 	forward   bool
 	unasked   bool
-	// A roaming flight goes to one target at a time: now carrier, so far tried.
-	// Any flight's frame asks its carrier for the receipts.
+	// carrier is the node that is asked for the receipts with the frame. A
+	// roaming flight goes to only its carrier, and tried has its carriers so far.
 	roaming bool
 	carrier *link
 	tried   set
@@ -57,8 +58,9 @@ type Flight struct {
 	// refusals has a row for each item and a column for each link. It is nil
 	// until the first refusal.
 	refusals []protocol.Code
-	// A node says that a transaction has expired without looking for it, unless it is asked for
-	// the receipt. asking is those that must be, and looked those that were with their last copy.
+	// A node may answer "expired" without looking for a receipt, unless it is
+	// asked for one. asking has the nodes that must be asked, and looked has
+	// those that were asked with their last copy.
 	asking, looked set
 	// wrote has, for each link, Sender.copies as of its last copy. It is nil until the first.
 	wrote    []uint64
@@ -72,8 +74,8 @@ type Flight struct {
 	asked     time.Time
 	charged   bool // a watch was paid for from the budget
 	rewatched bool // since it lapsed
-	// After a doubt, suspect is the node that should have answered before, and
-	// doubted how far the network had come by then.
+	// Once a receipt is overdue, suspect is the node that should have sent it,
+	// and doubted is the network's agreed time at that moment.
 	doubts  int
 	suspect *link
 	doubted protocol.Stamp
@@ -88,12 +90,13 @@ type item struct {
 	tx      protocol.Tx
 	id      protocol.ID
 	index   int32
-	busy    bool // the window has been told so
+	busy    bool // the window knows that it was refused as busy
 	newest  bool // no newer open item has its ID
 	// answers are the nodes with a code in its row of flight.refusals. It is valid while that is not nil.
 	answers set
-	// taken means that an earlier attempt was probably admitted, so that the
-	// refusal of a later one says little. takers are the nodes whose connections ended with a copy unrefused.
+	// taken means that an earlier attempt was probably admitted, so refusals of a
+	// later attempt prove little. takers are the nodes that had not refused their
+	// copy when their connections ended.
 	taken  bool
 	takers set
 	ended  bool
@@ -103,8 +106,9 @@ type item struct {
 	shedders set
 	// holders are the nodes at which its refusal may keep later calls waiting.
 	holders set
-	// refusers are the nodes that refused their last copy. It is contested if one that was to forward it
-	// seems to have admitted a later call of its account, and passed once it is not to be sent again.
+	// refusers are the nodes that refused their last copy. contested means that a
+	// forwarder that refused the item seems to have admitted a later call of its
+	// account. passed means that the item will not be sent again.
 	refusers          set
 	contested, passed bool
 }
@@ -138,8 +142,9 @@ func (f *Flight) calls() int { return f.open * f.width() }
 // needsProof reports whether only a receipt or a NeverProof ends it, and no refusal.
 func (f *Flight) needsProof() bool { return f.bundle != nil || f.awaiting }
 
-// submitFrame leaves out what has failed or been passed. Receipts alone do not change it, because
-// operators save work on a frame that they all got alike.
+// submitFrame returns f's frame, without the items that have failed or been
+// passed. Receipts alone do not change the frame, because operators save work
+// when they all get the same frame.
 func (f *Flight) submitFrame() submitFrame {
 	if f.frame.plain == nil {
 		txs := make([]protocol.Tx, 0, f.open)
@@ -153,14 +158,16 @@ func (f *Flight) submitFrame() submitFrame {
 	return f.frame
 }
 
-// lapsed reports whether all of f has expired while it waited. A flight that was
-// made of expired transactions is a question about them, and is sent.
+// lapsed reports whether all of f has expired while it waited. A flight that
+// had expired from the start does not lapse: it is sent, to ask what became of
+// its transactions.
 func (f *Flight) lapsed(clock protocol.Stamp) bool {
 	return f.lastExpiry < clock && f.lastExpiry >= f.born
 }
 
-// keepsPlace reports whether every connection must carry f even once it has lapsed. A node that read
-// it in time may yet have it ordered, and the others keep later calls waiting only if they have seen it.
+// keepsPlace reports whether every connection must carry f even after it has
+// lapsed. A node that read f in time may still get it ordered, and the others
+// hold back later calls only if they have seen f.
 func (f *Flight) keepsPlace() bool {
 	return f.wrote != nil && !f.forward && !f.named && f.bundle == nil
 }
@@ -184,7 +191,7 @@ func (s *Sender) table(f *Flight) map[protocol.ID]*item {
 	return s.awaited
 }
 
-// await makes it the newest open item of its ID.
+// await makes an item the newest open item of its ID.
 func (s *Sender) await(it *item) {
 	table := s.table(it.flight)
 	it.twin, it.newest = table[it.id], true
@@ -229,7 +236,7 @@ func (s *Sender) failAll(f *Flight, err error) {
 	}
 }
 
-// fail ends it with err, unless it has ended. Its twins go on.
+// fail ends an open item with err. Other items with its ID stay open.
 func (s *Sender) fail(it *item, err error) {
 	if it.ended {
 		return

@@ -17,9 +17,9 @@ var (
 // quest is the search for the proofs of a flight that has expired.
 type quest struct {
 	statements map[protocol.ID][]*protocol.Never // one for each operator
-	asked      time.Time                         // when nodes last were
-	rounds     int                               // of asking, since there was a sign that they can answer
-	// The network has been seen at reached, or further, since then.
+	asked      time.Time                         // when nodes were last asked
+	rounds     int                               // rounds of asking since the first sign that nodes can answer
+	// The network's agreed time has been at least reached ever since since.
 	reached protocol.Stamp
 	since   time.Time
 }
@@ -38,9 +38,12 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 	return f, nil
 }
 
-// seekProof asks for statements once f has expired. While the network stands still nobody can sign one, and each node
-// that is asked will send the receipts too. So it asks f+1, of whom one will tell, until there is a sign that it has moved on.
-// Then it asks 2f+1, of whom f+1 will answer, and after that all, each second that the network is past it. In an overload it always tries f+1 first, and backs off.
+// seekProof asks nodes for statements once f has expired. While the network is
+// stalled nobody can sign one, so it asks only f+1 nodes, one of which is
+// honest. At the first sign that the network has moved on it asks 2f+1, of
+// which f+1 will answer. After that it asks all nodes, once a second. It starts
+// small because every node that is asked also sends the receipts. In an
+// overload it always asks f+1 first, and backs off.
 func (s *Sender) seekProof(f *Flight, now time.Time) {
 	clock, expiry := s.Clock(now), f.nextExpiry()
 	switch {
@@ -78,7 +81,9 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 }
 
-// patienceForProof outlasts a held horizon if f is a bundle of which operators may yet sign a statement.
+// patienceForProof returns how long to wait for a proof. For a bundle, it adds
+// the time for which a dead lane can hold up the horizon, unless no statement
+// can come.
 func (s *Sender) patienceForProof(f *Flight) time.Duration {
 	if f.bundle == nil || s.config.Relayed || f.bundle.pruned.count() >= s.Vouchers() {
 		return s.config.Patience

@@ -11,7 +11,7 @@ type Node struct {
 	// Up says that it has a connection, which was made at Since.
 	Up    bool
 	Since time.Time
-	// RoundTrip is about the least of late, and LastTrip the latest.
+	// RoundTrip is about the shortest recent round trip, and LastTrip the latest.
 	RoundTrip, LastTrip time.Duration
 	// Head is its last heartbeat, which came at Heard and was asked for at Asked.
 	Head         protocol.Head

@@ -6,24 +6,27 @@ import (
 	"tidewater/protocol"
 )
 
-// A quiet stream says nothing unless it owes a receipt, so silence alone means nothing.
-// A probe is a frame that the door answers at once with a Head. It shows that the door
-// has read all before it, which the kernel's acknowledgements do not: those go on while
-// a door is paused. An idle client sends none.
+// A node that owes no receipt says nothing, so silence does not show a failure.
+// A probe is a frame that the door answers at once with a Head. The answer
+// shows that the door has read all earlier frames. TCP's acknowledgements do
+// not show that, because they continue while a door is paused. An idle client
+// sends no probes.
 
 const (
-	// A probe goes with a write if that is the probeFrames-th with no word from the
-	// node, or if there has been none for probeAfter, in which a laptop may have slept.
+	// A write carries a probe after probeFrames frames without an answer, or
+	// after probeAfter of silence, during which a laptop may have slept.
 	probeFrames = 16
 	probeAfter  = 30 * time.Second
 	// A node that is lateAfter and a round trip late with a Head is not relied on.
 	lateAfter = 100 * time.Millisecond
-	// A connection is given up if a probe has no answer in deadAfter and two round trips. A busy client
-	// moves to another door after moveAfter. A handshake costs a door as much as dozens of calls, so no other does.
+	// The client drops a connection if a probe has no answer within deadAfter
+	// plus two round trips. A busy client moves to another door after only
+	// moveAfter. Others do not, because a handshake costs a door as much as
+	// dozens of calls.
 	moveAfter = 300 * time.Millisecond
 	deadAfter = 3 * time.Second
-	// Advice holds for adviceLife after the node last spoke, or one that was lifted
-	// unheard could hold a client back for ever.
+	// Advice holds for adviceLife after the node last spoke. Otherwise a client
+	// that missed its lifting would hold back for ever.
 	adviceLife = 3 * time.Second
 	// A client with work to do pauses for no more than busyBackoff between two dials.
 	busyBackoff = 400 * time.Millisecond
@@ -91,7 +94,8 @@ func (s *Sender) noteDesertion(now time.Time) {
 	}
 }
 
-// attend renews whatever old word of a node's stands in a transaction's way.
+// attend refreshes any old information that could hold up a new transaction:
+// that a node is down, behind or giving advice.
 func (s *Sender) attend(now time.Time) {
 	s.noteDesertion(now)
 	advised := false
@@ -101,7 +105,9 @@ func (s *Sender) attend(now time.Time) {
 		}
 		advised = advised || l.up && l.advising(now)
 	}
-	// It takes f+1 to advise, and only one or two speak unasked. No advice holds back a client that is not busy.
+	// Advice counts only from f+1 nodes, but just one or two send Heads unasked,
+	// so poll more. Only a busy client needs to, since advice holds back no
+	// other.
 	if advised && !s.config.IgnoreAdvice && s.queue.busy() && now.Sub(s.polled) > protocol.Heartbeat {
 		s.polled = now
 		for i, number := range s.Ranked(now) {

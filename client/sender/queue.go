@@ -32,13 +32,15 @@ type queue struct {
 	calls          uint64        // how many flights have joined
 	bytes          int           // of those that are open
 	total          int64         // the bytes of all that have joined
-	joined         time.Time     // when the last did
-	gap            time.Duration // between two, lately, less that of an idle client
+	joined         time.Time     // when the last flight joined
+	gap            time.Duration // the recent mean gap between flights, minus idleGap
 	counted        *Flight       // the oldest that the window may count
 	unswept        *Flight       // where the last sweep stopped short, or nil
 }
 
-// busy tells a maker from one of a crowd. Whatever one of those does about a late call, tens of thousands do at once.
+// busy reports whether the client sends often, as a market maker does. Other
+// clients must react gently to a late call, because tens of thousands of them
+// react at once.
 func (q *queue) busy() bool { return idleGap+q.gap < busyGap }
 
 // join puts f at the end of the queue.
@@ -91,8 +93,9 @@ func (s *Sender) leave(f *Flight) {
 	f.older, f.newer = nil, nil
 }
 
-// offer has l's connection carry f, again if it has already. A roaming flight takes
-// all older ones along, since their own carriers may be slower or may have lost them.
+// offer queues f on l's connection, even if l has carried it before. For a
+// roaming flight it queues all older flights too, since their own carriers may
+// be slower or may have lost them.
 func (l *link) offer(f *Flight, now time.Time) {
 	switch {
 	case !l.up:
@@ -171,10 +174,10 @@ func (l *link) take(w *Load, now time.Time) {
 		switch {
 		case f.lapsed(s.Clock(now)) && (!f.keepsPlace() || l.turnedAway):
 			if l == f.carrier && !f.carried.has(l.number) {
-				l.watchNow(f, w, now) // its copy was to ask, and an earlier one may have been ordered
+				l.watchNow(f, w, now) // no copy will ask for the receipts, but an earlier copy may have been ordered
 			}
 			if f == first {
-				first = l.cursor // it takes none of the time of those that are still valid
+				first = l.cursor // skipped flights do not count toward the replay's pace
 			}
 		case !l.owes(f):
 		case l.turnedAway && f.bundle == nil: // a bundle keeps its own order, and a node that lacks it must fetch it
@@ -194,7 +197,8 @@ func (l *link) take(w *Load, now time.Time) {
 	}
 }
 
-// carry adds f to w, unless f may be what cost l its last connection, or may be out of turn.
+// carry adds f to w. It returns false instead if f may have the bad signature
+// that ended l's last connection, or may be out of turn.
 func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
 	s := l.sender
 	if !f.checked && l.accused.After(f.created) {

@@ -7,10 +7,12 @@ import (
 // An operator that does not get a transaction from its client learns of it from the others, when they choose.
 // If more than f are missed, one of them is honest, and the promises on order no longer protect the caller.
 
-// audience returns the operators that f went to, as far as the client can tell when from proves its position.
-// A standing connection counts though its copy is still to be written, since a repeat is answered at once.
-// One that has left a probe unanswered since the call does not. A later probe proves nothing: after a
-// stall of the client's own line, its answer races the receipt.
+// audience returns the operators that f seems to have reached by the time its
+// receipt came from the link from. An open connection counts even if its copy
+// is not written yet, because the receipt of a repeat comes at once. A node
+// that has left a probe unanswered since the call does not count. Later probes
+// prove nothing: after a stall of the client's own line, their answers race the
+// receipt.
 func (s *Sender) audience(f *Flight, from *link, now time.Time) (reached set) {
 	for _, l := range s.links {
 		copied := f.wrote != nil && f.wrote[l.number] != 0

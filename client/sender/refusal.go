@@ -89,8 +89,10 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	}
 }
 
-// turnAway has nodes that were behind for it get nothing newer before another copy. A few that
-// trail the rest are spared, since they would have to fetch all that they were not sent.
+// turnAway marks the nodes that refused an item as behind, so that they get
+// nothing newer until they have had another copy. If only a few nodes trail the
+// rest, it leaves them unmarked, because they would have to fetch all that they
+// missed.
 func (s *Sender) turnAway(it *item, from *link) {
 	if it.taken {
 		from.turnedAway = true
@@ -110,11 +112,12 @@ func cannotKnow(code protocol.Code) bool {
 // coversEveryCopy reports whether a node that answers so has nothing of an earlier copy either.
 func coversEveryCopy(code protocol.Code) bool { return code.Final() || AboutTheClock(code) }
 
-// question reports whether it had expired before the call, which then only asks what became of it.
+// question reports whether the item had expired before it was submitted, so
+// that the caller is only asking what became of it.
 func (it *item) question() bool { return it.flight.bundle == nil && it.id.Expiry() < it.flight.born }
 
-// refuseUnsent gives f the answer that l's node gave last, without asking it. It may have
-// a receipt all the same, so the verdict is left to the sweep.
+// refuseUnsent records that l's node is behind for f, without sending f. f may
+// still have a receipt, so the sweep gives the verdict.
 func (s *Sender) refuseUnsent(f *Flight, l *link) {
 	for i := range f.items {
 		if it := &f.items[i]; !it.ended {
@@ -150,7 +153,8 @@ func (s *Sender) forgetRefusals(f *Flight, l *link) {
 	}
 }
 
-// noteTaker is for a flight whose copy l's node may have admitted, and that is to get another.
+// noteTaker records, before f is resent, that l's node may have admitted the
+// items that it did not refuse.
 func (s *Sender) noteTaker(f *Flight, l *link) {
 	for i := range f.items {
 		if it := &f.items[i]; !f.roaming && (f.refusals == nil || s.refusalsOf(it)[l.number] == 0) {
@@ -202,7 +206,8 @@ func occurrences(row []protocol.Code, code protocol.Code) (count int) {
 	return count
 }
 
-// enough is how many of f's targets include an honest one, if any number does.
+// enough returns how many of the flight's targets must agree for one to be
+// honest, or all of them if they are fewer.
 func (s *Sender) enough(f *Flight) int { return min(s.genesis.F()+1, len(f.targets)) }
 
 // awaits reports whether a target of f that is up is not among those that have answered.
@@ -211,8 +216,8 @@ func (s *Sender) awaits(f *Flight, answered set) bool {
 	return silent.without(s.up) != silent
 }
 
-// verdict returns the refusal that ends it, or nil. All the nodes that can be reached
-// must have refused it, or all but f once it is late.
+// verdict returns the refusal that ends an item, or nil. Every reachable node
+// must have refused the item, or all but f nodes once it is late.
 func (s *Sender) verdict(it *item, late bool) error {
 	f := it.flight
 	if f.refusals == nil || it.answers == (set{}) {
@@ -237,8 +242,9 @@ func (s *Sender) verdict(it *item, late bool) error {
 	}
 }
 
-// refusal passes a final code on only if the client can confirm it, and Send has
-// ruled out all but a bad signature.
+// refusal returns the error for a refused item. It passes on a final code only
+// if the client confirms the fault itself. Send has already checked everything
+// but the signature.
 func (s *Sender) refusal(it *item, code protocol.Code) error {
 	if code.Final() {
 		if !it.tx.Verify(s.genesis.Network(), it.id) {

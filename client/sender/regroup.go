@@ -2,11 +2,12 @@ package sender
 
 import "time"
 
-// When a line comes back, its connections do so one by one. If the first got the backlog
-// at once, it would see it early, and most operators would learn of it from their peers,
-// which now and then swaps two transactions. So a client that has lost most operators
-// writes to none until all but f are back and ready, or for regroupWait. Operators that are
-// starting would refuse the first part of the backlog, and each a different part.
+// After an outage, connections return one by one. If the first got the backlog
+// at once, its operator would see the calls early, and the others would get
+// them by relay, sometimes swapped. So a client that has lost most operators
+// writes to none until all but f are ready, or regroupWait has passed. It waits
+// for them to be ready because starting operators would each refuse a different
+// part of the backlog.
 const regroupWait = time.Second
 
 // regroup follows a change in the number of connections, or of those that are ready.

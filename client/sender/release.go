@@ -7,9 +7,11 @@ import (
 	"tidewater/protocol"
 )
 
-// A node that has refused a transaction keeps the later ones waiting, since other nodes may have
-// admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome or
-// has lost its turn. Any sooner, and a node that has it could still have it ordered behind the later ones.
+// A node that has refused a transaction holds back the later ones, because
+// other nodes may have admitted it. Only the client hears from all nodes. So
+// the client sends a Release once the transaction has its outcome or has lost
+// its turn. An earlier Release could let the transaction be ordered behind the
+// later ones.
 
 // A connection with maxReleases waiting is not being read, and is replaced.
 const maxReleases = 1 << 20
@@ -47,7 +49,8 @@ func (it *item) withdraw() {
 	}
 }
 
-// widely reports whether refusers are as many as a verdict on f takes.
+// widely reports whether refusers has every reachable target of the flight, or
+// all but as many as can be faulty.
 func (s *Sender) widely(f *Flight, refusers set) bool {
 	return refusers != (set{}) && (refusers.count() >= len(f.targets)-s.genesis.F() || !s.awaits(f, refusers))
 }
@@ -62,8 +65,9 @@ func (s *Sender) releaseStalled(f *Flight) {
 	}
 }
 
-// stalled reports whether only another copy of f can end the wait behind it. Its replay is
-// widely refused, and nobody can say what became of the copy on the connections that ended.
+// stalled reports whether only another copy of f can unblock the later calls.
+// That is so when its replay was widely refused, but a copy on a lost
+// connection may have been admitted.
 func (s *Sender) stalled(f *Flight) bool {
 	return f.held && !f.forward && !f.named && slices.ContainsFunc(f.items, func(it item) bool {
 		return !it.ended && !it.passed && it.takers.count() >= s.enough(f) && s.widely(f, it.refusers)
@@ -77,9 +81,11 @@ func (s *Sender) jams(f *Flight, now time.Time) bool {
 	})
 }
 
-// endStall ends as busy what every node that had the lost copy goes on refusing so, once the feed has passed the
-// last attempt but one. Had one of them admitted that copy, it would be ordered by now. An overload would
-// otherwise keep it open until it expires, and every later call would be refused behind it.
+// endStall fails a stalled item as busy if every node that had the lost copy
+// keeps refusing it as busy. It first waits until the feed has passed the
+// previous attempt: had any of them admitted the lost copy, it would be ordered
+// by then. Without this, an overload would keep the item open until it expired,
+// and every later call would be refused behind it.
 func (s *Sender) endStall(f *Flight, now time.Time) {
 	if f.stalls < maxStalls || now.Sub(f.sent) <= refusalGrace || s.view.time <= protocol.StampOf(f.sent.Add(-refusalGrace))+s.view.reach {
 		return
@@ -100,7 +106,8 @@ func (l *link) release(id protocol.ID) {
 	}
 }
 
-// takeReleases leaves a few for the next call if none is open, since nothing then waits for them. A withdrawal cannot wait.
+// takeReleases adds the waiting Releases to w. If no flight is open, a few may
+// wait for the next call, unless one is a withdrawal.
 func (l *link) takeReleases(w *Load) {
 	if l.sender.queue.oldest == nil && !l.withdrawing && len(l.released) < protocol.MaxFrameItems {
 		return

@@ -12,17 +12,21 @@ const (
 	// all clients replay together, into operators that admit little at first.
 	replaySpeed    = 2
 	maxReplayPause = 25 * time.Millisecond
-	// A write of a replay stops at what its pause pays for, once it has leastReplayBytes.
-	// Otherwise only the largest makers would be paced, and the rest of a crowd is a flood too.
+	// Once a replay's write has leastReplayBytes, it takes only as many flights
+	// as one pause covers. Otherwise small clients would not be paced, and
+	// together they are a flood too.
 	leastReplayBytes = 4 << 10
-	// A replay slows, down to leastReplaySpeed, to keep each account to replayRate. Past its limit the
-	// backlog would be refused, and any slower new calls would wait too long behind it.
+	// A replay slows, as far as leastReplaySpeed, to keep each account to
+	// replayRate. Operators would refuse a replay that passed an account's limit,
+	// and new calls would wait too long behind a slower one.
 	replayRate       = advice.AccountLimit * 3 / 4
 	leastReplaySpeed = 1.5
-	// It slows further, to mostReplayRate, if no account of the backlog was made faster than that. One
-	// that was may have a larger reserved rate, and would never catch up.
+	// A replay slows further to keep to mostReplayRate, unless an account made
+	// its calls faster. Such an account may have a larger reserved rate, and
+	// would never catch up.
 	mostReplayRate = advice.AccountLimit * 9 / 10
-	// The pace gives way where it would leave a transaction less than replayMargin to live.
+	// A replay does not pause if that would leave a transaction less than
+	// replayMargin before its expiry.
 	replayMargin = time.Second
 )
 
@@ -32,7 +36,8 @@ func (l *link) replay() {
 	l.wake()
 }
 
-// pause returns the wait after a write of calls that took so long to make, and had so much weight of one account.
+// pause returns the wait after a replay's write. made is the time over which
+// its calls were made, and weight is that of their heaviest account.
 func (l *link) pause(weight float32, made time.Duration) time.Duration {
 	if !l.weighed {
 		l.weighed, l.modest = true, l.sender.modest()
@@ -59,7 +64,8 @@ func timeFor(weight float32, rate float64) time.Duration {
 
 func (l *link) paced() bool { return l.replaying && l.cursor.call > l.sender.rushed }
 
-// rush lifts the pace of replays as far as the last flight that would expire for it.
+// rush turns off pacing up to the last flight that pacing would bring too close
+// to its expiry.
 func (s *Sender) rush(now time.Time) {
 	var next *Flight
 	for _, l := range s.links {

@@ -59,8 +59,9 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 	return false
 }
 
-// mayResend draws on the budget. The oldest flight goes free, so that the client always
-// gets on, and so does one that is on no connection or that holds up the rest.
+// mayResend reports whether the budget allows resending f. The oldest flight is
+// free, so that the client always makes progress. So is a flight that is on no
+// connection, or that holds up others.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
 	return f == s.queue.oldest || f.leads() || f.stranded() || s.stalled(f) || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
 }

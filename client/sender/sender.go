@@ -68,7 +68,7 @@ type Sender struct {
 	links     []*link
 	up        set   // the links that have a connection
 	watching  set   // those whose watches wait for their allowance
-	gathering set   // and those whose watches wait for others
+	gathering set   // the links whose watches wait to share a frame
 	source    *link // where receipts are asked for; nil with no link up
 	view      view
 
@@ -80,13 +80,13 @@ type Sender struct {
 	jammer   *Flight               // a flight that jammed when it was last swept
 	backlog  backlog
 	ended    Reports
-	heldBack int       // of the outcomes in ended, those that Start gave
+	heldBack int       // how many outcomes in ended are of calls that Start held back
 	upset    time.Time // when something last happened that any open flight may have to act on
 	answered time.Time // when the newest flight with a receipt was made
 	rushed   uint64    // the calls up to this are replayed with no pause
 
 	accounts    map[protocol.PublicKey]*account // those with open items
-	placed      []placing                       // calls and their positions, rising in both; of those before every open flight, only the last
+	placed      []placing                       // calls and their positions, sorted by both; of those older than every open flight, only the last is kept
 	lastOrdered uint64                          // the newest call to have had a receipt
 	copies      uint64                          // counts the frames written
 	reviewed    time.Time                       // when the items' contested marks were set
@@ -126,7 +126,8 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 	return s
 }
 
-// Pending returns how many transactions await an outcome. Those held back do until Ended hands theirs over.
+// Pending returns how many transactions await an outcome. Transactions that
+// were held back count until the next call of Ended.
 func (s *Sender) Pending() int { return s.open + s.heldBack }
 
 // Ended hands over the outcomes that have come about since it was last called.
