@@ -1,5 +1,5 @@
 // Package bucket copies a node's history to a place that is not trusted, such as an S3 bucket, and reads
-// back what the disk no longer has. ../README.md has the names and the limits.
+// back what the disk no longer has. ../README.md has the limits, and ../FORMATS.md the names.
 //
 // History is uploaded as it grows. It is confirmed only when retention is about to delete it, by reading
 // every byte back, so whatever the place has lost by then is uploaded again. The node keeps no list of
