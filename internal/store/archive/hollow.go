@@ -142,7 +142,7 @@ func (h *hollower) appendPieces(spans []wal.Span, e extent) ([]wal.Span, error) 
 	if undecided(err) {
 		return nil, err
 	} else if err != nil {
-		return spans, nil
+		return spans, nil //nolint:nilerr // The table is lost, and has nothing to keep.
 	}
 	for _, ref := range d.pieces {
 		if ref.To <= e.From || e.To <= ref.From {

@@ -127,3 +127,16 @@ func TestACopyIsReadSlowlyWhileTradersNeedTheProcessors(t *testing.T) {
 		t.Errorf("it took %v while crowded, and %v otherwise", took[true], took[false])
 	}
 }
+
+func TestFetchersShareAShortHoleInTheReports(t *testing.T) {
+	g, _ := certifiedChain(t, 0, 0)
+	h := newHolder(t, g, 0, nil)
+	h.top = 1000
+	x := NewExchange(ExchangeConfig{Reports: h.Reports, Backfill: h.backfill, Connected: func(int) bool { return true }})
+	x.fetching = make(chan struct{}, 4)
+	for peer := 1; peer < g.N(); peer++ {
+		if d := x.claim(peer); d == nil || d.blocks.To-d.blocks.From < 200 {
+			t.Errorf("peer %d is asked for %+v", peer, d)
+		}
+	}
+}

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// copyBlocks is how many blocks one request asks for.
-	copyBlocks = 1024
+	// One request asks for a fetcher's share of the missing blocks, within these bounds.
+	// For each request the peer reads seconds of its log before the first block.
+	leastCopyBlocks, mostCopyBlocks = 256, 1024
 	// A copy is slow once it is copyPatience behind slowRate, in bytes stored a second.
 	slowRate = 256 << 10
 	// lookEvery is how often an idle fetcher looks for holes.
@@ -112,8 +113,10 @@ func (x *Exchange) claim(peer int) *download {
 		return nil
 	}
 	d := &download{silence: copyPatience, due: time.Now().Add(copyPatience)}
-	if free := without(without(x.Reports.missing(), p.asked), busy); len(free) > 0 {
-		d.blocks = lastPart(free[len(free)-1], copyBlocks)
+	missing := x.Reports.missing()
+	if free := without(without(missing, p.asked), busy); len(free) > 0 {
+		share := 1 + count(missing)/uint64(min(cap(x.fetching), len(x.partners)-1))
+		d.blocks = lastPart(free[len(free)-1], min(max(share, leastCopyBlocks), mostCopyBlocks))
 	} else {
 		d.mends = x.Reports.nextSparse(peer, func(s span) bool { return len(intersect(busy, []span{s})) > 0 })
 		d.blocks = d.mends.span

@@ -13,7 +13,7 @@ func TestFreeSpaceEndsAtAQuota(t *testing.T) {
 		check(t, os.Chown(dir, 0, group))
 	}
 	check(t, os.Chmod(dir, 0o700|os.ModeSetgid))
-	defer func(real func(int, int, int) quota) { readQuota = real }(readQuota)
+	defer func(old func(int, int, int) quota) { readQuota = old }(readQuota)
 	for q, want := range map[quota]int64{
 		{hardBlocks: 10, usedBytes: 240}:                 10000,
 		{hardBlocks: 10, softBlocks: 1, usedBytes: 24}:   1000,
