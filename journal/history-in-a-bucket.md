@@ -15,6 +15,14 @@ At the target load an operator writes 3.3 TB a day, so it had to fill its disk o
 
 The price is that a new disk trusts none of its predecessor's volumes, and uploads again what it fetched, as it comes to prune that. A node that never prunes reads back only each volume's last 32 bytes.
 
+## Noticing a loss
+
+At first a node could not tell a volume that the bucket had lost from one that it never had, and answered `pruned` for both. Gaps in the listing cannot tell them apart, since an outage leaves one too, and an emptied bucket has none.
+So the node now records the ranges that it has confirmed, which are usually one of positions and one of blocks. Pruning does not wait for that write, because a full disk has no room for it.
+If the node is killed before it can write, a loss of those last volumes goes unnoticed.
+
+A patrol compares the record with one page of names each second. That would go through a year at the target load in about a day, and costs a small bucket one request a minute. It reads no contents.
+
 ## Finding a volume
 
 The first plan listed the bucket at each start. A year at the target is 9 million volumes: 9,000 requests, and over 400 MB of memory.
@@ -26,7 +34,7 @@ An ID gives only a span of time. So a lookup reads the indexes of all volumes fr
 ## Reading without slowing trading
 
 The plan had a hook in the archive, where it answers `pruned`. But its readers hold the desk's permits, which live receipts and pages need too, so a bucket that hung would have stopped those.
-The desk now gives the permit back first, and asks the bucket under permits of its own. Exports of reports still share theirs.
+The desk now gives the permit back first, and asks the bucket under permits of its own. Exports that begin in the bucket have their own too.
 
 ### Under load
 

@@ -1,6 +1,6 @@
 # The speed of a refill
 
-The target for a refill from peers is 400 MB/s on 8 cores. It is **missed**: a refill runs at about 50.
+The target for a refill from peers is 400 MB/s on 8 cores. It is **missed**: a refill runs at about 65.
 
 ## Method
 
@@ -37,10 +37,24 @@ The target leaves 17 processor seconds for all of that.
 A peer's total rate stays. Raising it would probe the links of every operator at once, where the fetcher risks only its own.
 Verifying off the links' goroutines and more requests in flight were not built: four links already verify faster than four peers may serve.
 
+A fifth change shares a short hole in the reports among all fetchers, where one took 1,024 blocks. For a new history of 792 MB, a refill took 12.8 and 15.7 s without it, and 11.6, 11.2 and 13.5 s with it, in alternate runs.
+It gains nothing for a long history, which kept all fetchers busy already.
+
+## The cost to trading
+
+Five operators on loopback ordered 60,000 tx/s. One, with 6 cores of its own, was killed and started at once. The others shared 10 cores with the load. No call was refused or unanswered.
+
+| Its disk | Seconds to `ready` | p50 and p99 before, in ms | From 1 to 6 s after the kill |
+|---|---|---|---|
+| Emptied, of 346 MB | 6.7 | 29 and 49 | 31 and 51 |
+| Kept | 0.8 | 31 and 57 | 32 and 54 |
+| Emptied | 7.2 | 30 and 53 | 34 and 68 |
+| Kept | 0.8 | 29 and 51 | 29 and 45 |
+
 ## What limits it
 
 With five operators the feed is bound by the peers' rates, and by the three seconds that its own takes to rise. Reports begin only after it.
-They take one core for each 1,024 blocks, and this history had two such ranges with traffic. With all 8 cores in use, the processor time would allow about 200 MB/s.
+They take one core for each peer, and half the cores at most. With all 8 cores in use, the processor time would allow about 200 MB/s.
 Next would be to condense a copy as it is checked, and to fetch each range's reports while its feed is still in memory.
 
-Neither 21 operators nor real links were measured. Nor was latency during a refill: the one attempt met a machine that was overloaded before the refill began. Only unit tests cover the rules of room.
+Neither 21 operators nor real links were measured. Nor was a refill near the peak load. Only unit tests cover the rules of room.

@@ -67,16 +67,26 @@ reads its log from the last checkpoint's mark. That cost is why it is off by def
 Reports still have a fetcher of their own. The holes of the feed and of the reports are independent, data of 87afc58 has the first without the second, and the simulator needs a backfill with no goroutines.
 So the store is larger than before, not smaller.
 
-## Tests that were replaced
+## A disk that filled without a reserve
 
-Hole punching is gone. A disk that filled wholly before it had a reserve, and whose oldest file holds part of a window, now needs the room that its log asks for.
+Hole punching was deleted at first, and five tests were given free room. That was a regression: such a disk needed up to 512 MiB freed, and 5c5849b could prune it.
+
+| Option | Why not, or why |
+|---|---|
+| Hold the window in memory, and unlink its file | A crash loses it, and peers' disks fill at the same time. |
+| Empty later files that hold nothing of a window | On a quiet network there are none. |
+| **Punch holes wherever no window reads** | It takes no free space, and nothing that was not going anyway. |
+
+So a start punches holes again. It needs no copying of its own, since compaction takes any address: it halves the first file until a part fits. It also records the floor first.
+The five tests get no free room, as at e555d1c. The one with power cuts also passed once with a cut at every step.
+
+An operator that 5c5849b had refilled with 468 MiB was left with no reserve on a full tmpfs, and started with `retain = 328MiB`. It was killed six times.
+The seventh start took 3.6 s, and served its window with no peer running.
+
+## Tests that were replaced
 
 | Test | Now |
 |---|---|
-| `TestADiskThatFilledWithoutAReserveIsPruned`, `TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow`, `TestADiskIsPrunedWhereverItsTablesBegin` | The start must lose nothing, ask for a bounded room, and prune with just that. This is weaker. |
-| `TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue` | Its cases without a reserve get that room. |
-| `TestAFullDiskWithoutAReserveKeepsBothWindows` | `TestAKillAtAnyPointOfAMigrationKeepsBothWindows`, with room for a few files. |
-| Two known bugs of disks without holes, and the tests of `Hollow` and `Punch` | Deleted with that code. |
 | `TestRetentionMovesBundlesWhole` | `TestCompactionKeepsBundlesWhole` |
 | Two tests of waiting for the survey | They ask `Surveyed`, not `Claims`. |
 
