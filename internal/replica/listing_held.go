@@ -3,6 +3,7 @@ package replica
 import (
 	"container/heap"
 	"container/list"
+	"encoding/binary"
 	"math"
 
 	"tidewater/internal/core/pool"
@@ -31,6 +32,12 @@ type held struct {
 	// These are the keys in byAfter that have been opened. One is stale if a client's bundle has waited for it since before fresh.
 	ready, stale fifo.Queue[wait]
 	fresh        protocol.Stamp
+	// tally counts the bundles by the last bits of what they wait for. It spares nearly every bundle that is listed its misses in byAfter.
+	tally [1 << 12]int32
+}
+
+func (h *held) tallyOf(id protocol.ID) *int32 {
+	return &h.tally[int(binary.BigEndian.Uint16(id[len(id)-2:]))%len(h.tally)]
 }
 
 // wait is what bundles wait for. Those on a peer's word wait apart from clients', since they need no room in the window.
@@ -79,6 +86,7 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 	}
 	b := &heldBundle{heldKey: key, after: wait{onWord: arrival == nil}, run: run, arrival: arrival}
 	b.after.id, _ = run.Txs[0].After()
+	*h.tallyOf(b.after.id)++
 	h.entries[key], h.bytes = true, h.bytes+b.bytes()
 	sources := h.bySource[b.owner()]
 	if sources == nil {
@@ -96,6 +104,7 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 func (h *held) remove(b *heldBundle) *heldBundle {
 	delete(h.entries, b.heldKey)
 	h.bytes -= b.bytes()
+	*h.tallyOf(b.after.id)--
 	sources := h.bySource[b.owner()]
 	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(b.source)
 	waiters.Remove(b.inAfter)
@@ -119,6 +128,9 @@ func (h *held) takeExcess() *heldBundle {
 
 // open gives their turn to the bundles that wait for an ID.
 func (h *held) open(id protocol.ID) {
+	if *h.tallyOf(id) == 0 {
+		return
+	}
 	for _, onWord := range []bool{true, false} {
 		waiters := h.byAfter.all[wait{id, onWord}]
 		if waiters == nil || waiters.rank == opened {
