@@ -31,7 +31,7 @@ func (ls *listing) awaitRelays(block *consensus.Block) {
 // noteRelayed moves RelayedUntil on. A liar can withhold bodies, so no block waits longer than maxTurnWait.
 func (ls *listing) noteRelayed() {
 	blocks := &ls.relayed.blocks
-	if !ls.reporting() { // so it relays nothing, and a later block must stand for these
+	if !ls.reporting() || ls.execution.trailing() { // so it relays nothing, and a later block must stand for these
 		*blocks = fifo.Queue[publication]{}
 	}
 	for p := blocks.First(); p != nil && (ls.workedThrough(p.block) || ls.now.Since-p.at >= maxTurnWait); p = blocks.First() {
