@@ -277,8 +277,11 @@ func (a *Archive) rebuild(parts []part, room *[]byte) (*protocol.Proven, error) 
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]protocol.Entry, len(slots))
-	failed, err := bodies.Name(a.genesis.Network(), func(i int, id protocol.ID, ref protocol.Ref) error {
+	entries, name := make([]protocol.Entry, len(slots)), bodies.Name
+	if room != nil && !a.foreign { // the bodies are not returned, and their checksums have shown any damage
+		name = bodies.NameByHeaders
+	}
+	failed, err := name(a.genesis.Network(), func(i int, id protocol.ID, ref protocol.Ref) error {
 		entries[i] = protocol.Entry{Position: first.From + uint64(i), Batch: slots[i].batch, Time: slots[i].time, ID: id, Ref: ref}
 		return nil
 	})
