@@ -46,7 +46,7 @@ func (r *auditRun) auditWithLead(ctx context.Context) (*audit.Report, error) {
 	case err == nil || r.advanced || errors.Is(err, audit.ErrViolation) || ctx.Err() != nil:
 		return report, err
 	case r.From != 0:
-		return nil, fmt.Errorf("no checkpoint before block %d is to be had, so join the export before to the file's start, or begin later; %w", r.From, err)
+		return nil, fmt.Errorf("no checkpoint before block %d is available, so put the previous export at the start of the file, or begin later; %w", r.From, err)
 	}
 	fmt.Fprintf(r.console.err, "%v; starting at the file's first checkpoint\n", err)
 	r.options.FromHeight = 0

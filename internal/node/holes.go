@@ -18,11 +18,17 @@ func (n *node) holes() catchup.Holes {
 	// The archive hears of a join a moment after the replica is in step.
 	joined, size := n.joinedSize.Load(), n.archive.Size()
 	refilling, _ := n.bucket.Refilling()
-	holes := n.replica.Catchup().Holes()
+	return n.adjustHoles(n.replica.Catchup().Holes(), refilling, joined-min(joined, size))
+}
+
+// adjustHoles adds what catching up does not know: that the bucket is refilling
+// the store, that a join skipped more than the store has recorded, and whether
+// this operator keeps everything.
+func (n *node) adjustHoles(holes catchup.Holes, refilling bool, unrecorded uint64) catchup.Holes {
 	if refilling {
 		holes = holes.Hopeful()
 	}
-	holes.Fetching += joined - min(joined, size)
+	holes.Fetching += unrecorded
 	if n.RetainBytes == 0 {
 		return holes.KeepingAll()
 	}

@@ -46,15 +46,7 @@ func (n *node) reportHoles() catchup.Holes {
 	joined := n.joinedHeight.Load()
 	top, _ := n.reports.Top()
 	_, refilling := n.bucket.Refilling()
-	holes := n.exchange.Holes()
-	if refilling {
-		holes = holes.Hopeful()
-	}
-	holes.Fetching += joined - min(joined, top)
-	if n.RetainBytes == 0 {
-		return holes.KeepingAll()
-	}
-	return holes
+	return n.adjustHoles(n.exchange.Holes(), refilling, joined-min(joined, top))
 }
 
 // reportsIncomplete says why removing another operator's disk could lose
