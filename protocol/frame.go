@@ -69,6 +69,7 @@ const (
 	KindBundlePage     FrameKind = 139
 	KindNever          FrameKind = 140
 	KindCaughtUp       FrameKind = 141
+	KindCutback        FrameKind = 142
 )
 
 // Frame is a pointer to the type that a FrameKind names, or an *Unknown from a node.
@@ -149,6 +150,13 @@ type Head struct {
 type Advice struct {
 	// Rate is how many transactions a second to send for each account. Zero lifts the advice.
 	Rate float32
+}
+
+// Cutback says what part of its calls, from 0 to 1, a busy client should not sign. A bundle that is refused
+// leaves a hole in its chain, and one that is never signed does not. It lasts as Advice does.
+type Cutback struct {
+	// Usual is for calls within their account's usual rate, and Rest for all others.
+	Usual, Rest float32
 }
 
 // Doors lists the client URLs of an operator's live doors, the one that sends it included.
@@ -280,6 +288,14 @@ func (h *Head) AppendFrame(b []byte) []byte {
 // AppendFrame implements Frame.
 func (a *Advice) AppendFrame(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(b, byte(KindAdvice)), math.Float32bits(a.Rate))
+}
+
+// AppendFrame implements Frame.
+func (h *Cutback) AppendFrame(b []byte) []byte { return h.Append(append(b, byte(KindCutback))) }
+
+// Append appends the fields that Reader.Cutback reads.
+func (h *Cutback) Append(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, math.Float32bits(h.Usual)), math.Float32bits(h.Rest))
 }
 
 // AppendFrame implements Frame.

@@ -93,6 +93,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 			r.Fail(errors.New("an advised rate must not be negative"))
 		}
 		return advice
+	case KindCutback:
+		return new(r.Cutback())
 	case KindError:
 		return &Error{Code: Code(r.Uint8()), Message: string(r.Bytes(r.Len()))}
 	case KindDoors:
@@ -164,4 +166,13 @@ func PeekSubmit(b []byte) (PackedSubmit, bool) {
 	}
 	return PackedSubmit{b[1]&flagReceipts != 0, b[1]&flagForward != 0, int(count), b[SubmitOverhead:], nil},
 		err == nil && len(rest) == 0 && count <= MaxFrameItems
+}
+
+// Cutback reads a Cutback's fields.
+func (r *Reader) Cutback() Cutback {
+	h := Cutback{math.Float32frombits(r.Uint32()), math.Float32frombits(r.Uint32())}
+	if within := min(h.Usual, h.Rest) >= 0 && max(h.Usual, h.Rest) <= 1; !within { // as NaN is not
+		r.Fail(errors.New("a part to hold back must be from 0 to 1"))
+	}
+	return h
 }

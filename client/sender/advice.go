@@ -8,16 +8,29 @@ import (
 	"tidewater/protocol"
 )
 
-// advice returns how many transactions a second the nodes ask of each account, or
-// infinity. Operators must be f+1 to lower it, so that liars cannot hold the client
-// back; relays come with no such bound, and must all agree.
+// advice returns how many transactions a second the nodes ask of each account, or infinity.
 func (s *Sender) advice(now time.Time) float64 {
+	return s.advised(now, func(l *link) float32 { return l.advice })
+}
+
+// cutback returns what the nodes ask of the client's chains. One that is not busy has no long chains, and leaves it to the doors.
+func (s *Sender) cutback(now time.Time) protocol.Cutback {
+	if !s.queue.busy() {
+		return protocol.Cutback{}
+	}
+	usual, rest := s.advised(now, func(l *link) float32 { return -l.cutback.Usual }), s.advised(now, func(l *link) float32 { return -l.cutback.Rest })
+	return protocol.Cutback{Usual: float32(max(-usual, 0)), Rest: float32(max(-rest, 0))}
+}
+
+// advised returns the lowest of some limit that enough nodes advise, or infinity. Operators must be f+1,
+// so that liars cannot cutback the client back; relays come with no such bound, and must all agree.
+func (s *Sender) advised(now time.Time, limit func(*link) float32) float64 {
 	var space [protocol.MaxOperators]float64
 	rates, speaking := space[:0], 0
 	for _, l := range s.links {
 		if l.speaking(now) {
 			if speaking++; l.advising(now) {
-				rates = append(rates, float64(l.advice))
+				rates = append(rates, float64(limit(l)))
 			}
 		}
 	}

@@ -35,6 +35,7 @@ type Chain struct {
 	broken      bool      // one has died, and those may follow it
 	hole        *Flight   // the first that is missing, or nil
 	queued      time.Time // when the overload last showed itself to be deep
+	asked       time.Time
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
 
@@ -50,6 +51,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	if err := s.AdmitUrgent(c, calls, now); err != nil {
 		return err
 	}
+	c.asked = now
 	life := s.lifetime(c)
 	g := s.gate(len(calls), life, now)
 	// Liars and a change of leader make calls wait too, but then they are listed, and holding back would help nobody.
@@ -58,9 +60,17 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 		c.queued = now
 	}
 	overloaded := now.Sub(c.queued) < life || g.advice < advice.AccountLimit/2
+	slack := life / 2
+	if advice.Mode == 1 {
+		overloaded, slack = s.shedding(now), 0
+		g.room = true
+	}
+	if advice.Mode == 2 {
+		overloaded = false
+	}
 	if g.room = g.room || !overloaded; c.first != nil && !s.config.IgnoreAdvice {
 		waited := now.Sub(c.first.created)
-		if overloaded && s.window.Behind(g.at, s.open-s.aside, c.calls, waited, life/2) || s.blocked(c, life, waited) {
+		if overloaded && s.window.Behind(g.at, s.open-s.aside, c.calls, waited, slack) || s.blocked(c, life, waited) {
 			return errBehind
 		}
 	}
@@ -69,7 +79,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	for _, call := range calls {
 		shares = append(shares, advice.Share{Account: call.Key.Public(), Weight: advice.WeighCall(len(call.Payload))})
 	}
-	if !s.passes(&g, uint32(s.lots.Uint64()), shares) {
+	if g.advice <= advice.AccountLimit && !s.config.IgnoreAdvice && s.throttle.CutsBack(g.at, s.cutback(now), uint32(s.lots.Uint64()), shares...) || !s.passes(&g, uint32(s.lots.Uint64()), shares) {
 		return ErrNotSent
 	}
 	return nil
@@ -185,6 +195,9 @@ func (s *Sender) mend(f *Flight, now time.Time) {
 		return
 	}
 	c := f.bundle.chain
+	if advice.Mode > 0 && f == c.last && !c.asked.After(f.sent) {
+		return
+	}
 	if !c.last.bundle.missing && now.Sub(c.last.sent) < 2*protocol.Heartbeat || now.Sub(f.sent) < quickRetry<<min(f.bundle.resends, maxDoublings) {
 		return
 	}

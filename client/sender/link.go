@@ -57,7 +57,7 @@ func (s *Sender) Up(node int, greeting Greeting, now time.Time) {
 	l.up, l.intact, l.roundTrip, l.lastTrip = true, now, greeting.RoundTrip, greeting.RoundTrip
 	l.hear(&greeting.Head, greeting.Heard)
 	l.asked, l.spoke, l.probed, l.mustProbe, l.unanswered = greeting.Dialled, greeting.Heard, time.Time{}, false, 0
-	l.advice, l.roamed, s.upset = 0, 0, now
+	l.advice, l.cutback, l.roamed, s.upset = 0, protocol.Cutback{}, 0, now
 	l.woken = false
 	l.replay()
 	s.survey(now)
@@ -105,6 +105,8 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onHead(l, frame, now)
 	case *protocol.Advice:
 		l.advice = frame.Rate
+	case *protocol.Cutback:
+		l.cutback = *frame
 	case *protocol.Receipts:
 		s.onReceipts(l, &frame.Proven, now)
 	case *protocol.Refusals:

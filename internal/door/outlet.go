@@ -33,6 +33,7 @@ type letter struct {
 type told struct {
 	marks       atomic.Int32 // that it has not drained
 	advice      float32
+	cutback     protocol.Cutback
 	changes     uint32 // of the list of doors
 	certificate uint64 // a hash of the commit
 	beat, due   int64  // the last heartbeat, and the next if it is idle
@@ -411,6 +412,10 @@ func (o *outlet) queueHead(s *Stream, slow bool) {
 	o.queue(s, head.AppendFrame(make([]byte, 0, 34)))
 	if state.advice != s.told.advice {
 		o.queueAdvice(s, state.advice)
+	}
+	if state.cutback != s.told.cutback && s.options&deskapi.Never != 0 {
+		s.told.cutback = state.cutback
+		o.queue(s, state.cutback.AppendFrame(nil))
 	}
 	if head.Ready != s.told.ready || s.told.probing {
 		s.told.ready, s.told.probing = head.Ready, false

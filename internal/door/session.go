@@ -34,6 +34,7 @@ type account struct{ granted, spent atomic.Int64 }
 type state struct {
 	head    protocol.Head
 	advice  float32
+	cutback protocol.Cutback
 	sieve   deskapi.Sieve
 	moved   uint64
 	bundles bool
@@ -118,7 +119,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 			wasted: send.Wasted, mark: send.Mark, last: send.Close, confirm: send.Frame == deskapi.NoFrame}
 	})
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, several: len(news.Doors) > 1,
+		next := &state{head: news.Head, advice: news.Advice, cutback: news.Cutback, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
 		d.sockets.SetCrowded(news.Sieve.Rest > 0)
 		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()

@@ -16,6 +16,8 @@ type sums struct {
 	read, missed float64
 	// checked is a weight, and waited the seconds that each part of it spent at its door.
 	checked, waited float64
+	// chained is the part of checked that came in chains.
+	chained float64
 }
 
 func (s *sums) check(cost float32, age time.Duration) {
@@ -33,6 +35,7 @@ func (s *sums) blend(latest sums, elapsed, span time.Duration) {
 	move(&s.read, latest.read)
 	move(&s.missed, latest.missed)
 	move(&s.checked, latest.checked)
+	move(&s.chained, latest.chained)
 	move(&s.waited, latest.waited)
 }
 
@@ -52,6 +55,9 @@ func (g *gauge) add(latest sums, elapsed time.Duration) {
 func (g *gauge) wait() time.Duration {
 	return time.Duration(g.quick.waited / max(g.quick.checked, minRate) * float64(time.Second))
 }
+
+// chained returns the share of the load that comes in chains.
+func (g *gauge) chained() float64 { return g.recent.chained / max(g.recent.checked, 1) }
 
 // offer returns the rates that are offered. Few frames are checked in a flood, and a level that followed their luck
 // would swing. So the doors' count gives the rate, and the checked frames say what it consists of.

@@ -3,6 +3,7 @@ package admit
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -49,7 +50,11 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Leve
 		Usual:  p.median(now, func(l Level) float32 { return l.Usual }),
 		Rest:   p.median(now, func(l Level) float32 { return l.Rest }),
 		Advice: p.median(now, func(l Level) float32 { return l.Advice }),
-		Salt:   own.Salt,
+		Cutback: protocol.Cutback{
+			Usual: 1 - p.median(now, func(l Level) float32 { return 1 - l.Cutback.Usual }),
+			Rest:  1 - p.median(now, func(l Level) float32 { return 1 - l.Cutback.Rest }),
+		},
+		Salt: own.Salt,
 	}
 	if own.Level == p.told.Level && now < p.told.until-wishLasts/2 {
 		return agreed, nil
@@ -59,18 +64,19 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Leve
 	for _, part := range []float32{own.Usual, own.Rest, own.Advice} {
 		message = binary.BigEndian.AppendUint32(message, math.Float32bits(part))
 	}
-	return agreed, binary.BigEndian.AppendUint64(message, own.Salt)
+	return agreed, binary.BigEndian.AppendUint64(own.Cutback.Append(message), own.Salt)
 }
 
 func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
 	parts := make([]float32, len(p.wishes))
+	absent := 0
 	for i, w := range p.wishes {
-		if parts[i] = part(open); now < w.until {
-			parts[i] = part(w.Level)
+		if parts[i] = part(w.Level); now >= w.until {
+			parts[i], absent = part(open), absent+1
 		}
 	}
 	slices.Sort(parts)
-	return parts[len(parts)/2]
+	return parts[len(parts)/2-min(absent, len(parts)/4)]
 }
 
 // salt returns the commonest salt if n-f have it, and otherwise that of an operator
@@ -107,11 +113,12 @@ func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
 
 // ParseLevel reads a message of Agree's.
 func ParseLevel(message []byte) (Level, error) {
-	if len(message) != 20 {
-		return open, errors.New("a level must have 20 bytes")
+	r := protocol.NewReader(message)
+	part := func() float32 { return math.Float32frombits(r.Uint32()) }
+	l := Level{Usual: part(), Rest: part(), Advice: part(), Cutback: r.Cutback(), Salt: r.Uint64()}
+	if err := r.Finish(); err != nil {
+		return open, fmt.Errorf("a level: %w", err)
 	}
-	part := func(i int) float32 { return math.Float32frombits(binary.BigEndian.Uint32(message[4*i:])) }
-	l := Level{Usual: part(0), Rest: part(1), Advice: part(2), Salt: binary.BigEndian.Uint64(message[12:])}
 	if !(min(l.Usual, l.Rest) >= 0 && max(l.Usual, l.Rest) <= 1 && l.Advice >= lightRate && l.Advice <= AccountLimit) { // also if one is not a number
 		return open, errors.New("a level is out of range")
 	}

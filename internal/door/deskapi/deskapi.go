@@ -217,8 +217,9 @@ type Credit struct{ Items, Bytes uint64 }
 type State struct {
 	Head protocol.Head
 	// Advice is protocol.Advice's rate.
-	Advice float32
-	Sieve  Sieve
+	Advice  float32
+	Cutback protocol.Cutback
+	Sieve   Sieve
 	// Bundles says that the network takes them.
 	Bundles bool
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.

@@ -148,7 +148,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		for _, prefix := range s.Sieve.Spared {
 			b = wire.AppendUint32(b, prefix)
 		}
-		b = appendCount(appendFloat(b, s.Advice), len(s.Doors))
+		b = appendCount(s.Cutback.Append(appendFloat(b, s.Advice)), len(s.Doors))
 		for _, url := range s.Doors {
 			b = appendText(b, url)
 		}
@@ -375,7 +375,7 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	for range r.Count(4, deskapi.MaxSpared) {
 		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())
 	}
-	s.Advice, s.Doors = math.Float32frombits(r.Uint32()), nil
+	s.Advice, s.Cutback, s.Doors = math.Float32frombits(r.Uint32()), r.Cutback(), nil
 	for range r.Count(4, protocol.MaxDoors) {
 		s.Doors = append(s.Doors, readURL(r))
 	}
