@@ -13,9 +13,9 @@ func (s *Sender) advice(now time.Time) float64 {
 	return s.advised(now, func(l *link) float32 { return l.advice })
 }
 
-// cutback returns what the nodes ask of the client's chains. One that is not busy has no long chains, and leaves it to the doors.
+// cutback returns what the nodes ask of the client's chains.
 func (s *Sender) cutback(now time.Time) protocol.Cutback {
-	if !s.queue.busy() {
+	if !s.shedding(now) {
 		return protocol.Cutback{}
 	}
 	usual, rest := s.advised(now, func(l *link) float32 { return -l.cutback.Usual }), s.advised(now, func(l *link) float32 { return -l.cutback.Rest })

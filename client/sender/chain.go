@@ -34,8 +34,7 @@ type Chain struct {
 	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
 	hole        *Flight   // the first that is missing, or nil
-	queued      time.Time // when the overload last showed itself to be deep
-	asked       time.Time
+	asked       time.Time // when Admit last was
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
 
@@ -52,34 +51,23 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 		return err
 	}
 	c.asked = now
-	life := s.lifetime(c)
-	g := s.gate(len(calls), life, now)
-	// Liars and a change of leader make calls wait too, but then they are listed, and holding back would help nobody.
-	// Nor would it while operators shed a little and answer promptly: a refusal stops its own chain, and that is enough.
-	if s.window.Refusing() || c.first != nil && now.Sub(c.first.created) > life/2 && (s.window.Overloaded() || s.shedding(now)) {
-		c.queued = now
-	}
-	overloaded := now.Sub(c.queued) < life || g.advice < advice.AccountLimit/2
-	slack := life / 2
-	if advice.Mode == 1 {
-		overloaded, slack = s.shedding(now), 0
-		g.room = true
-	}
-	if advice.Mode == 2 {
-		overloaded = false
-	}
-	if g.room = g.room || !overloaded; c.first != nil && !s.config.IgnoreAdvice {
-		waited := now.Sub(c.first.created)
-		if overloaded && s.window.Behind(g.at, s.open-s.aside, c.calls, waited, slack) || s.blocked(c, life, waited) {
-			return errBehind
-		}
+	life, at := s.lifetime(c), now.Sub(s.began)
+	switch {
+	case s.stale(life):
+		return ErrNotSent
+	case s.config.IgnoreAdvice:
+		return nil
+	case c.first != nil && s.blocked(c, life, now.Sub(c.first.created)):
+		return errBehind
 	}
 	var space [8]advice.Share
 	shares := space[:0]
 	for _, call := range calls {
 		shares = append(shares, advice.Share{Account: call.Key.Public(), Weight: advice.WeighCall(len(call.Payload))})
 	}
-	if g.advice <= advice.AccountLimit && !s.config.IgnoreAdvice && s.throttle.CutsBack(g.at, s.cutback(now), uint32(s.lots.Uint64()), shares...) || !s.passes(&g, uint32(s.lots.Uint64()), shares) {
+	// A lone call of a quiet client is left to the doors. Its refusal holds nothing up, and the client may not hear when a cutback ends.
+	lots, lone := s.lots.Uint64(), c.first == nil && !s.queue.busy()
+	if !lone && s.throttle.CutsBack(at, s.cutback(now), uint32(lots>>32), shares...) || !s.throttle.PassAll(at, s.advice(now), uint32(lots), shares...) {
 		return ErrNotSent
 	}
 	return nil
@@ -89,11 +77,11 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 // time has passed it by more than any cycle explains, or has stood still for longer than operators admit anything.
 func (s *Sender) blocked(c *Chain, life, waited time.Duration) bool {
 	passed := s.view.time - s.view.reach - protocol.StampOf(c.first.created)
-	return c.broken || c.hole != nil && s.queue.busy() || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Params.Deadline) ||
-		waited > life+protocol.MaxLag.Duration()
+	refused := c.hole != nil && s.queue.busy() || c.calls >= advice.WindowFloor && s.widely(c.first, c.first.items[0].shedders)
+	return c.broken || refused || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Params.Deadline) || waited > life+protocol.MaxLag.Duration()
 }
 
-// AdmitUrgent is Admit for calls that are to go Alone. They pass the window, the advice and a chain that is behind.
+// AdmitUrgent is Admit for calls that are to go Alone. They pass the advice and a chain that is behind.
 func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
 	s.attend(now)
 	switch {
@@ -195,7 +183,7 @@ func (s *Sender) mend(f *Flight, now time.Time) {
 		return
 	}
 	c := f.bundle.chain
-	if advice.Mode > 0 && f == c.last && !c.asked.After(f.sent) {
+	if f == c.last && !c.asked.After(f.sent) { // it holds nothing up
 		return
 	}
 	if !c.last.bundle.missing && now.Sub(c.last.sent) < 2*protocol.Heartbeat || now.Sub(f.sent) < quickRetry<<min(f.bundle.resends, maxDoublings) {

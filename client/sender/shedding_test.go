@@ -134,3 +134,43 @@ func TestAnOverloadedNetworkGetsTimeToSignBeforeMoreNodesAreAsked(t *testing.T) 
 		t.Errorf("it asked %d times", v.asked)
 	}
 }
+
+func TestAClientCutsBackNeitherLoneCallsNorForLiars(t *testing.T) {
+	for _, c := range []struct {
+		askers      int
+		gap         time.Duration
+		least, most int
+	}{{1, step, 0, 0}, {2, step, 60, 140}, {2, 40 * step, 0, 0}} {
+		v := newVenue(t, 5, near)
+		v.advising = true
+		for node := range c.askers {
+			v.Hear(node, &protocol.Cutback{Rest: 0.5}, v.now)
+		}
+		for range 220 {
+			v.place(1)
+			v.run(c.gap, 0)
+		}
+		if v.notSent < c.least || v.notSent > c.most {
+			t.Errorf("%+v: %d calls were not sent", c, v.notSent)
+		}
+	}
+}
+
+func TestTrapAGatewaysLoneRefusedBundleIsSentAgainOnlyIfItsChainIsWanted(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.advising = true
+	v.run(time.Second, 1)
+	v.run(near, 0)
+	v.judge = shedAll
+	sent := len(v.copies[0])
+	v.place(1)
+	if v.run(time.Second, 0); len(v.copies[0]) != sent+1 {
+		t.Errorf("it wrote %d copies", len(v.copies[0])-sent)
+	}
+	v.judge = nil
+	v.place(1)
+	v.run(time.Second, 0)
+	if ordered, _ := v.tally(); ordered != sent+1 {
+		t.Errorf("%d calls of %d are ordered", ordered, sent+1)
+	}
+}

@@ -21,6 +21,7 @@ type venue struct {
 	delay time.Duration // from being listed to being final
 	// capacity is how many calls are listed in a step, or zero for any number.
 	capacity, room int
+	offered        int  // in each step of the present run
 	advising       bool // the nodes say that they shed, as they do with a capacity
 	// judge returns a node's refusal of a copy, and whether it keeps it.
 	judge  func(node int, b protocol.Bundle) (code protocol.Code, kept bool)
@@ -116,7 +117,7 @@ func (v *venue) place(count int) protocol.Bundle {
 // run lets time go by, and sends a bundle of so many calls in each step.
 func (v *venue) run(d time.Duration, calls int) {
 	for end := v.now.Add(d); v.now.Before(end); v.now = v.now.Add(step) {
-		if calls > 0 {
+		if v.offered = calls; calls > 0 {
 			v.place(calls)
 		}
 		since := v.now.Sub(v.began)
@@ -176,6 +177,14 @@ func (v *venue) beat(node int) {
 	v.say(node, &protocol.Head{Ready: true, Time: protocol.StampOf(v.agreed()), Clock: protocol.StampOf(v.now)})
 	if v.advising || v.capacity > 0 {
 		v.say(node, &protocol.Advice{Rate: advice.AccountLimit})
+	}
+	if v.capacity > 0 { // like a governor, they ask for the capacity, less what would empty the queue in a second
+		aim := float32(v.capacity)
+		for _, b := range v.queued[min(10, len(v.queued)):] {
+			aim -= float32(b.Header().CallCount()) * float32(step.Seconds())
+		}
+		part := min(max(1-1.1*aim/float32(max(v.offered, 1)), 0), 1)
+		v.say(node, &protocol.Cutback{Usual: part, Rest: part})
 	}
 }
 

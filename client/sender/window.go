@@ -45,12 +45,15 @@ type gate struct {
 
 // gate tells the window of so many new calls, which have so long a life.
 func (s *Sender) gate(calls int, life time.Duration, now time.Time) gate {
-	g := gate{at: now.Sub(s.began), advice: s.advice(now), stale: s.jammer != nil || s.wouldGoStale(life)}
+	g := gate{at: now.Sub(s.began), advice: s.advice(now), stale: s.stale(life)}
 	g.room = s.config.IgnoreAdvice || s.config.ForStrangers || s.withinWindow(calls, now)
 	g.moving = s.queue.counted == nil || now.Sub(s.queue.counted.awaited) < slowRetry
 	s.throttle.Overloaded = s.window.Overloaded()
 	return g
 }
+
+// stale reports whether new calls with so long a life could not be written in time.
+func (s *Sender) stale(life time.Duration) bool { return s.jammer != nil || s.wouldGoStale(life) }
 
 // passes reports whether to send calls that go together or not at all.
 func (s *Sender) passes(g *gate, lot uint32, shares []advice.Share) bool {
@@ -69,8 +72,8 @@ func (s *Sender) passes(g *gate, lot uint32, shares []advice.Share) bool {
 // noteBusy tells the window of an item, once, when more nodes than can lie have said busy.
 func (s *Sender) noteBusy(it *item, now time.Time) {
 	f := it.flight
-	if f.bundle != nil && !s.widely(f, it.shedders) {
-		return // the others will have it ordered
+	if f.bundle != nil && (f.bundle.chain != nil || !s.widely(f, it.shedders)) {
+		return // a chain has no window, and what some admit will be ordered
 	}
 	if !it.busy && !s.config.ForStrangers && f.refusals != nil && occurrences(s.refusalsOf(it), protocol.CodeBusy) >= s.enough(f) {
 		it.busy = true

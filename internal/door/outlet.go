@@ -29,9 +29,10 @@ type letter struct {
 	probed                   bool // a Head is due at once
 }
 
-// told is what a stream has been sent. It is under its outlet's writing lock, but for reading marks.
+// told is what a stream has been sent. It is under its outlet's writing lock, but for the atomics.
 type told struct {
 	marks       atomic.Int32 // that it has not drained
+	cutsBack    atomic.Bool  // it is of a client that knows bundles
 	advice      float32
 	cutback     protocol.Cutback
 	changes     uint32 // of the list of doors
@@ -413,7 +414,7 @@ func (o *outlet) queueHead(s *Stream, slow bool) {
 	if state.advice != s.told.advice {
 		o.queueAdvice(s, state.advice)
 	}
-	if state.cutback != s.told.cutback && s.options&deskapi.Never != 0 {
+	if state.cutback != s.told.cutback && s.told.cutsBack.Load() {
 		s.told.cutback = state.cutback
 		o.queue(s, state.cutback.AppendFrame(nil))
 	}

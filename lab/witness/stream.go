@@ -29,6 +29,7 @@ const (
 	kindBundleReceipts = 138
 	kindBundlePage     = 139
 	kindNever          = 140
+	kindCutback        = 142
 
 	quietQuery = "?quiet=1"
 	neverQuery = "?never=1"
@@ -153,6 +154,9 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 		s.verdict.count(checkAdvice, 1)
 	case kindAdvice:
 		s.advised(math.Float32frombits(big.Uint32(c.take(4))))
+	case kindCutback:
+		usual, rest := math.Float32frombits(big.Uint32(c.take(4))), math.Float32frombits(big.Uint32(c.take(4)))
+		s.require(checkAdvice, s.operator, min(usual, rest) >= 0 && max(usual, rest) <= 1, "it asks for a cutback of %v and %v", usual, rest)
 	case kindDoors:
 		var urls []string
 		for range c.count(4) {

@@ -13,11 +13,9 @@ const (
 	lagLimit = 500 * time.Millisecond
 	// A client is to blame if it offers more than usual, or gets over manyRefusals for each receipt.
 	manyRefusals = 0.25
-	// It floods if it offers more than usual, and so many times what gets receipts.
-	floodFactor = 2
 )
 
-// Window bounds a client's open calls in an overload, to as many as lately got receipts in one
+// Window bounds a client's open calls of format 1 in an overload, to as many as lately got receipts in one
 // horizon: its usual wait and a limit on lag. More would only wait in some queue, or be refused.
 //
 // That holds while operators say busy and the client is to blame. Any other has room for two horizons, and loses nothing
@@ -29,9 +27,9 @@ const (
 type Window struct {
 	lag   time.Duration
 	usual time.Duration // the shortest recent wait
-	// least and most are the shortest and the longest wait since sampled.
-	least, most, sampled time.Duration
-	receipted            time.Duration // when the last receipt came
+	// least is the shortest wait since sampled.
+	least, sampled time.Duration
+	receipted      time.Duration // when the last receipt came
 
 	offer         offer
 	rate, refused float64       // receipts a second, and refusals as busy
@@ -41,8 +39,6 @@ type Window struct {
 	overloaded, stalled bool
 	// When there was last room for a call, when there was none, and when the network last showed a queue.
 	roomy, full, queued time.Duration
-	wary                time.Duration // until when a chain is taken to have a queue
-	held                bool          // one has been held back since sampled
 }
 
 // NewWindow returns a window for a network with the given tick.
@@ -54,37 +50,8 @@ func NewWindow(now, tick time.Duration) Window {
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 
-// Behind reports whether a new call of a chain would wait longer than usual by over slack, while open calls await an outcome,
-// own of them are the chain's, and its first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
-// Once it has, the calls may be no more than lately got receipts in that time. A short chain that is on time is in no queue.
-func (w *Window) Behind(now time.Duration, open, own int, first, slack time.Duration) bool {
-	limit := w.usual + max(w.lag, slack)
-	if first > max(limit, 4*w.horizon()) { // that is an outage, which says nothing of a queue after it
-		return true
-	}
-	queued := first > w.usual+w.lag/2
-	if queued {
-		w.wary = now + w.horizon()
-	}
-	// A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
-	// A sample that has met the usual wait needs no such test, unless its client floods.
-	target, flooding := limit, w.offer.surging() && w.offer.lately > floodFactor*w.rate
-	if w.held && (flooding || queued && w.least > w.usual) && now-w.sampled > 2*w.horizon() {
-		target -= w.lag
-	}
-	behind := first > limit || now < w.wary && (queued || own >= WindowFloor) && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
-	// Holding back hides the queue of a client that floods. Any other must not stay wary of its own chance bursts.
-	if w.held = w.held || behind; behind && flooding {
-		w.wary = now + w.horizon()
-	}
-	return behind
-}
-
 // Overloaded reports whether operators have lately said busy, and the window has been full since.
 func (w *Window) Overloaded() bool { return w.overloaded }
-
-// Refusing reports whether operators have lately refused over one call for ten receipts.
-func (w *Window) Refusing() bool { return w.overloaded && 10*w.refused > w.rate }
 
 func (w *Window) blamed() bool {
 	return w.overloaded && (w.offer.surging() || w.refused > manyRefusals*w.rate)
@@ -127,16 +94,16 @@ func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
 	}
 	w.receipted = now
 	w.count(now, count, 0)
-	w.least, w.most, w.usual = min(w.least, wait), max(w.most, wait), min(w.usual, wait)
+	w.least, w.usual = min(w.least, wait), min(w.usual, wait)
 	if now-w.sampled < 4*w.horizon() {
 		return
 	}
 	// A full window keeps waits near its reach, which must not pass for usual. If all are
 	// beyond it, holding back has not helped: the way has grown longer.
-	if !w.stalled && !w.overloaded && (!w.held || w.most-w.least < w.lag/2) || w.least > w.reach() {
+	if !w.stalled && !w.overloaded || w.least > w.reach() {
 		w.usual = w.least
 	}
-	w.least, w.most, w.sampled, w.held = math.MaxInt64, 0, now, false
+	w.least, w.sampled = math.MaxInt64, now
 }
 
 // Busy notes that more operators than can lie refused a call as busy.

@@ -2,6 +2,7 @@ package advice
 
 import (
 	"encoding/json"
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -14,11 +15,12 @@ const (
 	step = 10 * ms
 )
 
-// scenarios is testdata/window.json, which the TypeScript client's tests play too. Its
-// exact counts above zero are no targets: they show that both clients decide alike.
+// scenarios is testdata/window.json, which the other clients' tests play too. Its
+// exact counts above zero are no targets: they show that the clients decide alike.
 type scenarios struct {
-	Windows []windowScenario `json:"windows"`
-	Budgets []budgetScenario `json:"budgets"`
+	Windows  []windowScenario  `json:"windows"`
+	Cutbacks []cutbackScenario `json:"cutbacks"`
+	Budgets  []budgetScenario  `json:"budgets"`
 }
 
 // windowScenario is a client with a window, and a network that is one queue.
@@ -47,6 +49,16 @@ type expectation struct {
 	Held          *int `json:"held"`
 	LeastReceipts int  `json:"least_receipts"`
 	Longest       int  `json:"longest_ms"`
+}
+
+// cutbackScenario is an account that offers Before calls a second for 10 s, and then During for 10 s of a cutback.
+type cutbackScenario struct {
+	Name   string  `json:"name"`
+	Before int     `json:"before"`
+	During int     `json:"during"`
+	Usual  float32 `json:"usual"`
+	Rest   float32 `json:"rest"`
+	Sent   int     `json:"sent"`
 }
 
 // budgetScenario earns Receipts in each step, and spends all that it may.
@@ -168,69 +180,23 @@ func TestBudget(t *testing.T) {
 	}
 }
 
-func TestTrapAChainStopsBeingWaryOnceItsQueueIsGone(t *testing.T) {
-	const wait = 300 * time.Millisecond
-	w := NewWindow(0, 100*time.Millisecond)
-	for now := time.Duration(0); now < 30*time.Second; now += 250 * time.Millisecond {
-		w.Admit(now, 10, 0, 0)
-		w.Receipts(now, 10, wait)
-		first := wait
-		if now == 20*time.Second {
-			first = 2 * time.Second
+func TestCutback(t *testing.T) {
+	const goldenStep = 0x9e3779b9 // spreads the lots evenly
+	for _, s := range readScenarios(t).Cutbacks {
+		var throttle Throttle
+		call, lot, sent := Share{Weight: 1}, uint32(0), 0
+		for at := range 20_000 {
+			switch now := time.Duration(at) * ms; {
+			case at < 10_000 && at*s.Before%1000 < s.Before:
+				throttle.PassAll(now, math.Inf(1), 0, call)
+			case at >= 10_000 && at*s.During%1000 < s.During:
+				if lot += goldenStep; !throttle.CutsBack(now, protocol.Cutback{Usual: s.Usual, Rest: s.Rest}, lot, call) && throttle.PassAll(now, AccountLimit, 0, call) {
+					sent++
+				}
+			}
 		}
-		if w.Behind(now, 2*WindowFloor, 2*WindowFloor, first, time.Second) && now > 22*time.Second {
-			t.Fatalf("%v after the last queue, a burst is held back", now-20*time.Second)
+		if sent != s.Sent {
+			t.Errorf("%s: it sent %d, not %d", s.Name, sent, s.Sent)
 		}
-	}
-}
-
-func TestTrapAChainWhoseRateHasOnlyRisenStopsBeingWaryToo(t *testing.T) {
-	const wait = 300 * time.Millisecond
-	w := NewWindow(0, 100*time.Millisecond)
-	for now := time.Duration(0); now < 26*time.Second; now += 250 * time.Millisecond {
-		calls, first := 10, wait
-		if now >= 18*time.Second {
-			calls = 30
-		}
-		if now == 20*time.Second {
-			first = 2 * time.Second
-		}
-		w.Admit(now, calls, 0, 0)
-		w.Receipts(now, calls, wait)
-		if w.Behind(now, 4*WindowFloor, 4*WindowFloor, first, time.Second) && now > 22*time.Second {
-			t.Fatalf("%v after the last queue, a burst is held back", now-20*time.Second)
-		}
-	}
-}
-
-func TestTrapAnOutageDoesNotPassForALongerWay(t *testing.T) {
-	w := NewWindow(0, 100*time.Millisecond)
-	w.Receipts(15*time.Second, 10, 11*time.Second)
-	if !w.Behind(19*time.Second, 10, 10, 4*time.Second, time.Second) {
-		t.Error("a chain goes on signing behind a bundle that has waited 4 s")
-	}
-}
-
-func TestTrapASampleThatHasMetTheUsualWaitShortensNoQueue(t *testing.T) {
-	const wait = 300 * time.Millisecond
-	w := NewWindow(0, 100*time.Millisecond)
-	for now := time.Duration(0); now <= 3*time.Second; now += 250 * time.Millisecond {
-		w.Receipts(now, 100, wait)
-	}
-	if !w.Behind(3*time.Second, WindowFloor, WindowFloor, 2*time.Second, 0) {
-		t.Fatal("a chain that is late is not held back")
-	}
-	if w.Behind(3*time.Second, 300, 300, 800*time.Millisecond, 0) {
-		t.Error("a chain is held back with fewer calls than get receipts within its limit")
-	}
-}
-
-func TestTrapAnOutageDoesNotPassForAQueue(t *testing.T) {
-	w := NewWindow(0, 100*time.Millisecond)
-	if !w.Behind(14*time.Second, 0, 10, 13*time.Second, time.Second) {
-		t.Fatal("a chain is not held back in an outage")
-	}
-	if w.Behind(15*time.Second, 2*WindowFloor, 2*WindowFloor, 500*time.Millisecond, time.Second) {
-		t.Error("a chain that is on time is held back after it")
 	}
 }

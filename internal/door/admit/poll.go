@@ -12,7 +12,7 @@ import (
 	"tidewater/protocol"
 )
 
-// wishLasts is how long a wish counts. An operator with none counts as wishing for no shedding.
+// wishLasts is how long a wish counts.
 const wishLasts = time.Second
 
 // Poll turns the levels that the operators wish for into one that all apply.
@@ -21,6 +21,7 @@ const wishLasts = time.Second
 // generous would decide what is ordered, and the rest would relay it late, which
 // costs more than admitting it. Each part of the level is the median wish, so f liars
 // cannot lower it even with the help of f slow operators, nor raise it past the honest.
+// Up to f that are dead or behind count as wishing for least, since the slowest of the rest then sets the pace.
 //
 // A Poll is safe for concurrent use.
 type Poll struct {
@@ -60,7 +61,10 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Leve
 		return agreed, nil
 	}
 	p.told = *own
-	var message []byte
+	message := []byte{0}
+	if own.Behind {
+		message[0] = 1
+	}
 	for _, part := range []float32{own.Usual, own.Rest, own.Advice} {
 		message = binary.BigEndian.AppendUint32(message, math.Float32bits(part))
 	}
@@ -71,8 +75,10 @@ func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
 	parts := make([]float32, len(p.wishes))
 	absent := 0
 	for i, w := range p.wishes {
-		if parts[i] = part(w.Level); now >= w.until {
-			parts[i], absent = part(open), absent+1
+		if parts[i] = part(open); now < w.until && (!w.Behind || w.Sheds()) {
+			parts[i] = part(w.Level)
+		} else {
+			absent++
 		}
 	}
 	slices.Sort(parts)
@@ -115,7 +121,7 @@ func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
 func ParseLevel(message []byte) (Level, error) {
 	r := protocol.NewReader(message)
 	part := func() float32 { return math.Float32frombits(r.Uint32()) }
-	l := Level{Usual: part(), Rest: part(), Advice: part(), Cutback: r.Cutback(), Salt: r.Uint64()}
+	l := Level{Behind: r.Flag(), Usual: part(), Rest: part(), Advice: part(), Cutback: r.Cutback(), Salt: r.Uint64()}
 	if err := r.Finish(); err != nil {
 		return open, fmt.Errorf("a level: %w", err)
 	}

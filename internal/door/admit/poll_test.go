@@ -22,6 +22,7 @@ func tell(t *testing.T, p *Poll, now time.Duration, level Level, operators ...in
 func TestLiarsAndAsManySlowOperatorsNeitherStartNorStopShedding(t *testing.T) {
 	p, half := NewPoll(21, 0), Level{Usual: 1, Rest: 0.5, Advice: 70}
 	tell(t, p, 0, Level{Advice: lightRate}, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	tell(t, p, 0, open, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
 	if level, _ := p.Agree(0, 0, open); level != open {
 		t.Fatalf("ten operators set the level to %+v", level)
 	}
@@ -32,6 +33,20 @@ func TestLiarsAndAsManySlowOperatorsNeitherStartNorStopShedding(t *testing.T) {
 	}
 	if level, _ := p.Agree(2*second, 0, half); level != open {
 		t.Fatal("wishes outlasted their authors")
+	}
+}
+
+func TestOperatorsThatAreDeadOrBehindDoNotOutvoteThoseThatSetThePace(t *testing.T) {
+	half, behind := Level{Usual: 1, Rest: 0.5, Advice: 70, Cutback: protocol.Cutback{Rest: 0.5}}, open
+	behind.Behind = true
+	for slow, want := range map[int]Level{5: open, 6: half} {
+		p := NewPoll(21, 0)
+		tell(t, p, 0, open, 6, 7, 8, 9, 10, 11, 12, 13, 14)
+		tell(t, p, 0, behind, 15, 16, 17) // and three are dead
+		tell(t, p, 0, half, []int{1, 2, 3, 4, 5, 6}[:slow]...)
+		if level, _ := p.Agree(0, 0, open); level != want {
+			t.Errorf("with %d slow operators the level is %+v", slow, level)
+		}
 	}
 }
 
@@ -77,8 +92,8 @@ func TestLiarsCannotKeepSaltsApart(t *testing.T) {
 }
 
 func FuzzHear(f *testing.F) {
-	f.Add(append([]byte{0x7f, 0xc0, 0, 0, 0, 0, 0, 0, 0x42}, make([]byte, 11)...))
-	f.Add(append([]byte{0, 0, 0, 0, 0xff, 0x80, 0, 0, 0x42}, make([]byte, 11)...))
+	f.Add(append([]byte{0, 0x7f, 0xc0, 0, 0, 0, 0, 0, 0, 0x42}, make([]byte, 19)...))
+	f.Add(append([]byte{1, 0, 0, 0, 0, 0xff, 0x80, 0, 0, 0x42}, make([]byte, 19)...))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		p := NewPoll(5, 0)
 		for from := range 5 {

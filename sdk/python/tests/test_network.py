@@ -160,7 +160,7 @@ class ProxiedTest(NetworkCase):
             proxy.to_client = without()
         self.assertTrue((await ticket)[0].reached_too_few)
 
-    async def test_a_refused_chain_is_sent_again_and_the_window_shuts(self) -> None:
+    async def test_a_refused_chain_is_sent_again_and_stops_growing(self) -> None:
         self.refuse_all()
         tickets = [sent(self.stream), sent(self.stream)]
         await eventually(lambda: all(len(it._flight.refusals) == 5 for it in tickets))

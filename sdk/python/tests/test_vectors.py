@@ -164,6 +164,7 @@ class VectorTest(TestCase):
             "Page": lambda got, want: ([entry for entry, _ in open_page(GENESIS, got, 1).entries], list(map(entry_of, want["entries"]))),
             "Refusals": lambda got, want: (got.items, [(unhex(item["ID"]), item["Code"]) for item in want["Items"]]),
             "Advice": lambda got, want: (round(got.rate, 3), round(want["Rate"] or inf, 3)),
+            "Cutback": lambda got, want: (got, frames.Cutback(want["Usual"], want["Rest"])),
             "Error": lambda got, want: (got.code, want["code"]),
         }
         for vector in VECTORS["server_frames"] + VECTORS["advised_frames"]:

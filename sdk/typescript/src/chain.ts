@@ -11,15 +11,14 @@ import type { Outcome, Parcel } from "./parcel.js";
 import type { Outlook } from "./restraint.js";
 import type { Sender } from "./sender.js";
 import type { Share } from "./throttle.js";
+import { WINDOW_FLOOR } from "./window.js";
 
 /** With a clock that is further off, calls would expire on the way, or could be held back for longer than their owner meant. */
 const MAX_SKEW_MS = 1000;
 /** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
 const LOOK_MS = 1;
-/** The agreed time passes a listed bundle by less than the first of these, and operators admit nothing once it trails by about the second. */
-const CYCLES_MS = 900, MAX_LAG_MS = 2000;
-/** Advice of under half an account's limit shows that operators shed much. */
-const DEEP_ADVICE = 10_000;
+/** Operators admit nothing once the agreed time trails by about so much. */
+const MAX_LAG_MS = 2000;
 /** The time in which a bundle's refusals have come. */
 export const REFUSALS_MS = 500;
 
@@ -31,18 +30,19 @@ export class Chain {
   #last: Parcel | undefined;
   /** One has died, and those that are open may follow it. */
   #broken = false;
-  /** Those whose last copy nearly all nodes have refused for load. */
+  /** Those whose last copy nearly all nodes have refused for load while they advised, and the first even if they did not. */
   readonly #missing = new Set<Parcel>();
+  #spurned: Parcel | undefined;
   /** Until when operators are taken to refuse all bundles. */
   #disabledUntil = 0;
-  /** When the overload last showed itself to be deep. */
-  #queuedAt = -Infinity;
+  /** When calls were last offered. */
+  #askedAt = 0;
   #linking: Promise<void> = Promise.resolve();
   #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number; lagMs: number } | undefined;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Sender, private readonly jumps: Jumps, readonly lifetimeMs: number) {}
 
-  /** Counts calls as open, or throws why none of them may be sent. `urgent` ones pass the window, the advice and a chain that is behind. */
+  /** Counts calls as open, or throws why none of them may be sent. `urgent` ones pass the advice and a chain that is behind. */
   admit(shares: readonly Share[], size: number, urgent: boolean): void {
     const { nodes, sender } = this, now = performance.now();
     if (nodes.closed) throw notSent("closed", "the client was closed");
@@ -55,15 +55,12 @@ export class Chain {
       throw notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
     }
     if (!urgent) {
-      const [first] = this.#open, { restraint, open } = sender;
-      const waitedMs = now - (first?.linkedAt ?? now);
-      // While operators shed a little and answer promptly, a refusal stops its own chain, and that is enough.
-      if (outlook.refusing || (outlook.overloaded && waitedMs > this.lifetimeMs / 2)) this.#queuedAt = now;
-      const queued = now - this.#queuedAt < this.lifetimeMs || outlook.advice < DEEP_ADVICE;
-      if (first && !restraint.ignoreAdvice && ((queued && restraint.behind(outlook, open, this.#calls, waitedMs, this.lifetimeMs / 2)) || this.#blocked(waitedMs, lagMs))) {
+      const [first] = this.#open, { restraint } = sender;
+      this.#askedAt = now;
+      if (first && !restraint.ignoreAdvice && this.#blocked(first, now - first.linkedAt, lagMs)) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
       }
-      if (!restraint.admits(outlook, open, shares, queued)) throw notSent("busy", "the network is overloaded or stalled; try again later");
+      if (!restraint.admits(outlook, shares, first !== undefined)) throw notSent("busy", "the network is overloaded or stalled; try again later");
     }
     sender.reserve(shares.length, size);
   }
@@ -100,17 +97,19 @@ export class Chain {
 
   /** Notes that nearly all nodes have refused the last copy of a bundle for load. */
   noteHole(parcel: Parcel): void {
-    if (this.#open.has(parcel)) this.#missing.add(parcel);
+    if (this.leads(parcel)) this.#spurned = parcel;
+    if (this.#open.has(parcel) && this.nodes.shedding()) this.#missing.add(parcel);
   }
 
   /**
    * Returns the bundles to send again, if this is the first that is missing and the last has had time to be refused too. Each such try draws a new lot.
    * A chain that goes on growing would be sent many times over, and so would a crowd's.
    */
-  mend(parcel: Parcel): Parcel[] {
+  mend(parcel: Parcel, sentAt: number): Parcel[] {
     const missing = this.#missing, last = this.#last;
     if (!missing.has(parcel) || (parcel.before && missing.has(parcel.before)) || !this.nodes.pace.busy || this.sender.restraint.ignoreAdvice) return [];
     if (last && !missing.has(last) && performance.now() - last.linkedAt < REFUSALS_MS) return [];
+    if (parcel === last && this.#askedAt <= sentAt) return []; // It holds nothing up.
     const again = [...missing];
     missing.clear();
     return again;
@@ -141,9 +140,10 @@ export class Chain {
   }
 
   /** It waits for a bundle that is not listed: that has died or is refused, or the agreed time has long passed it, or stands still. */
-  #blocked(waitedMs: number, lagMs: number): boolean {
+  #blocked(first: Parcel, waitedMs: number, lagMs: number): boolean {
     const { lifetimeMs, nodes } = this;
-    return this.#broken || (this.#missing.size > 0 && nodes.pace.busy) || waitedMs - lagMs > Math.max(lifetimeMs / 3, CYCLES_MS) || waitedMs > lifetimeMs + MAX_LAG_MS;
+    const refused = (this.#missing.size > 0 && nodes.pace.busy) || (this.#calls >= WINDOW_FLOOR && first === this.#spurned);
+    return this.#broken || refused || waitedMs - lagMs > Math.max(lifetimeMs / 3, 3 * nodes.genesis.deadlineMs) || waitedMs > lifetimeMs + MAX_LAG_MS;
   }
 
   #link(parcel: Parcel): void {

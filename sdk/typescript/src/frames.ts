@@ -13,7 +13,7 @@ export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4, SUBMIT_BUNDLE = 5;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, CUTBACK = 142;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -39,6 +39,7 @@ export type NodeFrame =
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
   | { kind: "never"; statement: NeverStatement }
   | { kind: "advice"; rate: number }
+  | { kind: "cutback"; usual: number; rest: number }
   | { kind: "doors"; urls: string[] }
   | { kind: "moved"; epoch: number }
   /** Of a later version. */
@@ -122,6 +123,11 @@ export class Decoder {
         const rate = reader.float32();
         if (!(rate >= 0)) throw new TidewaterError("malformed", "an advised rate is negative or not a number");
         return { kind: "advice", rate };
+      }
+      case CUTBACK: {
+        const usual = reader.float32(), rest = reader.float32();
+        if (!(Math.min(usual, rest) >= 0 && Math.max(usual, rest) <= 1)) throw new TidewaterError("malformed", "a cutback must be from 0 to 1");
+        return { kind: "cutback", usual, rest };
       }
       case ERROR:
         return { kind: "error", code: nodeCode(reader.number(1)), message: new TextDecoder().decode(reader.bytes(reader.remaining)) };

@@ -34,6 +34,8 @@ export class Genesis {
   readonly maxPayload: number;
   /** @internal */
   readonly tickMs: number;
+  /** The longest that a cycle can make a call wait. */
+  readonly deadlineMs: number;
   /** @internal */
   readonly networkBytes: Uint8Array;
   /** @internal By term. */
@@ -58,6 +60,7 @@ export class Genesis {
     this.maxExpiryMs = params.maxExpiry;
     this.maxPayload = params.maxPayload;
     this.tickMs = params.tick;
+    this.deadlineMs = params.deadline;
     this.networkBytes = hash(
       tag("net"), counted(this.name), unsigned(this.epoch, 8), unsigned(count, 1),
       ...this.operators.flatMap(({ name, key }) => [counted(name), fromHex(key)]),

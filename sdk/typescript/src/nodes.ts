@@ -5,6 +5,7 @@ import type { ClientFrame, Head, NodeFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
+import { type Cutback, NO_CUTBACK } from "./throttle.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -53,6 +54,7 @@ export class Link {
   heardAt = 0;
   /** The transactions a second that it asks of each account, on this connection. */
   advice = Infinity;
+  cutback = NO_CUTBACK;
   /** The node's clock less this machine's. */
   clockOffsetMs = 0;
   /** When its Heads last began to say that it is ready. */
@@ -194,7 +196,7 @@ export interface Listener {
 
 function forget(link: Link, listener: Listener): void {
   link.connection = link.head = undefined;
-  link.advice = Infinity;
+  [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
   listener.lost(link);
 }
 
@@ -309,7 +311,17 @@ export class Nodes {
    * cannot hold the client back. Relays come with no such bound, and must all agree.
    */
   advice(): number {
-    const rates = this.links.filter(({ speaking }) => speaking).map(({ advised }) => advised).sort((a, b) => a - b || 0);
+    return this.#advised(({ advised }) => advised);
+  }
+
+  /** What the nodes ask of the client's chains. */
+  cutback(): Cutback {
+    const part = (name: keyof Cutback) => Math.max(-this.#advised((link) => link.advising ? -link.cutback[name] : 0), 0);
+    return { usual: part("usual"), rest: part("rest") };
+  }
+
+  #advised(limit: (link: Link) => number): number {
+    const rates = this.links.filter(({ speaking }) => speaking).map(limit).sort((a, b) => a - b || 0);
     return rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
   }
 
@@ -398,6 +410,8 @@ export class Nodes {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {
         link.doors.relist(frame.urls);
+      } else if (frame.kind === "cutback") {
+        link.cutback = frame;
       } else if (frame.kind === "advice") {
         [link.advice, link.heardAt] = [frame.rate || Infinity, performance.now()];
       } else {

@@ -2,8 +2,7 @@
 import { Budget } from "./budget.js";
 import type { Flight, Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
-import { widelyRefused } from "./releases.js";
-import { lotOf, type Share, shareOf, Throttle } from "./throttle.js";
+import { type Cutback, lotOf, type Share, shareOf, Throttle } from "./throttle.js";
 import { CallWindow, WINDOW_FLOOR } from "./window.js";
 
 /** How many transactions may be sent again before the budget has earned them. It is small, so that a stalled network is not sent its whole backlog twice. */
@@ -22,9 +21,7 @@ export interface Outlook {
   jammed: boolean;
   cutOff: boolean;
   advice: number;
-  /** Operators say that they are. Liars and a change of leader make calls wait too, but holding back would then help nobody. */
-  overloaded: boolean;
-  refusing: boolean;
+  cutback: Cutback;
   /** The open calls that the window does not count, and the wait of the oldest that it does. */
   aside: number;
   waitedMs: number;
@@ -48,8 +45,7 @@ export class Restraint {
   outlook(): Outlook {
     const { nodes } = this;
     const cutOff = nodes.regrouping() || nodes.links.every(({ connection }) => !connection);
-    const { overloaded, refusing } = this.#window;
-    return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), refusing, overloaded: overloaded || nodes.shedding(), ...this.#queue() };
+    return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), cutback: nodes.cutback(), ...this.#queue() };
   }
 
   /** Returns what is not to be sent of a new flight of transactions, while `open` other calls await an outcome. */
@@ -59,16 +55,12 @@ export class Restraint {
     return [...flight.pending].filter(({ id, transaction }) => transaction && !this.#passes(outlook, room, now, lotOf(id), [shareOf(transaction)]));
   }
 
-  /** Reports whether to send a stream's calls, all or none. The window holds only a `queued` one. */
-  admits(outlook: Outlook, open: number, shares: readonly Share[], queued: boolean): boolean {
-    if (this.ignoreAdvice) return true;
-    const room = !outlook.jammed && (this.#withinWindow(outlook, open, shares.length) || !queued);
-    return this.#passes(outlook, room, Math.floor(performance.now()), Math.random(), shares);
-  }
-
-  /** See `CallWindow.behind`. */
-  behind({ aside }: Outlook, open: number, own: number, firstMs: number, slackMs: number): boolean {
-    return this.#window.behind(performance.now(), open - aside, own, firstMs, slackMs);
+  /** Reports whether to send a stream's calls, all or none. Liars and a change of leader make calls wait too, so only the operators' word counts. */
+  admits({ jammed, advice, cutback }: Outlook, shares: readonly Share[], chained: boolean): boolean {
+    const now = Math.floor(performance.now()), throttle = this.#throttle;
+    // A lone call of a quiet client is left to the doors. Its refusal holds nothing up, and the client may not hear when a cutback ends.
+    const lone = !chained && !this.nodes.pace.busy;
+    return this.ignoreAdvice || (!jammed && (lone || !throttle.cutsBack(now, cutback, Math.random(), shares)) && throttle.pass(now, advice, Math.random(), shares));
   }
 
   /**
@@ -111,10 +103,9 @@ export class Restraint {
   /** Notes a refusal as busy. A transaction counts once, when more nodes have said so than can lie. */
   busy(pending: Pending): void {
     const { genesis, links } = this.nodes, codes = [...pending.refusals?.values() ?? []];
-    if (pending.busy || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
-    if (pending.flight.bundle && !widelyRefused(this.nodes, pending)) return; // The others will have it ordered.
+    if (pending.busy || pending.flight.bundle || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
     pending.busy = true;
-    this.#window.busy(performance.now(), pending.flight.bundle?.parcel.count);
+    this.#window.busy(performance.now());
   }
 
   /** Notes that a flight's replay is widely refused, and is to be sent again. */

@@ -283,7 +283,7 @@ export class Sender implements Listener, Swept {
     if (flight.looked.delete(link) && (link.advising || !this.outbox.ask(flight, link, flight.bundle !== undefined))) flight.watchers.delete(link);
     const vouched = [...refusals?.values() ?? []].filter((other) => other === code).length > this.nodes.faulty;
     if (vouched && !isFinal(code) && !cannotKnow(code)) chain.refused(parcel, code);
-    if (parcel.shed && this.nodes.shedding() && widelyRefused(this.nodes, pending)) chain.noteHole(parcel);
+    if (parcel.shed && widelyRefused(this.nodes, pending)) chain.noteHole(parcel);
   }
 
   #forget(pending: Pending): void {

@@ -153,7 +153,7 @@ export class Sweep {
    */
   #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
     const needed = chain.needs(parcel), rested = age > SWEEP_MS * 2 ** (attempts - 1);
-    if (rested) for (const missing of chain.mend(parcel)) this.#mended.add(missing);
+    if (rested) for (const missing of chain.mend(parcel, performance.now() - age)) this.#mended.add(missing);
     if (this.#mended.has(parcel)) return true;
     if (parcel.refusal === "not_enabled") return false;
     if (pending && widelyRefused(this.nodes, pending)) return rested && (!parcel.shed || parcel.alone !== undefined || (needed && !this.#shedding));

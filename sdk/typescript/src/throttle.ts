@@ -24,6 +24,14 @@ export interface Share {
   readonly weight: number;
 }
 
+/** The part of a stream's calls that nodes ask it not to sign: of those within their account's usual rate, and of the rest. */
+export interface Cutback {
+  readonly usual: number;
+  readonly rest: number;
+}
+
+export const NO_CUTBACK: Cutback = { usual: 0, rest: 0 };
+
 const weigh = (bytes: number) => Math.max(bytes / UNIT_BYTES, 1);
 
 export const shareOf = ({ account, bytes }: Transaction): Share => ({ account: toHex(account), weight: weigh(bytes.length) });
@@ -34,7 +42,7 @@ export const shareOfCall = ({ account, payload }: CheckedCall): Share => ({ acco
 export class Throttle {
   /** Stops the learning, as advice does. */
   overloaded = false;
-  /** Like `#paid`, for what `steady` was asked about. */
+  /** Like `#paid`, at the usual rate alone. */
   readonly #offered = new Map<string, number>();
   /** By when each account will have earned what it sent. */
   readonly #paid = new Map<string, number>();
@@ -72,12 +80,23 @@ export class Throttle {
   }
 
   /** Reports whether a transaction's account offers no more than its usual rate. In an overload, call it for every transaction, sent or not. */
-  steady(now: number, { account, weight }: Share): boolean {
+  steady(now: number, share: Share): boolean {
+    return this.#withinUsual(now, share, true);
+  }
+
+  /** Reports whether a cutback holds back calls that go together. They have the mean of their parts, and one lot, as in `pass`. */
+  cutsBack(now: number, { usual, rest }: Cutback, lot: number, shares: readonly Share[]): boolean {
+    if (usual + rest === 0) return false;
+    return shares.reduce((sum, share) => sum + share.weight * ((this.#withinUsual(now, share, false) ? usual : rest) - lot), 0) > 0;
+  }
+
+  /** Takes a share from its account's usual rate, and reports whether that had any left. With `debt`, it takes it even if not. */
+  #withinUsual(now: number, { account, weight }: Share, debt: boolean): boolean {
     const sent = this.#sent.get(account) ?? 0;
     if (sent < LEAST_SENT || this.#coveredMs < 1000) return false; // A new client's first burst is no rate.
     const costMs = weight * 1000 / this.#usual(sent), slackMs = BURST_MS + Math.min(CHANCE_CALLS * costMs, 1000);
     const aheadMs = Math.max((this.#offered.get(account) ?? now) - now, 0);
-    this.#offered.set(account, now + Math.min(aheadMs, 2 * slackMs) + costMs);
+    if (debt || aheadMs <= slackMs) this.#offered.set(account, now + Math.min(aheadMs, 2 * slackMs) + costMs);
     return aheadMs <= slackMs;
   }
 

@@ -7,8 +7,6 @@ export const WINDOW_FLOOR = 64;
 const LAG_LIMIT_MS = 500;
 /** A client is to blame for an overload if it offers more than usual, or gets more refusals than this for each receipt. */
 const MANY_REFUSALS = 0.25;
-/** It floods if it offers more than usual, and so many times what gets receipts. */
-const FLOOD_FACTOR = 2;
 
 /** Measures the rate of a client's calls, sent or not. */
 class Offer {
@@ -30,15 +28,10 @@ class Offer {
   get surging(): boolean {
     return this.#lately > HEADROOM * 1000 * this.#calm / Math.max(this.#coveredMs, MEMORY_MS / 4);
   }
-
-  /** Whether it is surging, and offers more than so many calls a second. */
-  exceeds(perSecond: number): boolean {
-    return this.surging && this.#lately > perSecond;
-  }
 }
 
 /**
- * Bounds a client's open calls in an overload, to as many as lately got receipts in one horizon: its usual wait and a limit on lag.
+ * Bounds a client's open calls of format 1 in an overload, to as many as lately got receipts in one horizon: its usual wait and a limit on lag.
  * That holds while operators say busy and the client is to blame. Any other has room for two horizons, and loses nothing
  * until its calls have been too many for one and the oldest has waited for two.
  * Times are milliseconds on one monotonic clock.
@@ -47,9 +40,8 @@ export class CallWindow {
   readonly #lagMs: number;
   /** The shortest recent wait. */
   #usualMs: number;
-  /** The shortest and the longest wait since `#sampledAt`. */
+  /** The shortest wait since `#sampledAt`. */
   #leastMs = Infinity;
-  #mostMs = 0;
   #sampledAt: number;
   #receiptAt = -Infinity;
   /** Receipts a millisecond, and refusals as busy. */
@@ -65,9 +57,6 @@ export class CallWindow {
   #roomyAt: number;
   #fullAt = 0;
   #queuedAt = 0;
-  /** Until when a chain is taken to have a queue, and whether one has been held back since `#sampledAt`. */
-  #waryUntil = 0;
-  #held = false;
 
   constructor(now: number, tickMs: number) {
     this.#lagMs = LAG_LIMIT_MS + 2 * tickMs;
@@ -84,11 +73,6 @@ export class CallWindow {
   /** Whether operators have lately said busy, and the window has been full since. */
   get overloaded(): boolean {
     return this.#overloaded;
-  }
-
-  /** Operators have lately refused over one call for ten receipts. */
-  get refusing(): boolean {
-    return this.overloaded && 10 * this.#refused > this.#rate;
   }
 
   get #blamed(): boolean {
@@ -115,44 +99,23 @@ export class CallWindow {
     return !this.#stalled && !this.#blamed;
   }
 
-  /**
-   * Reports whether a new call of a chain would wait longer than usual by over `slackMs`, while `open` calls await an outcome,
-   * `own` of them are the chain's, and its first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
-   * Once it has, the calls may be no more than lately got receipts in that time. A short chain that is on time is in no queue.
-   */
-  behind(now: number, open: number, own: number, firstMs: number, slackMs: number): boolean {
-    const limitMs = this.#usualMs + Math.max(this.#lagMs, slackMs), horizon = this.#horizonMs;
-    if (firstMs > Math.max(limitMs, 4 * horizon)) return true; // That is an outage, which says nothing of a queue after it.
-    const queued = firstMs > this.#usualMs + this.#lagMs / 2;
-    if (queued) this.#waryUntil = now + horizon;
-    // A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
-    // A sample that has met the usual wait needs no such test, unless its client floods.
-    const flooding = this.#offer.exceeds(FLOOD_FACTOR * this.#rate * 1000);
-    const targetMs = this.#held && (flooding || (queued && this.#leastMs > this.#usualMs)) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
-    const behind = firstMs > limitMs || (now < this.#waryUntil && (queued || own >= WINDOW_FLOOR) && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
-    this.#held ||= behind;
-    // Holding back hides the queue of a client that floods. Any other must not stay wary of its own chance bursts.
-    if (behind && flooding) this.#waryUntil = now + horizon;
-    return behind;
-  }
-
   /** Notes that calls got their receipts. */
   receipt(now: number, waitMs: number, calls = 1): void {
     // The first receipts after an outage are all late, and say nothing of the way. So they begin a sample, and end none.
     if (now - Math.max(this.#receiptAt, this.#sampledAt) > 4 * this.#horizonMs) this.#sampledAt = now;
     this.#receiptAt = now;
     this.#count(now, calls, 0);
-    [this.#leastMs, this.#mostMs, this.#usualMs] = [Math.min(this.#leastMs, waitMs), Math.max(this.#mostMs, waitMs), Math.min(this.#usualMs, waitMs)];
+    [this.#leastMs, this.#usualMs] = [Math.min(this.#leastMs, waitMs), Math.min(this.#usualMs, waitMs)];
     if (now - this.#sampledAt < 4 * this.#horizonMs) return;
     // A full window keeps waits near its reach, which must not pass for usual. If all are beyond it, the way has grown longer.
-    const calm = !this.#stalled && !this.#overloaded && (!this.#held || this.#mostMs - this.#leastMs < this.#lagMs / 2);
+    const calm = !this.#stalled && !this.#overloaded;
     if (calm || this.#leastMs > this.#reachMs) this.#usualMs = this.#leastMs;
-    [this.#leastMs, this.#mostMs, this.#sampledAt, this.#held] = [Infinity, 0, now, false];
+    [this.#leastMs, this.#sampledAt] = [Infinity, now];
   }
 
-  /** Notes that more operators than can lie refused calls as busy. */
-  busy(now: number, calls = 1): void {
-    this.#count(now, 0, calls);
+  /** Notes that more operators than can lie refused a call as busy. */
+  busy(now: number): void {
+    this.#count(now, 0, 1);
     [this.#overloaded, this.#fullAt, this.#queuedAt] = [true, now, now];
   }
 

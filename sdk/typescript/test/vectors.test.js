@@ -144,6 +144,7 @@ test("a node's frames", async () => {
     },
     Refusals: (frame, want) => assert.deepEqual(frame.refusals, want.Items.map(({ ID, Code }) => ({ id: ID, code: Code }))),
     Advice: (frame, want) => assert.deepEqual(frame, { kind: "advice", rate: Math.fround(want.Rate) }),
+    Cutback: (frame, want) => assert.deepEqual(frame, { kind: "cutback", usual: want.Usual, rest: want.Rest }),
     Error: (frame, want) => assert.deepEqual(frame, { kind: "error", ...want }),
   };
   for (const { kind, bytes, fields } of [...vectors.server_frames, ...vectors.advised_frames]) await checks[kind](decode(fromHex(bytes)), fields);

@@ -3,9 +3,10 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Budget } from "../dist/budget.js";
-import { CallWindow, WINDOW_FLOOR } from "../dist/window.js";
+import { Throttle } from "../dist/throttle.js";
+import { CallWindow } from "../dist/window.js";
 
-const { windows, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/window.json", import.meta.url), "utf8"));
+const { windows, cutbacks, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/window.json", import.meta.url), "utf8"));
 const STEP_MS = 10;
 
 /** Runs a client against a network that is one queue, and returns what became of each second's calls. */
@@ -44,36 +45,19 @@ for (const scenario of windows) {
   });
 }
 
-test("trap: a chain is held to its rate once it has shown a queue, and stops being wary when that is gone", () => {
-  const window = new CallWindow(0, 100), heldAt = [];
-  for (let now = 0; now < 30_000; now += 250) {
-    window.admit(now, 10, 0, 0);
-    window.receipt(now, 300, 10);
-    if (window.behind(now, 2 * WINDOW_FLOOR, 2 * WINDOW_FLOOR, now === 20_000 ? 2000 : 300, 1000)) heldAt.push(now);
-  }
-  assert.deepEqual(heldAt, [20_000, 20_250, 20_500, 20_750]);
-});
-
-test("trap: a chain whose rate has only risen stops being wary too", () => {
-  const window = new CallWindow(0, 100), heldAt = [];
-  for (let now = 0; now < 26_000; now += 250) {
-    const calls = now < 18_000 ? 10 : 30;
-    window.admit(now, calls, 0, 0);
-    window.receipt(now, 300, calls);
-    if (window.behind(now, 4 * WINDOW_FLOOR, 4 * WINDOW_FLOOR, now === 20_000 ? 2000 : 300, 1000)) heldAt.push(now);
-  }
-  assert.deepEqual(heldAt, [20_000, 20_250, 20_500, 20_750]);
-});
-
-test("a chain that is behind holds back no light chain of its client", () => {
-  const window = new CallWindow(0, 100), open = 2 * WINDOW_FLOOR;
-  for (let now = 0; now < 20_000; now += 250) {
-    window.admit(now, 10, 0, 0);
-    window.receipt(now, 300, 10);
-  }
-  const behind = (own, firstMs) => window.behind(20_000, open, own, firstMs, 1000);
-  assert.deepEqual([behind(open, 2000), behind(open, 300), behind(3, 900), behind(3, 300)], [true, true, true, false]);
-});
+for (const { name, before, during, usual, rest, sent } of cutbacks) {
+  test(`the cutback: ${name}`, () => {
+    const throttle = new Throttle(), call = [{ account: "", weight: 1 }];
+    let lot = 0, passed = 0;
+    for (let now = 0; now < 10_000; now++) if (now * before % 1000 < before) throttle.pass(now, Infinity, 0, call);
+    for (let now = 10_000; now < 20_000; now++) {
+      if (now * during % 1000 >= during) continue;
+      lot = (lot + 0x9e3779b9) % 2 ** 32;
+      if (!throttle.cutsBack(now, { usual, rest }, lot / 2 ** 32, call) && throttle.pass(now, 20_000, 0, call)) passed++;
+    }
+    assert.equal(passed, sent);
+  });
+}
 
 for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
   test(`the budget: ${name}`, () => {
@@ -86,16 +70,3 @@ for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
     assert.equal(paid, spent);
   });
 }
-
-test("trap: a sample that has met the usual wait shortens no queue", () => {
-  const window = new CallWindow(0, 100);
-  for (let now = 0; now <= 3000; now += 250) window.receipt(now, 300, 100);
-  assert.ok(window.behind(3000, WINDOW_FLOOR, WINDOW_FLOOR, 2000, 0));
-  assert.ok(!window.behind(3000, 300, 300, 800, 0));
-});
-
-test("trap: an outage does not pass for a queue", () => {
-  const window = new CallWindow(0, 100);
-  assert.ok(window.behind(14_000, 0, 10, 13_000, 1000));
-  assert.ok(!window.behind(15_000, 2 * WINDOW_FLOOR, 2 * WINDOW_FLOOR, 500, 1000));
-});

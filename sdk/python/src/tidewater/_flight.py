@@ -28,7 +28,6 @@ class Flight:
         self.late = False  # others have been asked since
         self.refusals: dict[Link, str] = {}  # of the last copy
         self.refusal: str | None = None  # the last that more nodes gave than can lie
-        self.counted_busy = False
         self.statements: dict[int, Statement] = {}  # the latest of each operator
         self.sought_at, self.seekings = -inf, 0  # when nodes were last asked for statements, and how often
         self.passed_at = inf  # since when a running network is known to be past the expiry
@@ -85,7 +84,7 @@ class Chain:
         self.calls = 0
         self.last: Flight | None = None
         self.broken = False
-        self.queued_at = -inf  # when the overload last showed itself to be deep
+        self.asked_at = -inf  # when calls were last offered
         self.missing: set[Flight] = set()  # those whose last copy nearly all nodes have refused for load
 
     @property

@@ -29,6 +29,7 @@ class Kind(IntEnum):
     BUNDLE_RECEIPTS = 138
     BUNDLE_PAGE = 139
     NEVER = 140
+    CUTBACK = 142
     CAUGHT_UP = 141
 
 
@@ -62,6 +63,14 @@ class Refusals:
 
 
 @dataclass
+class Cutback:
+    """The part of its calls that a stream should not sign: of those within their account's usual rate, and of the rest."""
+
+    usual: float = 0
+    rest: float = 0
+
+
+@dataclass
 class Advice:
     rate: float
 
@@ -76,7 +85,7 @@ class Moved:
     epoch: int
 
 
-Frame = Hello | Head | Proof | Refusals | Advice | DoorList | Moved | Statement | TidewaterError | None
+Frame = Hello | Head | Proof | Refusals | Advice | Cutback | DoorList | Moved | Statement | TidewaterError | None
 
 
 def submit_frame(bundle: bytes, receipts: bool) -> bytes:
@@ -124,6 +133,11 @@ class Decoder:
                 if not 0 <= rate < inf:
                     raise malformed(f"advice of {rate}")
                 return Advice(rate or inf)
+            case Kind.CUTBACK:
+                parts = struct.unpack(">ff", reader.take(8))
+                if not all(0 <= part <= 1 for part in parts):
+                    raise malformed(f"a cutback of {parts}")
+                return Cutback(*parts)
             case Kind.DOORS:
                 return DoorList(reader.items(lambda: reader.take(reader.number(4)).decode(errors="replace")))
             case Kind.MOVED:

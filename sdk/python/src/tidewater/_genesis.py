@@ -49,6 +49,7 @@ class Genesis:
         self.epoch = file.get("epoch", 0).whole()
         self.faulty, self.quorum = (count - 1) // 4, 2 * count // 3 + 1
         self.tick_ms, self.max_expiry_ms, self.max_payload = params["tick_ms"], params["max_expiry_ms"], params["max_payload"]
+        self.deadline_ms = params["deadline_ms"]
         self.network = digest(
             tag("net") + counted(self.name) + self.epoch.to_bytes(8) + count.to_bytes(1),
             *(counted(item.get("name", "").text()) + item["key"].hex() for item in operators),

@@ -10,7 +10,7 @@ from typing import Protocol
 from ._clock import stopwatch
 from ._doors import Connection, Doors
 from ._errors import TidewaterError
-from ._frames import MAX_ITEMS, Advice, DoorList, Frame, Head, watch_frame
+from ._frames import MAX_ITEMS, Advice, Cutback, DoorList, Frame, Head, watch_frame
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -62,7 +62,7 @@ class Link:
         self.problem = "no answer"  # why the last connection ended
         self.asks: dict[bytes, None] = {}  # the IDs of the next Watch
         self.wake = asyncio.Event()  # there may be something to write
-        self._advice = inf
+        self._advice, self.cutback = inf, Cutback()
         self._heard_at = self._probed_at = self._paused_at = 0.0
         self._doubted_at: float | None = None
         self._penalty_ms = _FIRST_PENALTY_MS
@@ -169,7 +169,7 @@ class Link:
         finally:
             lived_ms, patience_ms = stopwatch() - began, self._patience_ms
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
-            self.head, self._cut, self._advice = None, None, inf
+            self.head, self._cut, self._advice, self.cutback = None, None, inf, Cutback()
             self.asks.clear()
             self._end_silence()
             self.doors.fail()
@@ -192,6 +192,8 @@ class Link:
                 self.head, self._heard_at = frame, now
             case Advice(rate):
                 self._advice, self._heard_at = rate, now
+            case Cutback():
+                self.cutback = frame
             case DoorList(urls):
                 self.doors.learn(urls)
 

@@ -12,6 +12,7 @@ from ._bytes import T
 from ._clock import stopwatch
 from ._doors import Doors, parse_url
 from ._errors import TidewaterError, bad_proof
+from ._frames import Cutback
 from ._genesis import Genesis
 from ._link import Link, Pace
 
@@ -67,6 +68,12 @@ class Nodes:
         if rates[0] < inf and self.pace.busy:
             self.refresh()
         return rates[self.faulty]
+
+    def cutback(self) -> Cutback:
+        """Returns what f+1 ask of the client's chains."""
+        now = stopwatch()
+        asked = [link.cutback if link.advice(now) < inf else Cutback() for link in self.links]
+        return Cutback(sorted(it.usual for it in asked)[-1 - self.faulty], sorted(it.rest for it in asked)[-1 - self.faulty])
 
     def clock_ms(self) -> float:
         """Returns Unix milliseconds by the operators' median clock, or by this machine's while liars could hold the median."""

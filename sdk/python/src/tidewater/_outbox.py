@@ -4,12 +4,12 @@ from collections import OrderedDict
 from collections.abc import Iterable
 from heapq import heappop, heappush
 
+from ._budget import Budget
 from ._clock import stopwatch
 from ._flight import Flight
 from ._frames import submit_frame
 from ._link import Link
 from ._nodes import Nodes
-from ._window import Budget
 
 WATCHERS = 2  # operators that are asked for the receipts at first
 # A loaded door stops reading a connection that watches too many IDs. These are half what it allows each millisecond, and at once.

@@ -1,38 +1,35 @@
 """Keeps a client from adding to an overload: by new calls, by further copies, or by asking further nodes for receipts."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from math import inf
 from random import random
 
+from ._budget import Budget
 from ._clock import stopwatch
 from ._errors import NotSentError
 from ._flight import Chain, Flight
+from ._frames import Cutback
 from ._link import ADVICE_LIFE_MS
 from ._nodes import Nodes
 from ._throttle import Share, Throttle
-from ._window import FLOOR, Budget, Window
 
 MAX_OPEN_CALLS, _MAX_OPEN_BYTES = 100_000, 256 << 20
 _RESEND_CREDIT = 100  # small, so that a stalled network is not sent its whole backlog twice
-_SCOUT_MS = 1000  # a full window still lets a call out so often, and its receipt shows that the older ones are in no queue
-_STANDSTILL_MS = 3000  # once the oldest call has waited so long, steady accounts are held back too
-# The agreed time passes a listed bundle by less than the first of these, and operators admit nothing once it trails by about the second.
-_CYCLES_MS, MAX_LAG_MS = 900, 2000
-_DEEP_ADVICE = 10_000  # advice of under half an account's limit shows that operators shed much
+_FEW_CALLS = 64
+MAX_LAG_MS = 2000  # operators admit nothing once the agreed time trails by about so much
 _LOOK_MS = 1  # calls that are made together share one look at the nodes
 
 
 class Restraint:
-    def __init__(self, nodes: Nodes, flights: Mapping[int, Flight]) -> None:
-        self._nodes, self._flights = nodes, flights
-        self._window, self._throttle = Window(stopwatch(), nodes.genesis.tick_ms), Throttle(stopwatch())
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes, self._throttle = nodes, Throttle(stopwatch())
         self._resends, self._watches = Budget(), Budget()
         self.calls = self.size = 0  # of all that is admitted and has no outcome
-        self._answered_at = self._admitted_at = self._disabled_until = self._lag_ms = 0.0
-        self._looked_at, self._connected, self._advice, self._aside, self._waited_ms = -inf, False, inf, 0, 0.0
+        self._disabled_until = self._lag_ms = 0.0
+        self._looked_at, self._connected, self._advice, self._cutback = -inf, False, inf, Cutback()
 
     def admit(self, chain: Chain, shares: Sequence[Share], size: int, urgent: bool) -> None:
-        """Counts calls as open, or raises why none may be sent. Urgent ones pass the window, the advice and a chain that is behind."""
+        """Counts calls as open, or raises why none may be sent. Urgent ones pass the advice and a chain that is behind."""
         now = stopwatch()
         if now - self._looked_at >= _LOOK_MS:
             self._look(now)
@@ -43,13 +40,13 @@ class Restraint:
         if now < self._disabled_until:
             raise NotSentError("not_enabled", "the network does not take bundles yet")
         if not urgent:
-            first, open = chain.first, self.calls - self._aside
-            waited_ms = now - first.made_at if first else 0
-            queued = self._queued(now, chain, waited_ms)
-            behind = first and queued and self._window.behind(now, open, chain.calls, waited_ms, chain.lifetime_ms / 2)
-            if behind or (first and self._blocked(chain, waited_ms)):
+            chain.asked_at = now
+            if chain.first and self._blocked(chain, chain.first, now):
                 raise NotSentError("busy", "earlier calls of the stream are overdue, and new ones would expire behind them")
-            if not self._passes(now, open, shares, queued):
+            # A lone call of a quiet client is left to the doors. Its refusal holds nothing up.
+            lone = not chain.first and not self._nodes.pace.busy
+            cut = not lone and self._throttle.cuts_back(now, self._cutback, random(), shares)
+            if cut or not self._throttle.passes(now, self._advice, random(), shares):
                 raise NotSentError("busy", "the network is overloaded or stalled; try again later")
         self.calls += len(shares)
         self.size += size
@@ -59,31 +56,21 @@ class Restraint:
         return (flight.chain is not None and flight is flight.chain.first) or self._resends.take(stopwatch(), flight.calls, _RESEND_CREDIT)
 
     def pay_watches(self, count: int) -> bool:
-        return self._watches.take(stopwatch(), count, max(self.calls, FLOOR))
+        return self._watches.take(stopwatch(), count, max(self.calls, _FEW_CALLS))
 
     def receipt(self, flight: Flight) -> None:
-        now = stopwatch()
-        self._window.receipt(now, now - flight.made_at, flight.calls)
-        self._answered_at = max(self._answered_at, flight.made_at)
         self._resends.earn(flight.calls)
         self._watches.earn(flight.calls)
-
-    def busy(self, flight: Flight) -> None:
-        self._window.busy(stopwatch(), flight.calls)
 
     def disable(self) -> None:
         self._disabled_until = stopwatch() + ADVICE_LIFE_MS
 
-    def _queued(self, now: float, chain: Chain, waited_ms: float) -> bool:
-        """The overload is deep. In a slight one a refusal stops its own chain, and that is enough. Without one, holding back helps nobody."""
-        if self._window.refusing or ((self._window.overloaded or self._advice < inf) and waited_ms > chain.lifetime_ms / 2):
-            chain.queued_at = now
-        return now - chain.queued_at < chain.lifetime_ms or self._advice < _DEEP_ADVICE
-
-    def _blocked(self, chain: Chain, waited_ms: float) -> bool:
+    def _blocked(self, chain: Chain, first: Flight, now: float) -> bool:
         """It waits for a bundle that is not listed, or for a network that stands still."""
-        unlisted = waited_ms - self._lag_ms > max(chain.lifetime_ms / 3, _CYCLES_MS) or waited_ms > chain.lifetime_ms + MAX_LAG_MS
-        return unlisted or chain.broken or (bool(chain.missing) and self._nodes.pace.busy)
+        nodes, waited_ms = self._nodes, now - first.made_at
+        spurned = chain.calls >= _FEW_CALLS and first.shed and nodes.nearly_all(len(first.refusals))
+        unlisted = waited_ms - self._lag_ms > max(chain.lifetime_ms / 3, 3 * nodes.genesis.deadline_ms) or waited_ms > chain.lifetime_ms + MAX_LAG_MS
+        return unlisted or spurned or chain.broken or (bool(chain.missing) and nodes.pace.busy)
 
     def _look(self, now: float) -> None:
         nodes, clock = self._nodes, self._nodes.clock_ms()
@@ -91,20 +78,5 @@ class Restraint:
             if not link.ready and not (link.head and link.strained):
                 link.refresh()
         self._looked_at, self._connected, self._advice = now, any(link.head for link in nodes.links), nodes.advice()
+        self._cutback = nodes.cutback() if self._advice < inf else Cutback()
         self._lag_ms = clock + nodes.round_trip_ms() - nodes.final_ms()
-        # The oldest flights do not count if they show no queue: they have expired, or a later one has its receipt.
-        self._aside, self._waited_ms = 0, 0.0
-        for flight in self._flights.values():
-            if flight.chain and flight.expiry >= clock and (flight.made_at >= self._answered_at or flight in flight.chain.open):
-                self._waited_ms = now - flight.made_at
-                break
-            self._aside += flight.calls
-
-    def _passes(self, now: float, open: int, shares: Sequence[Share], queued: bool) -> bool:
-        """Steady accounts pass a window that others have filled, since operators keep their rates."""
-        room = self._window.admit(now, len(shares), open, self._waited_ms) or now - self._admitted_at > _SCOUT_MS
-        if room:
-            self._admitted_at = now
-        overloaded = self._window.overloaded
-        steady = overloaded and sum(self._throttle.steady(now, *share) for share in shares) == len(shares) and self._waited_ms < _STANDSTILL_MS
-        return (room or steady or not queued) and self._throttle.passes(now, self._advice, overloaded, random(), shares)

@@ -20,7 +20,7 @@ from ._sweep import Sweep
 class Sender:
     def __init__(self, nodes: Nodes) -> None:
         self.nodes, self.outbox = nodes, Outbox(nodes)
-        self.restraint = Restraint(nodes, self.outbox.flights)
+        self.restraint = Restraint(nodes)
         self._by_id: dict[bytes, list[Flight]] = {}
         self._timer: asyncio.TimerHandle | None = None  # runs only while something is open
 
@@ -135,9 +135,6 @@ class Sender:
             flight.refusal = code
             if code == "not_enabled":
                 self.restraint.disable()
-        if flight.refusal == "busy" and not flight.counted_busy and self.nodes.nearly_all(len(flight.refusals)):
-            flight.counted_busy = True
-            self.restraint.busy(flight)
 
     def _sweep_later(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(BEAT_MS / 1000, self._sweep) if self.outbox.flights else None
