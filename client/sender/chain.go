@@ -31,7 +31,6 @@ type Chain struct {
 	expiry protocol.Stamp // the last bundle's
 	// The bundles from first to last are not known to be decided.
 	first, last *Flight
-	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
 	hole        *Flight   // the first that is missing, or nil
 	asked       time.Time // when Admit last was
@@ -77,7 +76,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 // time has passed it by more than any cycle explains, or has stood still for longer than operators admit anything.
 func (s *Sender) blocked(c *Chain, life, waited time.Duration) bool {
 	passed := s.view.time - s.view.reach - protocol.StampOf(c.first.created)
-	refused := c.hole != nil && s.queue.busy() || c.calls >= advice.WindowFloor && s.widely(c.first, c.first.items[0].shedders)
+	refused := c.hole != nil && s.queue.busy() || s.open >= advice.WindowFloor && s.widely(c.first, c.first.items[0].shedders)
 	return c.broken || refused || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Params.Deadline) || waited > life+protocol.MaxLag.Duration()
 }
 
@@ -126,7 +125,6 @@ func (c *Chain) extend(f *Flight) {
 		c.last.bundle.next = f
 	}
 	c.first, c.last = cmp.Or(c.first, f), f
-	c.calls += f.bundle.calls
 }
 
 // end notes how one of its bundles has ended. A receipt or a proof shows that all before it are decided too.
@@ -141,7 +139,6 @@ func (c *Chain) end(f *Flight, err error) {
 	for c.first != nil && (c.first.open == 0 || decided && c.first.call < f.call) {
 		b := c.first.bundle
 		c.first, b.next = b.next, nil
-		c.calls -= b.calls
 	}
 	if c.broken = err != nil && c.first != nil; c.first == nil {
 		c.last = nil

@@ -13,6 +13,10 @@ import (
 const (
 	// heedTime is how long a cutback takes to reach the clients and come back in their calls.
 	heedTime = protocol.Heartbeat + Interval
+	// demandSpan is the time over which the demand is averaged. It is twice the longest that a cutback takes to show.
+	demandSpan = 5 * protocol.Heartbeat
+	// leadShare of a correction that has yet to show is counted as made. With none the rate swings by half.
+	leadShare = 0.8
 	// maxCutback leaves a trickle, which shows when the demand has fallen.
 	maxCutback = 0.98
 	// The demand is taken to be at most hiddenTimes the most that was offered. So those who ignore
@@ -22,41 +26,56 @@ const (
 	heedQueue = 800 * time.Millisecond
 )
 
-// demand estimates what clients would offer with no cutback.
+// demand estimates what clients would offer with no cutback. It divides the mean offer by the mean share that was
+// left, so it does not matter how late clients heed one.
 type demand struct {
-	offer
-	most float64 // the highest offer in this cutback
-	// heard follows the cutback as the clients do, and shown as the measured offer does. Each has the usual part, and the rest.
+	offered offer
+	most    float64 // the highest offer in this cutback
+	// heard follows the cutback as the clients do, and shown as offered does. Each has the usual part, and the rest.
 	heard, shown [2]float64
 	unheeded     time.Duration // the queue that an excess has lately added
+	owed         float64       // how far above the capacity the last few cutbacks have aimed
 }
 
-// add takes the offer, and the cutback in force. While doors refuse, chains stop at their holes, so a low offer proves nothing.
-func (d *demand) add(o offer, agreed protocol.Cutback, refusing bool, elapsed time.Duration) {
+// add takes the offer, and the cutback in force.
+func (d *demand) add(o offer, agreed protocol.Cutback, elapsed time.Duration) {
+	if agreed.Rest == 0 && d.shown[1] < margin {
+		d.offered, d.most, d.heard, d.shown = o, o.all, [2]float64{}, [2]float64{}
+		return
+	}
+	var step float64
+	followOver(&step, 1, elapsed, demandSpan)
+	d.offered, d.most = d.offered.plus(d.offered, -step).plus(o, step), max(d.most, o.all)
 	for i, part := range [2]float32{agreed.Usual, agreed.Rest} {
-		followOver(&d.heard[i], min(float64(part), maxCutback), elapsed, heedTime)
-		follow(&d.shown[i], d.heard[i], elapsed)
+		followOver(&d.heard[i], min(float64(part), maxCutback), elapsed, heedTime+smoothing)
+		d.shown[i] += (d.heard[i] - d.shown[i]) * step
 	}
-	if d.most = max(d.most, o.all); agreed.Rest == 0 {
-		d.most = o.all
-	}
+}
+
+func (d *demand) estimate() offer {
+	o := d.offered
 	room := hiddenTimes*d.most - o.reserved
 	usual := min(o.usual/(1-d.shown[0]), room)
 	rest := min((o.all-o.reserved-o.usual)/(1-d.shown[1]), room-usual)
-	latest := offer{all: o.reserved + usual + rest, reserved: o.reserved, usual: usual}
-	if latest.all > d.all {
-		d.offer = latest
-	} else if !refusing {
-		var step float64
-		followOver(&step, 1, elapsed, smoothing*2/3)
-		d.offer = d.plus(d.offer, -step).plus(latest, step)
+	return offer{all: o.reserved + usual + rest, reserved: o.reserved, usual: usual}
+}
+
+// lead returns the rate to aim at. The governor's rate corrects a backlog, which lacks the calls that earlier cutbacks will let through.
+func (d *demand) lead(rate, capacity float64, elapsed time.Duration) float64 {
+	all := d.estimate().all
+	if rate >= all && d.shown[1] == 0 {
+		d.owed = 0
+		return rate
 	}
+	aim := max(rate-leadShare*d.owed, 0)
+	follow(&d.owed, min(aim, all)-capacity, elapsed)
+	return aim
 }
 
 // cutback returns what leaves a rate of the demand.
 func (d *demand) cutback(rate float64) protocol.Cutback {
 	var l Level
-	l.Usual, l.Rest = d.share(rate)
+	l.Usual, l.Rest = d.estimate().share(rate)
 	return protocol.Cutback{Usual: min(1-l.chance(0, 1), maxCutback), Rest: min(1-l.Rest, maxCutback)}
 }
 
@@ -69,9 +88,10 @@ func (d *demand) heeded(excess float64, elapsed time.Duration) bool {
 // cutBack sets the wish for a cutback that leaves a rate. It returns the rate for the doors, which is no limit while that may be enough.
 func (c *Controller) cutBack(rate float64, elapsed time.Duration) float64 {
 	offered, g := c.gauge.offer(), &c.governor
-	c.demand.add(offered, c.level.Cutback, c.shut || c.level.Rest < 1, elapsed)
+	c.demand.add(offered, c.level.Cutback, elapsed)
+	aim := c.demand.lead(rate, g.capacity, elapsed)
 	if c.wish.Cutback = (protocol.Cutback{}); c.gauge.long.chained >= 1 {
-		c.wish.Cutback = c.demand.cutback(max(rate*adviceShare, minRate))
+		c.wish.Cutback = c.demand.cutback(max(aim, minRate))
 	}
 	heeded := c.demand.heeded(offered.all/max(rate*(1+ripple), g.capacity), elapsed)
 	if heeded && c.gauge.mostlyChains() && c.admitting >= 1 && offered.all < g.limit && !g.overrunDoors() {

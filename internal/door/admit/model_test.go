@@ -39,11 +39,13 @@ type network struct {
 	floor    time.Duration // the queueing that operators measure whatever the load
 	lead     time.Duration // how far the watermark runs ahead of the feed
 	room     int
-	hidden   bool    // puts the queue where no operator can measure it
-	busy     bool    // keeps the processors full while anything queues
-	crowded  bool    // keeps them full all the time
-	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
-	lumpy    bool    // makes the feed show nothing of a backlog until all of it is done
+	farther  time.Duration // how much longer than adviceDelay advice takes
+	hidden   bool          // puts the queue where no operator can measure it
+	busy     bool          // keeps the processors full while anything queues
+	crowded  bool          // keeps them full all the time
+	wasted   float64       // the share of what is admitted that is refused later, as by a stream's queue
+	chains   bool          // makes all frames count as bundles, whose senders hear of cutbacks
+	lumpy    bool          // makes the feed show nothing of a backlog until all of it is done
 
 	now      time.Duration
 	arriving []*batch // the latest last
@@ -52,7 +54,7 @@ type network struct {
 	stalled  time.Duration // when there last was no capacity
 	lumpEnd  time.Duration
 	shown    []int // how many batches were finished, as the feed showed it at each step
-	advice   []float32
+	advice   []Level
 	outcome  outcome
 }
 
@@ -68,6 +70,7 @@ type operator struct {
 // batch is what all senders sent in one step.
 type batch struct {
 	at      time.Duration
+	chains  bool
 	items   []deskapi.Item
 	ends    []int
 	senders []*sender
@@ -90,6 +93,11 @@ type sender struct {
 	due      float64
 	// These are counted since the start of the last run.
 	wanted, heldBack, admitted int
+}
+
+func (s *sender) passes(now time.Duration, advised Level, it *deskapi.Item) bool {
+	tx := it.Body.Tx()
+	return !s.throttle.CutsBack(now, advised.Cutback, advice.Lot(&it.ID), advice.ShareOf(tx)) && s.throttle.Pass(now, float64(advised.Advice), tx, &it.ID)
 }
 
 func (s *sender) share() float64 { return float64(s.admitted) / float64(max(s.wanted, 1)) }
@@ -202,12 +210,12 @@ func (n *network) send() {
 	if level.Advice == AccountLimit {
 		level.Advice = float32(math.Inf(1))
 	}
-	n.advice = append(n.advice, level.Advice)
-	advised, pulse := n.advice[max(len(n.advice)-1-int(adviceDelay/step), 0)], 0.85
+	n.advice = append(n.advice, level)
+	advised, pulse := n.advice[max(len(n.advice)-1-int((adviceDelay+n.farther)/step), 0)], 0.85
 	if n.now/step%25 < 2 {
 		pulse += 0.15 * 25 / 2
 	}
-	b := &batch{at: n.now}
+	b := &batch{at: n.now, chains: n.chains}
 	for _, s := range n.senders {
 		for s.due += pulse * s.rate * step.Seconds(); s.due > 0; {
 			length, account := 1+n.random.IntN(2*s.frame-1), s.account()
@@ -222,7 +230,7 @@ func (n *network) send() {
 						s.bodies[account] = tx
 					}
 				}
-				if it := item(n.random, n.now, tx); !s.heeds || s.throttle.Pass(n.now, float64(advised), tx, &it.ID) {
+				if it := item(n.random, n.now, tx); !s.heeds || s.passes(n.now, advised, &it) {
 					b.items, b.senders = append(b.items, it), append(b.senders, s)
 				} else {
 					s.wanted, s.heldBack, n.outcome.wanted, n.outcome.heldBack = s.wanted+1, s.heldBack+1, n.outcome.wanted+1, n.outcome.heldBack+1
@@ -298,7 +306,7 @@ func catches(sieve *deskapi.Sieve, items []deskapi.Item) (caught bool, sifted fl
 func (b *batch) sift(sieve deskapi.Sieve, codes []protocol.Code) (frames []Frame) {
 	start := 0
 	for _, end := range b.ends {
-		f, items := Frame{End: end}, b.items[start:end]
+		f, items := Frame{End: end, Drawn: b.chains}, b.items[start:end]
 		var caught bool
 		caught, f.Sifted = catches(&sieve, items)
 		for k := start; k < end && caught; k++ {
@@ -361,7 +369,7 @@ func (n *network) observe() {
 		}
 		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
 		if g := &o.governor; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
-			fmt.Printf("%v lag %v q %v cap %.0f base %.2f trial %v shed %v offer %.0f %.2f %.2f %.0f\n", n.now, load.Lag, load.Queueing, g.capacity, g.base, g.trial, g.shedding > 0, o.offer, o.level.Usual, o.level.Rest, math.Round(float64(o.level.Advice)))
+			fmt.Printf("%v lag %v q %v cap %.0f base %.2f trial %v shed %v offer %.0f %.2f %.2f %.0f %.2f\n", n.now, load.Lag, load.Queueing, g.capacity, g.base, g.trial, g.shedding > 0, o.offer, o.level.Usual, o.level.Rest, math.Round(float64(o.level.Advice)), o.level.Cutback)
 		}
 	}
 }

@@ -5,7 +5,6 @@ from unittest import TestCase
 
 from tidewater._budget import Budget
 from tidewater._frames import Cutback
-
 from tidewater._throttle import Throttle
 
 from .support import shared

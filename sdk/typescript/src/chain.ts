@@ -25,8 +25,6 @@ export const REFUSALS_MS = 500;
 export class Chain {
   /** The bundles that are not known to be decided, in order. */
   readonly #open = new Set<Parcel>();
-  /** The calls in those. */
-  #calls = 0;
   #last: Parcel | undefined;
   /** One has died, and those that are open may follow it. */
   #broken = false;
@@ -124,7 +122,6 @@ export class Chain {
     for (const other of parcel.decided ? this.#open : [parcel]) {
       this.#open.delete(other);
       this.#missing.delete(other);
-      this.#calls -= other.count;
       if (other === parcel) break;
     }
     this.#broken = outcome instanceof Error && this.#open.size > 0;
@@ -142,7 +139,7 @@ export class Chain {
   /** It waits for a bundle that is not listed: that has died or is refused, or the agreed time has long passed it, or stands still. */
   #blocked(first: Parcel, waitedMs: number, lagMs: number): boolean {
     const { lifetimeMs, nodes } = this;
-    const refused = (this.#missing.size > 0 && nodes.pace.busy) || (this.#calls >= WINDOW_FLOOR && first === this.#spurned);
+    const refused = (this.#missing.size > 0 && nodes.pace.busy) || (this.sender.open >= WINDOW_FLOOR && first === this.#spurned);
     return this.#broken || refused || waitedMs - lagMs > Math.max(lifetimeMs / 3, 3 * nodes.genesis.deadlineMs) || waitedMs > lifetimeMs + MAX_LAG_MS;
   }
 
@@ -156,7 +153,6 @@ export class Chain {
     if (alone) alone.order = undefined;
     else {
       this.#open.add((this.#last = parcel));
-      this.#calls += parcel.count;
     }
     // A wallet may never answer.
     const signing = calls.every(({ signer }) => signer instanceof Key) ? draft.sign(header) : nodes.atMost(lifeMs, draft.sign(header));

@@ -81,7 +81,6 @@ class Chain:
     def __init__(self, lifetime_ms: float) -> None:
         self.lifetime_ms = lifetime_ms
         self.open: OrderedDict[Flight, None] = OrderedDict()  # those that are not known to be decided
-        self.calls = 0
         self.last: Flight | None = None
         self.broken = False
         self.asked_at = -inf  # when calls were last offered
@@ -93,7 +92,6 @@ class Chain:
 
     def add(self, flight: Flight) -> None:
         self.open[flight], self.last = None, flight
-        self.calls += flight.calls
 
     def end(self, flight: Flight) -> None:
         """A receipt or a proof shows that all before the bundle are decided too."""
@@ -102,5 +100,4 @@ class Chain:
             ended = (flight.decided and self.first) or flight
             del self.open[ended]
             self.missing.discard(ended)
-            self.calls -= ended.calls
             self.broken = isinstance(flight.outcome, TidewaterError) and bool(self.open)

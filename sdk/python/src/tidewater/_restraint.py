@@ -68,7 +68,7 @@ class Restraint:
     def _blocked(self, chain: Chain, first: Flight, now: float) -> bool:
         """It waits for a bundle that is not listed, or for a network that stands still."""
         nodes, waited_ms = self._nodes, now - first.made_at
-        spurned = chain.calls >= _FEW_CALLS and first.shed and nodes.nearly_all(len(first.refusals))
+        spurned = self.calls >= _FEW_CALLS and first.shed and nodes.nearly_all(len(first.refusals))
         unlisted = waited_ms - self._lag_ms > max(chain.lifetime_ms / 3, 3 * nodes.genesis.deadline_ms) or waited_ms > chain.lifetime_ms + MAX_LAG_MS
         return unlisted or spurned or chain.broken or (bool(chain.missing) and nodes.pace.busy)
 

@@ -1,0 +1,68 @@
+package admit
+
+import (
+	"testing"
+	"time"
+)
+
+func (n *network) onChains() { n.chains, n.makers.heeds, n.retail.heeds = true, true, true }
+
+func TestChainsCutBackToTheCapacityAndNoneIsRefused(t *testing.T) {
+	type surge struct {
+		load    float64
+		farther time.Duration
+	}
+	each(t, []surge{{1.3, 0}, {2, 0}, {2, 400 * time.Millisecond}, {4, 0}}, func(n *network, c surge) {
+		n.onChains()
+		load := c.load
+		n.farther = c.farther
+		n.run(8*second, 0.8)
+		onset := n.run(6*second, load)
+		n.require(onset.used > 0.9 && (load > 2 || c.farther > 0 || onset.refused == 0), "the doors wait for the clients", onset)
+		held := n.run(10*second, load)
+		n.require(held.used > 0.95 && held.refused == 0 && held.worstLag < second, "the queue is short", held)
+		n.run(2*second, 0.5)
+		after := n.run(second, 0.5)
+		n.require(after.lost() == 0, "all is normal after 2 s", after)
+	})
+}
+
+func TestChainsThatIgnoreACutbackAreRefusedAndTakeNoUsualRate(t *testing.T) {
+	each(t, []float64{0.7, 2}, func(n *network, rate float64) {
+		n.onChains()
+		n.run(15*second, 0.4)
+		newcomer, flood := n.oneAccount(200), n.freshKeys(rate*capacity)
+		newcomer.heeds = true
+		onset := n.run(8*second, 0.4)
+		n.require(onset.worstLag < MaxLag, "the door never shuts", onset)
+		o := n.run(10*second, 0.4)
+		n.Logf("makers %.3f, newcomer %.2f, flood %.2f", n.makers.share(), newcomer.share(), flood.share())
+		n.require(o.used > 0.95 && n.makers.share() > 0.99 && newcomer.share() > 0.4*flood.share(), "those who heed it keep their share", o)
+	})
+}
+
+// The capacity that the governor knows is then only the rate before the step.
+func TestTrapAStepBelowThePeakShedsNothingThoughWorkQueuesAtFirst(t *testing.T) {
+	each(t, []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond}, func(n *network, after time.Duration) {
+		n.onChains()
+		n.run(8*second, 0.27)
+		n.run(after, 0.72)
+		n.capacity /= 3
+		slow := n.run(450*time.Millisecond, 0.72)
+		n.capacity *= 3
+		o := n.run(5*second, 0.72)
+		n.require(slow.lost()+o.lost() == 0, "nothing is lost", o)
+	})
+}
+
+// Planted cycles and the deaths of near operators each add about 300 ms.
+func TestTrapALongerWayCutsNothingBack(t *testing.T) {
+	n := newNetwork(t)
+	n.onChains()
+	n.run(8*second, 0.7)
+	for range 2 {
+		n.delay += 300 * time.Millisecond
+		o := n.run(5*second, 0.7)
+		n.require(o.lost() == 0, "nothing is lost", o)
+	}
+}
