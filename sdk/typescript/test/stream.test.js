@@ -290,7 +290,9 @@ test("in an overload a stream sheds before it signs, and a cancel passes and fol
   await assert.rejects(stream.submit(call("shed", wallet)), { code: "busy", notSent: true, retry: true, final: false });
   assert.equal(signed, 0);
 
-  const [waiting] = await stream.send(call("cancel"), { after: stuck }).ids(), { entry } = await stream.submit(call("cancel"), { after: null });
+  const [waiting] = await stream.send(call("cancel"), { after: stuck }).ids();
+  await eventually("it has the first, which is signed beside the second", () => bundlesOf(proxies[0]).length === 3);
+  const { entry } = await stream.submit(call("cancel"), { after: null });
   await eventually("it has them", () => bundlesOf(proxies[0]).length === 4);
   assert.deepEqual(bundlesOf(proxies[0]).slice(1).map((bundle) => [idOf(bundle), bundle.header.after]), [[...await later.ids(), id], [waiting, id], [entry.id, undefined]]);
   assert.equal(await client.receipt(waiting), undefined);
