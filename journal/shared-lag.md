@@ -71,7 +71,7 @@ The excuses above missed it, because they look at the watermark, which can do wi
 | No wish names a disqualified operator, even if it alone seems fit. | It is named; it is not. |
 
 Each voter speaks only for its own lanes. The simpler rule, to excuse whatever a quorum's acks lack, was not built: a lane that is Out at two honest operators gets no acks from them, so liars could have bought their leader 2 s.
-A cut owes only what f+1 honest operators hold, and they still depose a leader that stalls, within 1.2 s in that test.
+A cut owes only what f+1 honest operators hold, and they still depose a leader that stalls, within 1.2 s in that test. Liars that send their lanes only to some can buy their leader the time of one fetch, which an honest leader would lose too.
 
 **Left.** A leader that lacks a lane which most operators hold is still deposed, and so is any leader once voters are over 2 s late.
 
