@@ -70,7 +70,8 @@ func playedOutside(s *scene.Scene) (kinds []string) {
 	return distinct(kinds)
 }
 
-// describe gathers what the checker must know of a run, but for the operators' records.
+// describe gathers what the checker must know of a run, except the operators'
+// records.
 func describe(ctx context.Context, s *scene.Scene, generators []record.Source, deadline time.Time) (*record.Run, error) {
 	genesis, err := json.Marshal(s.Genesis)
 	if err != nil {

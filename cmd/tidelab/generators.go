@@ -45,7 +45,9 @@ func openFileLimit() (int, error) {
 	return int(min(files.Cur, 1<<30)), os.NewSyscallError("getrlimit", err)
 }
 
-// countGenerators is how many it takes to hold the clients, if each connects to so many operators, or as many as asked.
+// countGenerators returns asked if that is set. Otherwise it returns how many
+// generators the clients need, if each client connects to the given number of
+// operators.
 func countGenerators(w *workload.Workload, operators, asked int) (int, error) {
 	files, err := openFileLimit()
 	// A tenth is left for chance in the split, for handshakes, and for the clients that are not the crowd's.
@@ -69,8 +71,9 @@ func (f generatorFlags) start(ctx context.Context, s *scene.Scene, count int, fo
 		command := exec.Command(program, "load", "--supervised", fmt.Sprint("--part=", part), fmt.Sprint("--parts=", count),
 			"--out="+folder+suffix, operatorsFlag(s))
 		command.Args = append(append(command.Args, f.args(s, suffix)...), args...)
-		// As for operators, idle threads are costly. GOGC keeps each from taking the memory of a generator that has a
-		// machine to itself. The environment, which comes later, overrides this.
+		// Limit each generator's threads, since idle ones are costly, and its heap,
+		// since the generators share this machine. The caller's environment
+		// overrides both.
 		cores := min(max(runtime.GOMAXPROCS(0)/count, 6), runtime.GOMAXPROCS(0))
 		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", cores), fmt.Sprint("GOGC=", generatorGCPercent)}, os.Environ()...)
 		if err := g.launch(command); err != nil {

@@ -110,8 +110,9 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	return nil // whoever dismissed it knows why
 }
 
-// heapBytes is how much memory to take before the start. In a virtual machine, the first touch of a huge page can
-// stall a loop for 10 ms. A generator with a start of its own cannot wait, and takes its memory in the background.
+// heapBytes is how much memory to take before the start. In a virtual machine,
+// the first touch of a huge page can stall a loop for 10 ms. An unsupervised
+// generator cannot delay the start, so it takes its memory in the background.
 func (c *loadCommand) heapBytes(w *workload.Workload) uint64 {
 	if !c.Supervised {
 		return 0

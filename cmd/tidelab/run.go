@@ -147,7 +147,7 @@ func prepareFolder(out string, flags *workloadFlags, s *scene.Scene) error {
 
 // command adds to args what an operator and its doors have in common.
 func (c *runCommand) command(program string, s *scene.Scene, operator int, start time.Time, args ...string) *exec.Cmd {
-	// Processes that each think the whole machine theirs spend much of it on idle threads.
+	// Limit each process's threads, or much of the machine goes to idle threads.
 	launch, cores := exec.Command, min(max(2*runtime.GOMAXPROCS(0)/len(s.Addresses), 2), 8)
 	if c.Cores > 0 {
 		launch, cores = c.held[operator*c.Cores:][:c.Cores].Command, c.Cores
@@ -181,8 +181,9 @@ func (c *runCommand) playAndJudge(ctx context.Context, s *scene.Scene, operators
 			run.Doors[operator] = append(run.Doors[operator], record.Source(c.doorPath("record", operator, door)))
 		}
 	}
-	// One that was restarted just before the end must first catch up. One that was caught
-	// lying is left out of blocks for 15 s or more, and rightly says that it is not ready.
+	// Wait for operators that were restarted just before the end to catch up.
+	// Excuse those caught lying: they are left out of blocks for 15 s or more,
+	// and rightly say that they are not ready.
 	caught := func(operator int, answer string) bool {
 		return slices.ContainsFunc(s.Workload.Faults, func(fault workload.Fault) bool {
 			leftOut := fault.Lying() && fault.Kind != workload.Withhold && strings.Contains(answer, "its reports")

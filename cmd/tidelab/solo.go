@@ -56,8 +56,9 @@ func (c *soloCommand) Run(ctx context.Context) error {
 	if err := r.prepare(); err != nil {
 		return err
 	}
-	// Each collection scans a stack for every link that 100 stand-ins never open, and makes them all late.
-	// And new memory is slow to touch, so they take what the busiest phase needs at once.
+	// Take the heap for the busiest phase now. New memory is slow to touch, and
+	// each collection scans the stacks of all unopened links, which makes every
+	// stand-in late.
 	tune.HeapFor(uint64(peakRate(r.scene.Workload)) * standInHeap)
 	cores, labCores, err := solo.SplitCores(c.FirstCore, c.Cores, c.LabCores)
 	if err != nil {

@@ -55,9 +55,12 @@ func (c *checker) judgeBundles() {
 	})
 }
 
-// doubtReports marks the bundles of which a liar's report may not count. One counts only after that lane's report of
-// the predecessor has, or once the predecessor is decided, and the stamps do not show when that was. Promise 6 speaks of
-// counted reports. Honest ones always count. A lane that is out of turn on a busy chain stays so after its lie has ended.
+// doubtReports marks the bundles for which a liar's report may not have
+// counted, because promise 6 covers only counted reports. A report counts after
+// the lane's counted report of the predecessor, or once the predecessor is
+// decided, and the stamps do not show when that was. Honest reports always
+// count. A lane that is out of turn on a busy chain stays so after its lie has
+// ended.
 func (c *checker) doubtReports(context.Context) error {
 	c.liars = slices.DeleteFunc(allBut(c.n, nil), func(operator int) bool {
 		return !c.inFault(operator, func(w record.Window) bool { return w.Lying })
@@ -86,13 +89,15 @@ func (c *checker) doubtReports(context.Context) error {
 	return nil
 }
 
-// receiptedBefore reports whether r had its receipt before next was sent, and so was decided before any report of that.
+// receiptedBefore reports whether r had its receipt before next was sent, and
+// so was decided before any report of next.
 func (r *row) receiptedBefore(next *row) bool {
 	return r.recorded && next.recorded && r.outcome == record.Receipted && r.answered+earlyMargin < min(next.scheduled, next.sent)
 }
 
-// honestTo returns the lanes by which a row is owed the promises: the honest ones that are heard.
-// If those are too few it is all that are heard, or else nil.
+// honestTo returns the lanes by which to judge a row: the honest lanes whose
+// reports of it counted. If those are fewer than n-f, it returns all lanes
+// whose reports counted, or nil if those are too few as well.
 func (c *checker) honestTo(number int, honest []int) []int {
 	unheard := c.unheard[number]
 	if len(unheard) > 0 {
@@ -107,8 +112,9 @@ func (c *checker) honestTo(number int, honest []int) []int {
 	return allBut(c.n, unheard)
 }
 
-// judgeOutcomes holds the clients to their word: what ended as not sent or never has no position, and a call on a
-// Stream ends as one of those or with a receipt.
+// judgeOutcomes checks the outcomes that clients reported. A call that ended as
+// not sent or never must have no position. A call on a Stream must end in one
+// of those ways, or with a receipt.
 func (c *checker) judgeOutcomes() {
 	outages, otherwise, first := c.outages(), 0, record.Never
 	for i := range c.rows {

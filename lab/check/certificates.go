@@ -70,8 +70,8 @@ func (c *checker) readCertificates(ctx context.Context) error {
 	})
 }
 
-// judgeCertificates checks that all certificates tell one story, and that it is
-// the story of the sequence and of the blocks.
+// judgeCertificates checks that all certificates agree with each other, with
+// the sequence and with the blocks.
 func (c *checker) judgeCertificates() {
 	seen := c.certificates.seen
 	commits := slices.SortedFunc(maps.Keys(seen), func(a, b protocol.Commit) int {

@@ -212,7 +212,8 @@ func each(count int, visit func(i int) error) error {
 	return atOnce(runtime.GOMAXPROCS(0), count, visit)
 }
 
-// together is each for calls that wait for other machines, so none waits for a turn as well.
+// together is like each, but runs every visit at once. Use it for calls that
+// wait for other machines.
 func together(count int, visit func(i int) error) error { return atOnce(count, count, visit) }
 
 func atOnce(limit, count int, visit func(i int) error) error {

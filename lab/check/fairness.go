@@ -53,8 +53,8 @@ func (c *checker) judgeOrder() {
 	})
 }
 
-// candidate is a position with two ranks of its honest stamps. A leader's are no
-// higher than those of the transaction that it leads.
+// candidate is a position, with the values that ranks gives for its honest
+// stamps. If A leads B, neither of A's values is higher than B's.
 type candidate struct {
 	position int
 	low, key protocol.Stamp
@@ -129,7 +129,8 @@ type verdict struct {
 
 	leaders int
 	lead    protocol.Stamp
-	// broken names, for each promise, a leader that it protected. No leader is at position 0.
+	// broken has, for each promise, the position of a leader for which it was
+	// broken, or 0.
 	broken [promiseSeparated + 1]int
 }
 

@@ -172,8 +172,8 @@ func (l *laneReader) lookUp(entry lane.Entry) listedRun {
 	return run
 }
 
-// stamp records an entry, less what the protocol says does not count: stamps
-// that a restarted lane has passed before, and expiries beyond the cap.
+// stamp records an entry's reports. It skips those that do not count: stamps
+// that the lane had already passed, and expiries beyond the cap.
 func (l *laneReader) stamp(number int, entry lane.Entry, frontier protocol.Stamp) {
 	run := l.lookUp(entry)
 	l.count += uint64(run.calls)

@@ -63,9 +63,9 @@ func (c *checker) newest() (newest protocol.Head) {
 	return newest
 }
 
-// gather gets from..to-1 of something from the sources in turn, starting with
-// the first-th. ask returns how far it got. gather returns the same, and the
-// last cause if that is short of to.
+// gather fetches the range [from, to) from the sources in turn, starting with
+// source number first. ask returns how far it got. gather returns how far it
+// got, with the last error if that is short of to.
 func (c *checker) gather(ctx context.Context, first int, from, to uint64, ask func(operator int, from uint64) (uint64, error)) (uint64, error) {
 	cause := errors.New("no honest operator answers")
 	for attempt, failed := first, 0; from < to && failed < 2*len(c.sources) && ctx.Err() == nil; attempt++ {

@@ -8,9 +8,9 @@ import (
 	"tidewater/lab/record"
 )
 
-// measureOwnOrder counts the well-behaved transactions that were placed ahead of one that the same client submitted
-// earlier. One that took no position is ahead of nothing, and nothing is ahead of it. Each Stream is a
-// client by itself, and is promised its order.
+// measureOwnOrder counts the well-behaved transactions that were placed ahead
+// of an earlier one of the same client. It ignores transactions with no
+// position. Each Stream counts as a separate client, and is promised its order.
 func (c *checker) measureOwnOrder(ctx context.Context) error {
 	return together(len(c.generators), func(g int) error {
 		type sender struct {

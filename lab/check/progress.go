@@ -109,8 +109,9 @@ func (c *checker) judgeWaits() {
 	}
 }
 
-// judgeAnswers fails a run in which a well-behaved client had neither a receipt nor a refusal, though nothing kept
-// either from it. Promise 4 does not see that, since it owes nothing to what no lane listed.
+// judgeAnswers fails a run in which a well-behaved client got neither a receipt
+// nor a refusal, with no fault to explain it. Promise 4 misses that case,
+// because it covers only what some lane listed.
 //
 // Silence is excused round an outage, which can lose a first copy, so that the refusal of the next says nothing.
 // It is also excused round a fault if the transaction took no position: the faulty may neither list nor refuse it.

@@ -12,8 +12,10 @@ import (
 	"tidewater/protocol"
 )
 
-// judgeSettled checks that whatever every honest operator had received by a settled time has a position below it, and that
-// no entry gives less than a certificate or an entry before it. Entries say nothing until a certificate has given one.
+// judgeSettled checks that whatever every honest operator had received by a
+// settled time was ordered before that time was given, and that the settled
+// time never falls. It ignores entries' settled times until a certificate has
+// given one.
 func (c *checker) judgeSettled() {
 	commits := slices.SortedFunc(maps.Keys(c.certificates.seen), func(a, b protocol.Commit) int { return cmp.Compare(a.Result.Size, b.Result.Size) })
 	var told, claimed protocol.Stamp

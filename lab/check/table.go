@@ -68,9 +68,11 @@ type table struct {
 	lanes       int
 	stamps      []protocol.Stamp // for each row, each lane's first
 	byID, byRef index
-	// follows gives, for the position of a bundle that names a predecessor, that one's row or else unknownRow. The rest have noRow.
+	// follows has the row of each position's predecessor. It has unknownRow if
+	// the predecessor is unknown, and noRow if there is none.
 	follows []rowNumber
-	// unheard gives, for a bundle that liars listed out of turn or that follows one, those lanes: see doubtReports.
+	// unheard lists the lanes that reported a bundle, or an earlier bundle of its
+	// chain, out of turn: see doubtReports.
 	unheard map[int][]int
 	// liars are the operators that lie at any time.
 	liars []int

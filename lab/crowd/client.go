@@ -21,8 +21,8 @@ type Batch struct {
 	IDs []protocol.ID
 	// Bundle is signed already.
 	Bundle protocol.Bundle
-	// Calls are shed, or else become the next bundle of the client's stream with the number Stream, which Signed is told.
-	// They must fit in one.
+	// Calls become the next bundle of the client's stream number Stream, unless
+	// they are shed. They must fit in one bundle, which is passed to Signed.
 	Calls  []protocol.UnsignedCall
 	Stream uint64
 	Signed func(protocol.Bundle)

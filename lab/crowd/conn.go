@@ -38,7 +38,8 @@ type conn struct {
 	// lastOut and lastIn are when the latest bytes each way arrive. None may overtake them.
 	lastOut, lastIn time.Duration
 
-	// While it is pausing, it takes nothing from its sender until resumes. That is zero once it has taken all.
+	// While pausing is set, the connection takes nothing from its sender until
+	// the time resumes. resumes is zero once it has taken everything.
 	pausing   bool
 	resumes   time.Duration
 	deadlines int // counts those that were set or lifted

@@ -97,7 +97,7 @@ func (c *Crowd) add(number, site int, shared bool) *Client {
 	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators), shared: shared, streams: map[uint64]*chain{}}
 	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice}
 	member.sender = sender.New(config, transport{member}, time.Now())
-	// As in package client, its door at one operator says nothing of its door at the next.
+	// As in package client, the choice of door is independent for each operator.
 	doors, biases := c.Scene.Random("doors", uint64(number)), c.Scene.Random("biases", uint64(number))
 	for operator := range member.links {
 		member.sender.SetBias(operator, time.Duration(biases.Int64N(int64(sender.MaxBias))))

@@ -45,7 +45,8 @@ type operatorLink struct {
 	rests   int
 }
 
-// startDials gives each handshake a goroutine, since TLS cannot pause in one. The loop takes the socket over after it.
+// startDials runs each handshake on its own goroutine, because TLS handshakes
+// block. The loop then takes the socket over.
 func (l *loop) startDials() {
 	limit := int64(dialsInRun)
 	if l.now < 0 {

@@ -12,7 +12,8 @@ import (
 // A connection takes no more from its sender while fullBytes wait for its socket.
 const fullBytes = 256 << 10
 
-// settle follows each call to the sender. It writes what that has for the connections, and delivers its outcomes.
+// settle writes the sender's frames and delivers its outcomes. Call it after
+// each use of the sender.
 func (c *Client) settle() {
 	l := c.loop
 	for i := 0; i < len(l.woken); i++ { // a write may wake more

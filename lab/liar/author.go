@@ -15,8 +15,9 @@ const (
 	// earliest stands for the lowest stamp that the lane still allows, and never for leaving a transaction out.
 	earliest protocol.Stamp = 0
 	never                   = protocol.MaxStamp
-	// tooLate is a delay after which a report can no longer count. Until then the lane speaks for everything
-	// else that it lists, by an infinite lead, and against no edge that ends at the transaction.
+	// tooLate is a delay after which a report can no longer count. Until it
+	// reports a transaction, a lane counts as having everything that it lists
+	// ahead of that transaction, by an infinite lead.
 	tooLate = protocol.Second
 )
 

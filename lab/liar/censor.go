@@ -13,9 +13,10 @@ import (
 // maxRemembered bounds each of a censor's two generations of IDs.
 const maxRemembered = 1 << 20
 
-// censor leaves the victims out of the lane, and gives peers none of their bodies. It cannot leave them out of a cut,
-// only starve the lanes that list them. The protocol has no acknowledgement but a receipt, so to fake one is to take a
-// transaction and a request for its receipt, refuse neither and never answer.
+// censor leaves the victims out of the lane, and gives peers none of their
+// bodies. It cannot leave them out of a cut, but can starve the lanes that list
+// them. To fake an acknowledgement, it accepts a transaction and a request for
+// its receipt, and then never answers.
 func censor(l *Liar, fault workload.Fault) *lie {
 	victim := l.Scene.Censored(fault)
 	censored := func(unit protocol.Unit) bool {

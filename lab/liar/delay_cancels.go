@@ -7,7 +7,8 @@ import (
 	"tidewater/protocol"
 )
 
-// delayCancels reports the victims' cancels late, and so all that is in a bundle with one.
+// delayCancels reports the victims' cancels late, along with the rest of their
+// bundles.
 func delayCancels(l *Liar, fault workload.Fault) *lie {
 	victims := l.Scene.MakerKeys(fault.VictimMakers)
 	cancels := func(call protocol.Call) bool {

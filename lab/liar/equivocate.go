@@ -15,8 +15,9 @@ import (
 // maxTwins bounds the memory of what was signed twice. Past it the second history starts afresh.
 const maxTwins = 1 << 14
 
-// equivocate gives the smaller group a second history that is valid by itself. The larger group and the allies get
-// the first, which so has its best chance of a quorum while the others are left on a branch that loses.
+// equivocate gives the smaller group a second history that is valid by itself.
+// The larger group and the allies get the first history, so that it is likely
+// to win and leave the smaller group on a losing branch.
 func equivocate(l *Liar, fault workload.Fault) *lie {
 	t := &twins{Liar: l, hashes: map[protocol.Hash]protocol.Hash{}, messages: map[protocol.Hash][]byte{}}
 	misled := fault.Groups[1]

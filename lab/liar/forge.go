@@ -6,8 +6,9 @@ import (
 	"tidewater/protocol"
 )
 
-// forgery returns a false account of the first entry of truth, or nil for the streams that are told the truth.
-// Each passes every check of a client's but one.
+// forgery returns a forged proof of the first entry of truth, or nil for the
+// streams that are told the truth. Each kind of forgery fails exactly one of a
+// client's checks.
 func (l *Liar) forgery(stream uint64, truth *protocol.Proven, allies []int) *protocol.Proven {
 	forged := *truth
 	forged.Entries = slices.Clone(truth.Entries)

@@ -45,7 +45,8 @@ type lie struct {
 	frontier func(now protocol.Stamp) protocol.Stamp
 	// invent returns runs to list that no client sent.
 	invent func() []*pool.Run
-	// reveal returns what it has kept out of its lane, as that is about to be sealed up to a frontier.
+	// reveal is called just before the lane is sealed up to frontier. It returns
+	// the entries that the lie has held back.
 	reveal func(frontier protocol.Stamp) []lane.Entry
 	// sealed and proposing see each segment, and the parent of each cut, before it is sent.
 	sealed    func(*lane.Segment)

@@ -19,9 +19,10 @@ import (
 	"tidewater/protocol"
 )
 
-// shadow is the thief's machine beside one operator, honest or not. It sees a victim's transaction arrive there, and
-// hands that operator's door its own a lead later. So the thief has the victim's routes and every one of its stalls,
-// and the victim leads by as little everywhere as it does anywhere.
+// shadow is the thief's machine beside one operator, honest or not. When a
+// victim's transaction arrives there, the shadow sends the thief's to that
+// operator after a fixed delay. So the victim has the same small lead at every
+// operator.
 //
 // Shadows do not talk. Whether to race, the lead and the thief's bytes all follow from the victim's reference.
 type shadow struct {

@@ -34,8 +34,9 @@ var (
 // ThiefKey returns the key of the account that lie_frontrun favours.
 func ThiefKey(s *scene.Scene) *protocol.PrivateKey { return s.Key(thief) }
 
-// trade signs a transaction of the liars': of tries encodings, the one with the lowest reference.
-// They choose format 1 whatever the workload's, since its references are below every bundle's.
+// trade signs tries versions of a liar's transaction, and returns the one with
+// the lowest reference. It always uses format 1, whose references sort below
+// every bundle's.
 func (l *Liar) trade(account scene.Account, tries int) (best pool.Item) {
 	expiry := protocol.StampOf(time.Now().Add(lifetime))
 	for range max(tries, 1) {

@@ -40,7 +40,8 @@ func hasCall(unit protocol.Unit, matches func(protocol.Call) bool) bool {
 // spoil makes a unit's last signature bad but well formed, so that only the full check can tell. bytes must end with the unit.
 func spoil(bytes []byte) { bytes[len(bytes)-len(protocol.Signature{})/2]++ }
 
-// editSupply returns a supply with each mention replaced by what edit makes of a copy of its bytes, given the bodies there.
+// editSupply returns a supply in which edit has replaced each mention. edit
+// gets the mention's units, and a copy of its bytes.
 func (l *Liar) editSupply(m message, edit func(units []protocol.Unit, mention []byte) []byte) message {
 	edited := slices.Clone(m.bytes[:1])
 	for in := protocol.NewReader(m.bytes[1:]); in.Len() > 0 && in.Err() == nil; {

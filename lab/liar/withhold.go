@@ -20,8 +20,10 @@ const (
 	maxStalled = 1 << 14
 )
 
-// withhold gives what it withholds at once only to serve_only. The others get it late if the fault has a delay,
-// and otherwise never. If it withholds signatures, they get the bundles that they ask for with bad ones.
+// withhold sends the chosen kinds of message on time only to the operators in
+// serve_only. The others get them late if the fault has a delay, and otherwise
+// never. If it withholds signatures, the others get badly signed copies of the
+// bundles that they ask for.
 func withhold(l *Liar, fault workload.Fault) *lie {
 	withholds := func(what ...string) bool {
 		return slices.ContainsFunc(what, func(one string) bool { return slices.Contains(fault.What, one) })

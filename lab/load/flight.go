@@ -27,7 +27,8 @@ type flight struct {
 	mu       sync.Mutex
 	tries    []tries // by transaction
 	resigned bool
-	// Calls for a Stream are offered until it has shed them, or made its bundle of them.
+	// offered is set until the Stream has shed the calls or made them into
+	// bundle.
 	offered bool
 	bundle  protocol.Bundle
 }

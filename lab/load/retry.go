@@ -71,7 +71,8 @@ func (d *dispatcher) retryLater(f *flight, fault *workload.ClientFault, members 
 	})
 }
 
-// retryCalls sends their bundle again. If their Stream shed them, it offers them anew, after all that it has been given since.
+// retryCalls resends a flight's bundle. If the Stream shed the calls, it offers
+// them again, behind any newer calls.
 func (d *dispatcher) retryCalls(f *flight, salt uint64) {
 	f.mu.Lock()
 	bundle, offered := f.bundle, f.offered

@@ -1,6 +1,7 @@
-// Command races sets searching adversaries on the product's order, in simulated lanes of 21 operators,
-// and prints how many races they win. Its adversaries know the future and time their sends exactly.
-// With the build tag five or nine there are so many operators, and each in turn is the one liar.
+// Command races runs searching adversaries against the product's order, in
+// simulated lanes of 21 operators, and prints how many races they win. The
+// adversaries know the future and time their sends exactly. The build tags five
+// and nine give 5 or 9 operators, each of which in turn is the only liar.
 package main
 
 import (

@@ -246,9 +246,10 @@ type Operator struct {
 	CPU     float64 `json:"cpu_us_per_tx"`
 	BytesIn float64 `json:"bytes_in_per_tx"`
 	PeakRSS float64 `json:"peak_rss_mb"`
-	// StampLag is how long after a transaction reached its socket it stamped
-	// it, outside its faults. Early counts stamps from before that moment, by a
-	// copy from a peer or a clock's error; Unlisted those that it never reported.
+	// StampLag is the time from a transaction's arrival at the operator's socket
+	// to its stamp, outside the operator's faults. Early counts stamps from
+	// before the arrival, caused by a peer's copy or a clock's error. Unlisted
+	// counts the transactions that the operator never reported.
 	StampLag Spread `json:"stamp_lag_ms"`
 	Stamped  uint64 `json:"stamped"`
 	Early    uint64 `json:"stamped_early"`

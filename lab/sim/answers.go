@@ -2,8 +2,9 @@ package sim
 
 import "fmt"
 
-// unanswered names a transaction that a running operator admitted, and that has
-// neither a position nor a refusal from it, or that it was asked the receipt of and has not answered.
+// unanswered names a transaction to which a running operator owes an answer: it
+// admitted the transaction, which has neither a position nor a refusal, or it
+// was asked for the receipt and sent nothing.
 func (j *judge) unanswered(m *machine) string {
 	if uint64(len(j.sequence)) < j.head.Result.Size {
 		return "" // retention ran ahead of the judge

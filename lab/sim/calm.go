@@ -166,12 +166,14 @@ func (w *world) takesBundles() bool {
 	return true
 }
 
-// probeOrdering sends one transaction to all, and another to one honest operator. So it does with
-// two bundles, of which the one that all get follows the other.
+// probeOrdering sends one transaction to all operators, and another to one
+// honest operator. It does the same with two bundles, where the bundle sent to
+// all follows the other.
 func (w *world) probeOrdering(bundles bool) {
 	honest := w.honest()
 	door := honest[w.random.IntN(len(honest))]
-	// Its clock may be in step and still being slewed, and it judges the expiry by that.
+	// The operator judges the expiry by its clock, which may be in step but still
+	// slewing.
 	longest := w.MaxExpiry - (w.trueTime() - door.process.clock.Now()).Duration()
 	all, one := w.fresh(w.MaxExpiry*3/4), w.fresh(min(w.MaxExpiry*3/4, longest))
 	w.submit([]pool.Item{all}, w.random.Perm(len(w.machines)), 0, false)

@@ -226,7 +226,8 @@ func trust(ends [2]*process) bool {
 	return true
 }
 
-// relink dials what a new committee allows, and ends a little later what it does not.
+// relink opens the links that a new committee allows, and soon afterwards ends
+// those that it forbids.
 func (w *world) relink(p *pair) {
 	for class := range peer.Class(peer.Classes) {
 		l := &p.links[class]

@@ -164,8 +164,8 @@ func (m *machine) tangle(among []int, until time.Duration) {
 	m.after(m.upTo(time.Second), func() { m.tangle(among, until) })
 }
 
-// coup makes a certified block lose. The leader's heirs stop hearing it, then
-// only it hears the votes, and then nobody hears it.
+// coup makes a certified block lose. First the next leaders stop hearing the
+// leader. Then only the leader hears the votes. Then nobody hears the leader.
 func (m *machine) coup(until time.Duration) {
 	lead := m.Tick + 2*m.Delay + m.upTo(2*m.Tick)
 	if m.now+2*lead >= until || m.process == nil {

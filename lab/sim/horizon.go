@@ -18,7 +18,8 @@ type horizons struct {
 	outputAt map[protocol.ID]uint64
 	// firstBundles is the first height whose rules take bundles, or zero.
 	firstBundles uint64
-	// claims has, for each size of the feed, the highest horizon that a desk was given with no more than that.
+	// claims has, for each size of the feed, the highest horizon that a desk had
+	// at that size.
 	claims map[uint64]protocol.Stamp
 	// deniers has the operators that have said never of each ID.
 	deniers map[protocol.ID]*set.Set

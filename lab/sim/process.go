@@ -91,7 +91,8 @@ func (p *process) start() {
 	})
 }
 
-// setTimer has the replica ticked when it next needs that, unless it is to be sooner.
+// setTimer schedules the replica's next tick, unless an earlier one is
+// scheduled.
 func (p *process) setTimer(now replica.Moment) {
 	due := p.replica.NextTick()
 	if p.tickDue != 0 && p.tickDue <= due {
@@ -215,7 +216,8 @@ func (p *process) Synced(f func()) {
 	}
 }
 
-// sync takes what waits now. On a slow disk, what comes meanwhile waits for this sync and the next.
+// sync serves the calls that are waiting now. On a slow disk, calls that come
+// meanwhile wait for the next sync.
 func (p *process) sync() {
 	waiting := p.unsynced
 	p.unsynced = nil

@@ -50,8 +50,8 @@ type Scenario struct {
 // Kind is a kind of fault.
 type Kind string
 
-// The kinds of fault. Those from WrongClock on make an operator one of the f
-// faulty, and pass over an operator that would be one too many.
+// The kinds of fault. Those from WrongClock on make an operator faulty, and are
+// skipped if that would make more than f faulty.
 const (
 	PowerCut  Kind = "power cut" // at once, or in the middle of one of the next writes
 	Kill      Kind = "kill"      // the process dies and the page cache does not

@@ -43,8 +43,9 @@ func (j *judge) swapped(m *machine, at time.Duration) {
 	s.mustBeExposed = !m.twin && !m.damaged && j.finalFrontier(m.operator) > protocol.StampOf(epoch.Add(at+2*time.Second))
 }
 
-// rejoined excuses an operator whose old disk no peer that answered could expose.
-// It is one of the faulty, and cannot know what it signed.
+// rejoined records whether peers exposed a restarted operator's stale disk. If
+// none could, the operator is excused its earlier signatures: it counts as
+// faulty, and cannot know what it signed.
 func (j *judge) rejoined(m *machine, exposed bool) {
 	switch s := &j.signers[m.operator]; {
 	case exposed:

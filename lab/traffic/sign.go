@@ -48,8 +48,10 @@ var malformedForms = map[string]form{
 	"garbage":             garbage,
 }
 
-// Sign makes the transactions' calls, and the bytes and names of those that no Stream is to sign. Where the workload has
-// bundles, each of those is one by itself, and a replay waits for Replay. The scene's clock must be started.
+// Sign fills in each transaction's Call. Unless a Stream is to sign it, Sign
+// also fills in its bytes and names: as a one-call bundle if the workload has
+// bundles, in which case Replay fills in replays. The scene's clock must be
+// started.
 func (p *Plan) Sign(txs []*Tx) (err error) {
 	const usualPayload = 128
 	payloads := make([]byte, 0, len(txs)*usualPayload)

@@ -99,8 +99,9 @@ func (e *evidence) judgeBursts(v *verdict, placed map[hash]entry) {
 	}
 }
 
-// judgeRequests holds the Go client to its word. It does not tell when some operators refuse an earlier
-// transaction and admit a later, as they may while they come back from an outage, so slips then are only counted.
+// judgeRequests checks the outcomes that the Go client reported. Near an
+// outage, some operators may refuse an earlier transaction and admit a later
+// one without the client knowing, so swaps there are only counted.
 func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 	var top *request
 	slips := 0

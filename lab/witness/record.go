@@ -261,7 +261,8 @@ func (r *record) receivers(tx *sent, by time.Time) (count int) {
 	return count
 }
 
-// received leaves out a door that was stalled with the frame in hand: its operator then counts among the f.
+// received is like admitted, but is false if the door stalled while it held the
+// frame. Its operator then counts as faulty.
 func (r *record) received(tx *sent, operator int, by time.Time) bool {
 	return r.admitted(tx, operator, by) && r.stallEnd(door{operator, tx.frame.door}, tx.at, tx.frame.read[operator]).IsZero()
 }

@@ -96,8 +96,10 @@ func (a *agreement) open(block *consensus.Block, proposed protocol.Stamp) {
 	a.certified[block.Height] = certified
 }
 
-// copyResult has each stand-in sign what the subject has. Each takes as long over the block as the subject did, from
-// the time at which it had its own certificate. So a commit may have left already, and is then only part way.
+// copyResult has each stand-in sign the subject's result. Each takes as long
+// over the block as the subject did, counted from when it had its own
+// certificate. So a stand-in's commit may count as sent in the past, and
+// arrives that much sooner.
 func (a *agreement) copyResult(commit protocol.Commit, now protocol.Stamp) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

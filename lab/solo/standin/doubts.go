@@ -8,8 +8,10 @@ import (
 	"tidewater/protocol"
 )
 
-// doubts is the frames that the subject may refuse. Real peers would refuse the same, so the stand-ins list one only once
-// the subject has. That spares it the few fetches that real disagreements cost. All but the flags is under traffic's lock.
+// doubts is the frames that the subject may refuse. Real peers would refuse the
+// same frames, so the stand-ins list one only after the subject has. That
+// spares the subject the few fetches that real disagreements cost. traffic's
+// lock guards everything but the flags.
 type doubts struct {
 	shedding, shut atomic.Bool
 
