@@ -11,8 +11,10 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// A bundle is listed only once the one before it is listed or decided. So all that follows a hole waits until that
-// has expired, and much of it expires too. A chain therefore signs nothing behind one that it knows of.
+// A bundle is listed only once its predecessor is listed or decided. So
+// everything after a hole, an unlisted bundle, waits until the hole expires,
+// and much of it expires too. A chain therefore signs nothing behind a known
+// hole.
 
 // DefaultLifetime is how long a bundle lives unless its Chain says otherwise.
 const DefaultLifetime = 2 * time.Second
@@ -24,7 +26,8 @@ var (
 
 // Chain is bundles that each come after the one before. The zero value is ready for use, with one Sender.
 type Chain struct {
-	// Lifetime is how long after a bundle should reach the operators they may still take it.
+	// Lifetime is how long operators may still admit a bundle, counted from when
+	// it should reach them.
 	Lifetime time.Duration
 
 	after  protocol.ID    // the last bundle, unless that is known to be decided

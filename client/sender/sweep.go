@@ -12,10 +12,12 @@ import (
 const (
 	// SweepEvery is the time between two calls to Sweep.
 	SweepEvery = 20 * time.Millisecond
-	// A flight rests between two visits for one part in restParts of the time since it was sent, up to a heartbeat.
+	// Between two visits, a flight rests for its age divided by restParts, up to
+	// a heartbeat.
 	restParts = 16
-	// A sweep stops after sweepWork, and the next goes on from there, so that it never keeps the answers waiting.
-	// A flight that rests counts as one, and another as visitWork and its items.
+	// A sweep stops after sweepWork, and the next goes on from there, so that
+	// answers never wait long. A resting flight counts as 1. A visited flight
+	// counts as visitWork plus its items.
 	sweepWork = 1 << 15
 	visitWork = 8
 	// refusalGrace is how long the last f operators get to admit a transaction
@@ -140,7 +142,8 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 			s.fail(it, err)
 		case expired && it.id.Expiry() < cutoff:
 			s.fail(it, it.noReceipt())
-		// What too few refused was most likely admitted, and its receipt is only late.
+		// If few nodes refused the item, it was probably admitted, and its receipt
+		// is only late.
 		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f):
 			it.withdraw()
 			s.fail(it, ErrOvertaken)

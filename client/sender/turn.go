@@ -8,9 +8,12 @@ import (
 	"tidewater/protocol"
 )
 
-// Order on every connection is not yet order in the feed: a relay may pass a transaction on before it knows
-// that the last is refused, and nodes may lie. Another copy of the first could then only put an order behind its own cancel, so none is
-// sent, and the caller is told. Another account's call stops no copy, since a follower speaks for many, but any swap is marked.
+// Writing calls in order does not ensure their order in the feed: a relay may
+// forward a call before it knows that the previous one was refused, and nodes
+// may lie. Resending the earlier call could then put an order behind its own
+// cancel, so the client tells the caller instead. Only a later call of the same
+// account stops a resend, because a follower serves many traders. Every swap is
+// marked OutOfOrder.
 
 const (
 	// refusalLag is how long after one refusal the next may come, since a door holds them for a heartbeat.
@@ -53,8 +56,9 @@ func (s *Sender) leaveTurn(it *item) {
 	}
 }
 
-// orderedBefore reports whether an entry was given for an earlier call than f. A relay's clock
-// may only make that rarer, or it could switch the marks off.
+// orderedBefore reports whether an entry predates f, so that an earlier call
+// must have sent the transaction. A relay's clock may only make that rarer, or
+// the relay could turn off the OutOfOrder marks.
 func (s *Sender) orderedBefore(f *Flight, entry *protocol.Entry) bool {
 	return entry.Time < f.born-protocol.SpanOf(max(s.skew, 0))-repeatSlack
 }
@@ -143,7 +147,8 @@ func (s *Sender) sift(f *Flight, now time.Time) bool {
 	return true
 }
 
-// pass sends it no more. If all who were given it to forward have refused, that is its outcome.
+// pass stops an item from being resent. If every forwarder that got the item
+// has refused it, the item ends as refused.
 func (s *Sender) pass(it *item) {
 	f := it.flight
 	it.passed, f.anyPassed, f.frame = true, true, submitFrame{}

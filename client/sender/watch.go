@@ -23,8 +23,9 @@ func (l *link) watch(f *Flight) {
 	}
 }
 
-// watchSoon is watch for a flight that has expired. A dead chain has hundreds a second, and a frame and a
-// statement for each few would cost both ends more than the bundles did. So they gather for a heartbeat.
+// watchSoon is like watch, but gathers IDs for up to a heartbeat. Use it for
+// expired flights: a failed chain has hundreds a second, and separate frames
+// and statements would cost more than the bundles did.
 func (l *link) watchSoon(f *Flight, now time.Time) {
 	if now.Sub(l.watched) >= protocol.Heartbeat {
 		l.watch(f)

@@ -60,8 +60,9 @@ func (s *Sender) passes(g *gate, lot uint32, shares []advice.Share) bool {
 	if g.stale || s.config.IgnoreAdvice {
 		return !g.stale
 	}
-	// One client may have many accounts. Its steady ones pass a window that
-	// others have filled, since operators keep their rates, unless nothing is answered at all.
+	// In an overload, steady accounts may pass a window that the client's other
+	// accounts have filled, since operators keep admitting them. That stops if no
+	// receipts come at all.
 	steady := s.throttle.Overloaded
 	for _, share := range shares {
 		steady = s.throttle.Overloaded && s.throttle.Steady(g.at, share) && steady

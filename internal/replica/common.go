@@ -14,8 +14,8 @@ import (
 	"tidewater/protocol"
 )
 
-// common is what lies under all three parts: the settings, the time, and the stores
-// that each of them reads and writes. It leads to no part, and not to agreement.
+// common is the state that listing, exchange and execution share: the settings,
+// the time and the stores. It refers to none of those three, nor to agreement.
 type common struct {
 	Config
 	// Only the Replica sets now and seat.
@@ -83,7 +83,8 @@ func (c *common) store(f func()) {
 	c.storeAfter(c.Log.End(), f)
 }
 
-// storeAfter is store for what needs the log to be durable only up to end. It passes no earlier call.
+// storeAfter is like store, but waits only until the log is durable up to end.
+// It never overtakes an earlier call.
 func (c *common) storeAfter(end wal.Loc, f func()) {
 	start := func() {
 		c.Env.Go(Store, func() Event { f(); return nil })

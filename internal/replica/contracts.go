@@ -43,13 +43,15 @@ type exchangeForExecution interface {
 type listingForExchange interface {
 	// chargeEntries takes the size of each segment once, and may put its lane out.
 	chargeEntries(h *lane.Header, entries, txs int)
-	// noteEntries queues for relay entries of a peer's stored segment, which it keeps and does not change. It may call wantBodies.
+	// noteEntries queues entries of a peer's stored segment for relaying. It
+	// keeps the slice, and does not change it. It may call wantBodies.
 	noteEntries(lister int, entries []lane.Entry)
 	// asked says that a peer lacked a run.
 	asked(run *pool.Run, by int)
 	// noteSupplied says that a peer's answer has added to what the pool has of a run.
 	noteSupplied(*pool.Run)
-	// creditBodies says that a supply of so many bytes had so many bodies that were lacking.
+	// creditBodies says that a peer's supply, of the given size in bytes, had txs
+	// bodies that were lacking.
 	creditBodies(peer, txs, bytes int)
 }
 
@@ -63,7 +65,8 @@ type listingForExecution interface {
 	noteRoom(block *consensus.Block, room []int)
 	// noteDecided takes each block as it is published, before executionForListing tells of it.
 	noteDecided(*ledger.Ordered)
-	// reviewHeld says that decided may now hold of IDs that noteDecided was not told of, or was told of before a rewind.
+	// reviewHeld rechecks the held bundles. Call it when IDs may have become
+	// decided without a call of noteDecided since the last rewind.
 	reviewHeld()
 	// awaitRelays takes the last of the blocks that have just been published.
 	awaitRelays(*consensus.Block)

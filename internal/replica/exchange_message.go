@@ -71,7 +71,8 @@ func (xc *exchange) blameForger(from int, forged bool) {
 	}
 }
 
-// decodeSegment takes bundles before the rules do, since this operator may be the last to learn of that.
+// decodeSegment accepts bundles even before the rules allow them, since this
+// operator may be the last to learn of the new rules.
 func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message[1:])
 	packed := lane.ReadPacked(in, xc.Genesis)
@@ -119,8 +120,9 @@ func (xc *exchange) readWanted(in *protocol.Reader) (names []pool.Name) {
 	return names
 }
 
-// readSupplied reads no more transactions than the peer was asked for. An honest
-// one has more only if this process did not ask, but the one before it.
+// readSupplied reads no more transactions than the peer was asked for. An
+// honest peer sends more only in answer to a request from before this node's
+// restart.
 func (xc *exchange) readSupplied(from int, in *protocol.Reader) (drafts []*pool.Run) {
 	for owed := &xc.wants.suppliers[from].owed; in.Len() > 0 && len(drafts) < maxMentions; {
 		switch count, form := pool.ReadTag(in); {

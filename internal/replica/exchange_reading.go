@@ -43,8 +43,9 @@ func (xc *exchange) backedUp(from int) bool {
 	return xc.now.Since-xc.inbox.senders[from].reading.moved < min(waitAgain, xc.linkWait(from)-windowSlack)
 }
 
-// unread returns how long messages wait on the links of all peers but f, so that no liar can lengthen it.
-// A silent network looks the same, so it stops at the time for which a want stands.
+// unread returns how far this node is behind in reading its links. It takes the
+// (f+1)-th shortest wait, so that liars cannot lengthen it. A silent network
+// looks the same, so it is capped at fetch.Patience.
 func (xc *exchange) unread() time.Duration {
 	var room [protocol.MaxOperators]time.Duration
 	waits := room[:0]

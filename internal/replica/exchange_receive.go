@@ -38,7 +38,8 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 	ignored := !wanted && from == p.Lane && xc.out(from)
 	in.ignored.Store(ignored)
 	if ignored {
-		// So a lane stays out while it goes on. Only its author's link vouches for entries that are not checked.
+		// Charge ignored segments too, so that a lane stays out while it keeps
+		// flooding. Unchecked entries count only if they came from their author.
 		xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
 	}
 	if !wanted {

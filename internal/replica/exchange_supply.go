@@ -92,8 +92,10 @@ func (o *outlet) bulkRoom() int { return min(o.lots.Len(), 1) * (bodyRooms - 1) 
 
 func (xc *exchange) linkRoom(peer int) int { return xc.outlets[peer].room() }
 
-// measure takes the confirmation of the oldest supply. The link spent no longer on it than it has been out,
-// nor than since the last was confirmed. So busy operators, who confirm late but in bunches, do not pass for a slow link.
+// measure estimates the link's speed when the oldest supply is confirmed. The
+// supply took no longer than the time since it was sent, nor than the time
+// since the last confirmation. So a busy peer, which confirms late but in
+// bunches, is not mistaken for a slow link.
 func (o *outlet) measure(now, roundTrip time.Duration) {
 	oldest := o.unconfirmed.First()
 	took := max(min(now-oldest.sent-roundTrip, now-o.measuredAt), time.Millisecond)

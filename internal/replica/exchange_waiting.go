@@ -11,9 +11,10 @@ import (
 	"tidewater/protocol"
 )
 
-// A segment waits while it names a run that has not arrived. A node that is behind has
-// seconds of every lane waiting, and gets back only if that makes no frame cost more.
-// So it works on the oldest of each lane, and leaves the rest untouched.
+// A segment waits while it names a run that has not arrived. A node that is
+// behind has seconds of every lane waiting, and can catch up only if that
+// backlog makes no frame cost more. So the node works on the oldest segments of
+// each lane, and leaves the rest untouched.
 
 const (
 	// Between ticks, a queue is tried again only until this many segments have failed.

@@ -8,8 +8,10 @@ import (
 	"tidewater/protocol"
 )
 
-// Lingering is what a final checkpoint holds of format 1 as pending though it has expired. Nothing
-// else of that format that expired before Time can take a position after it. It never changes.
+// Lingering is the format 1 transactions that have expired but are still
+// pending at a final checkpoint. No other format 1 transaction that expired
+// before Time can take a position after that checkpoint. A Lingering never
+// changes.
 type Lingering struct {
 	Time protocol.Stamp
 	// Names gives the IDs of those, and the references of any that an earlier release left bare, both sorted.
@@ -29,7 +31,8 @@ func (k *retained) lingering() *Lingering {
 			bare = append(bare, tx.Ref)
 		}
 	}
-	// Whoever asks first sorts them, since liars can make them too many for any stage to wait for.
+	// Sort on first use, because liars can make the lists too long to sort in a
+	// stage.
 	return &Lingering{k.checkpoint.Time, sync.OnceValues(func() ([]protocol.ID, []protocol.Ref) {
 		slices.SortFunc(ids, func(a, b protocol.ID) int { return bytes.Compare(a[:], b[:]) })
 		slices.SortFunc(bare, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })

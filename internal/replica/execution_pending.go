@@ -10,7 +10,8 @@ import (
 	"tidewater/protocol"
 )
 
-// sweepUp has the own lane list what it lacks of all that is pending at a final checkpoint, unless another has come by then.
+// sweepUp makes the own lane list whatever is pending at a final checkpoint and
+// missing from the lane. It does nothing if a newer checkpoint comes first.
 func (ex *execution) sweepUp(checkpoint *ledger.Checkpoint, pending *ledger.Frozen) {
 	ex.Env.Go(Check, func() Event {
 		unreported := ex.unreported(pending)

@@ -22,7 +22,8 @@ const (
 )
 
 // A checkpoint that became final through a descendant has no certificate, so no
-// peer can join from it. All since the last that has one stays, up to maxRetained.
+// peer can join from it. The node keeps every checkpoint since the last
+// certified one, up to maxRetained.
 const maxRetained = 8
 
 // retained is a final checkpoint that slower peers may still be working from.

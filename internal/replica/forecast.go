@@ -8,12 +8,15 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-// A run that is logged and held before any segment names it is routine in every lane, so the replica's goroutine
-// loads it only once. That is done for what the doors admit. An operator that is behind must do no more than
-// one in step, so it does the same for what it refuses or fetches, which the other lanes are likely to list.
+// A run that is logged and held before any segment names it is routine in every
+// lane, so the replica's goroutine loads it only once. The replica logs
+// admitted frames early for that reason. It does the same for frames that it
+// refuses or fetches, which other lanes will probably list, so that an operator
+// that is behind has no more work than one in step.
 
 const (
-	// Junk could fill the disk in that way. So each unit that all lanes list earns creditPerUnit bytes of it.
+	// Junk could fill the disk that way, so such logging has a budget. Each unit
+	// that all lanes list earns creditPerUnit bytes.
 	creditPerUnit     = 4 << 10
 	maxForecastCredit = 64 << 20
 )

@@ -1,7 +1,8 @@
 package replica
 
-// KeyNote keeps a recent header of the own lane apart from the log. So an empty or old disk
-// is found out although no peer remembers more, as when all operators have one.
+// KeyNote keeps a recent header of the own lane outside the log. It exposes an
+// empty or old disk even if no peer remembers more, as when all operators'
+// disks are old.
 type KeyNote interface {
 	// Last returns the header that was kept when the process began, or nil. It is not trusted.
 	Last() []byte

@@ -10,11 +10,13 @@ import (
 	"tidewater/protocol"
 )
 
-// A lane can break up frames with no more entries than any other, as by listing each backwards, and
-// that triples the order's work. A client can make an honest lane do the same, by framing what it sends
-// there otherwise. Only the ledger shows it, and too late to prevent it. So an operator that finds its
-// own lane at it refuses the connections whose frames its peers lacked, and if that fails, all.
-// A lane is put out only if it goes on for longer than that takes.
+// A lane can break up frames without using more entries, as by listing each
+// backwards, and that triples the order's work. A client can make an honest
+// lane do the same, by framing its transactions differently for that operator.
+// Only the ledger detects this, after the fact. So an operator whose own lane
+// breaks frames refuses the connections whose frames its peers lacked, and if
+// that fails, all connections. Peers put a lane out only if it goes on for
+// longer than those steps take.
 //
 // A bundle has no frame to break. But a lane that reverses or scatters bundles parts them from their predecessors,
 // so its reports are out of turn, and cycles wait for them in vain. Those count as breaks too.

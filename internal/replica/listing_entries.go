@@ -18,16 +18,19 @@ const (
 	entryFactor = 2
 	// entryRepayment is how much of a debt each second repays.
 	entryRepayment = 5000
-	// An operator stops at ownDebt of a limit. Up to neededDebt it still lists
-	// what f+1 lanes do, so no client can keep it from what the order needs.
+	// An operator stops listing when its debt reaches ownDebt of a limit. Up to
+	// neededDebt it still lists what f+1 lanes list, so that no client can stop
+	// it listing what the order needs.
 	ownDebt, neededDebt = 0.75, 0.875
 	// A lane's share is a mean over shareSpan of a limit, in transactions. So when
 	// traffic changes, the middle lane follows before the first has much debt.
 	shareSpan = 0.125
 )
 
-// A lane is put out when its debt reaches a limit. The first takes the voter about a tick. But a few
-// thousand singles from a client raise all shares by that account, so there is a second that they do not move.
+// A lane is put out when its debt reaches either limit. The first is about a
+// tick of the voter's work. A few thousand single transactions from a client
+// can raise every lane's share in the first account, so the second is too large
+// for them to move.
 var entryLimits = [...]float64{1 << 15, 1 << 19}
 
 // entries has a book for each limit.

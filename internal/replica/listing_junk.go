@@ -17,8 +17,8 @@ const (
 	// A lane that is past junkRate is still relayed while the watermark needs it. A forgery
 	// then costs as much of its relays as forgeryCost good transactions.
 	forgeryCost = 16
-	// Every so many tries to relay a run, whoever was asked for its bodies before
-	// the last but one of them is withholding them.
+	// After every withheldAfter tries to relay a run, the peers that were asked
+	// for its bodies over withheldFor ago count as withholding them.
 	withheldAfter = 6
 	withheldFor   = (withheldAfter - 2) * relayRetry
 )

@@ -10,12 +10,15 @@ import (
 
 // lines is the order in which runs are relayed. It takes peers' entries and frontiers, and uses only a run's Listers and Uncounted.
 //
-// If every lane that has a cancel has its order before it, then so does the own lane. A liar that
-// lists the cancel alone still brings it forward: to wait for every lister would let it delay any relay.
+// lines keeps relays in the other lanes' order: if every lane that lists a
+// cancel has its order first, so does the own lane. A liar that lists only the
+// cancel can still bring it forward, because waiting for every lister would let
+// a liar delay any relay.
 type lines struct {
 	byLane [protocol.MaxOperators]line // in that lane's order
-	// owed has the runs that f+1 lanes list, as they came to that, which an order does before
-	// its cancel. It takes them past the lonely runs that a flood can put at the head of every line.
+	// owed has the runs that f+1 lanes list, in the order in which they reached
+	// f+1, so an order precedes its cancel. It lets them pass the lonely runs
+	// that a flood can put at the head of every line.
 	owed line
 	// uncounted has each lane's listings that do not count towards that yet, since an earlier segment is missing.
 	uncounted [protocol.MaxOperators]line

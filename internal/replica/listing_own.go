@@ -42,11 +42,13 @@ func (ls *listing) maySign() bool {
 // keep its room for what the other operators have too.
 func (ls *listing) crowded() bool { return ls.own.lonely > ledger.MaxLonely(ls.Genesis)/2 }
 
-// list stamps what is new in a run, but for what skip picks, and returns how many that is.
+// list adds a run's unlisted transactions to the own lane, except those that
+// skip picks, and returns their number.
 //
-// Every operator knows the run by one name, so it is listed whole even with a few repeats,
-// which count for nothing. Otherwise each transaction goes alone, by its own name.
-// All that the lane lists comes this way, so this is where a bundle is kept to its turn.
+// Every operator knows the run by one name, so it is listed whole even with a
+// few repeats, which do not count. Otherwise each transaction is listed alone.
+// Every entry of the lane passes through here, so this is where bundles that
+// are out of turn are stopped.
 func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	if ls.noteDeath(run); ls.outOfTurn(run) {
 		return 0

@@ -13,9 +13,10 @@ import (
 // cut has taken before the lane restarts without it.
 const strandedAfter = 3 * protocol.Second
 
-// stranded reports whether the final blocks have long passed the lane by. The ledger
-// tells what need not be listed again, so it catches up first. But peers take no more
-// of such a lane, so a short one does not wait while the watermark stands still.
+// stranded reports whether the final blocks passed the own lane long ago, so
+// that it must restart. The restart normally waits for the ledger to catch up
+// and show what need not be listed again. But peers accept no more of a
+// stranded lane, so a short lane restarts at once if the watermark has stopped.
 func (ls *listing) stranded() bool {
 	watermark := ls.execution.result().Time
 	if _, txs := ls.lanes.Open(); txs <= lane.MaxSegmentTxs && !ls.following() {

@@ -8,9 +8,11 @@ import (
 	"tidewater/internal/core/pool"
 )
 
-// The desk keeps a stream's frames waiting behind one that it has refused. A liar could meanwhile list
-// one of their transactions alone, or send it here on another stream, and so put it ahead of the rest.
-// So whatever has the own lane list one, the lane first lists what its accounts had waiting before it.
+// The desk holds a stream's later frames behind a refused one. Meanwhile a liar
+// could list one of their transactions alone, or send it here on another
+// stream, to put it ahead of the rest. So before the own lane lists a waiting
+// transaction for any reason, it lists the earlier waiting ones of the same
+// accounts.
 
 const (
 	// turnLife outlasts the desk's longest wait.

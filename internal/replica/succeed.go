@@ -73,7 +73,8 @@ func (r *Replica) succeed() {
 	r.grown = true
 }
 
-// SeekKey is the Event of FindKey perhaps having a key that it lacked when the committee took over.
+// SeekKey is an Event that asks FindKey again for the seat's key, if that was
+// missing when the committee took over.
 func (r *Replica) SeekKey() {
 	if !r.started || r.seat.key != nil {
 		return

@@ -22,8 +22,9 @@ const (
 	blameStuck        Blame = "nothing becomes final"
 )
 
-// Disconnected says that the connections which carry a peer's votes and its lane have
-// both ended. A process that stops is so known long before its silence would tell.
+// Disconnected says that a peer's connections for votes and for its lane have
+// both ended. That reveals a stopped process much sooner than its silence
+// would.
 func (m *Machine) Disconnected(now time.Duration, peer int) { m.peers[peer].hungUpAt = now }
 
 // leaderHungUp ignores connections that were lost in an outage, which may just be slow to come back.
@@ -60,8 +61,9 @@ func (m *Machine) absence() Blame {
 	return blameNone
 }
 
-// offence overlooks a past one while finality is late. Opinions differ,
-// so with one honest operator after another liars might otherwise depose every leader.
+// offence blames a leader that is Caught or Disqualified. While finality is
+// late it overlooks Disqualified: operators' opinions differ, so liars could
+// otherwise join a different honest operator each time and depose every leader.
 func (m *Machine) offence() Blame {
 	switch leader := m.leader(); {
 	case leader == m.self:

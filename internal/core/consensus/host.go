@@ -53,8 +53,9 @@ type Host interface {
 	// restart. The host may keep the slice.
 	Store(record []byte)
 	// Send and Broadcast release a message only once every record stored before
-	// it is durable. Messages may be lost, and never come back to the sender.
-	// A Proposal's block may go ahead of it as Blocks, which sign and so promise nothing.
+	// it is durable. Messages may be lost, and never come back to the sender. A
+	// Proposal's block may be sent early in a Blocks message, which is unsigned
+	// and so promises nothing.
 	Send(to int, m Message)
 	Broadcast(m Message)
 

@@ -83,7 +83,8 @@ type peerState struct {
 	progressAt time.Duration
 	word       word
 
-	// hungUpAt is when it was Disconnected, or zero if it has not been since it Connected.
+	// hungUpAt is the time of the peer's last Disconnected, or zero while the
+	// peer is connected.
 	hungUpAt time.Duration
 }
 
@@ -147,8 +148,9 @@ func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
 	m.advance()
 }
 
-// Contradicts reports whether a block cannot descend from the last final one though it is higher,
-// since it takes less of some lane. That shows a second history without the blocks in between.
+// Contradicts reports whether b is higher than the last final block but takes
+// less of some lane. Such a block cannot descend from the final one, which
+// reveals a second history without the blocks in between.
 func (m *Machine) Contradicts(b *Block) bool {
 	final := m.chain.final()
 	for lane, tip := range b.Cut {

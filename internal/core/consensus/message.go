@@ -53,8 +53,9 @@ type Finalized struct{ Certificate *protocol.Certificate }
 // and lapses unless repeated. One for view 0 withdraws the last.
 type Wish struct{ Next uint64 }
 
-// Renew is a wish to move from View to its leader's next view. Unlike a Wish it counts for no
-// view between, since it says nothing against the leader, and any liar can draw one by asking.
+// Renew is a wish to move from View to the same leader's next view. Unlike a
+// Wish, it does not count for the views in between: it is no complaint against
+// the leader, and any liar can provoke one with a Rejoin.
 type Renew struct{ View uint64 }
 
 // Pledge is the signed part of a timeout: its author will never again vote in a

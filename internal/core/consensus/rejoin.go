@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// An operator is granted two renewals at once, and then one each renewalCost.
-	// Past that it waits until the view is renewableAge old, which all who ask share.
+	// An operator gets two renewals at once, and then one each renewalCost. Past
+	// that ration it must wait until the view is renewableAge old, when one
+	// renewal serves all who ask.
 	renewalCost  = time.Minute
 	renewableAge = 20 * time.Second
 	// An operator that enters a view in which it may not vote asks for a renewal after

@@ -100,7 +100,8 @@ func (m *Machine) Offer(now time.Duration, c *protocol.Change) {
 	}
 }
 
-// changeOverdue keeps a leader from clinging to a seat or a key that a quorum has taken from it.
+// changeOverdue reports whether the leader has left an approved change
+// unproposed for too long, perhaps to keep its seat or key.
 func (m *Machine) changeOverdue() bool {
 	return m.change != nil && m.now-max(m.changeAt, m.view.enteredAt, m.pace.excusedUntil) > changePatience*m.allowance()
 }
@@ -110,8 +111,9 @@ func (m *Machine) changeOverdue() bool {
 func (m *Machine) Succeed(now time.Duration, committee *protocol.Genesis, key *protocol.PrivateKey) {
 	m.now = now
 	start := startOf(committee)
-	// Had the seam been final at the last exchange, an answer would have held a certificate that high.
-	// A forgotten self may then have voted in the new committee already, so that must be asked too.
+	// Repeat the start-up exchange if the seam may have been final at the last
+	// one, as a certificate that high would show. An earlier process with this
+	// key may then have voted in the new committee.
 	if m.startup != nil || m.greeted >= start.Height || committee.Term() > m.committee.Term()+1 {
 		if m.view.number < m.promises.amnesia && m.high.View < start.View {
 			m.MarkStale()

@@ -10,7 +10,8 @@ type Past uint8
 const (
 	// Known is all of it, as far as the operator can tell.
 	Known Past = iota
-	// Blank is nothing: its disk has never been through a start-up exchange. It may be new, or have lost another.
+	// Blank means that the disk has never been through a start-up exchange. The
+	// operator may be new, or may have lost its disk.
 	Blank
 	// Lost means that it has proof of a stale disk, and may not yet vote again.
 	Lost
@@ -76,9 +77,9 @@ func (m *Machine) awaitsHistory() bool { return m.keyHasRun && m.founding() }
 
 func (m *Machine) hasRun() bool { return m.knownToHaveRun || m.high.Height > 0 }
 
-// Displaced says that another process has signed with this operator's key since Start.
-// That leaves this one as ignorant as a stale disk does. It signs nothing more, and
-// at resume it goes through the start-up exchange again. A later call puts that off.
+// Displaced says that another process has signed with this operator's key since
+// Start, so this disk is now stale. The machine signs nothing more, and repeats
+// the start-up exchange at the time resume. A later call replaces that time.
 func (m *Machine) Displaced(resume time.Duration) {
 	m.MarkStale()
 	m.askAgain(resume)
@@ -177,8 +178,9 @@ func (m *Machine) vouchedFor() bool {
 // founding reports whether, for all that this operator knows, the network is new.
 func (m *Machine) founding() bool { return m.startup != nil && m.past() == Blank && !m.hasRun() }
 
-// awaited returns the operators that have yet to tell a founding one that they know of no history
-// either. Empty disks cannot settle that among themselves: any that is unheard may hold it.
+// awaited returns, while this operator is founding, the peers that have not yet
+// said that they know of no history either. It needs all of them, because any
+// unheard peer may hold a history.
 func (m *Machine) awaited() (operators []int) {
 	if !m.founding() {
 		return nil

@@ -105,8 +105,9 @@ func (m *Machine) wants(operator int) uint64 {
 	return next
 }
 
-// wantedBy returns the latest view short of the renewal that count operators want, or pass.
-// Those who want the renewal do not count, or liars could add to them and name any leader.
+// wantedBy returns the latest view below the renewal such that count operators
+// want it or a later one. Wishes for the renewal do not count, or liars could
+// add to them and name any leader.
 func (m *Machine) wantedBy(count int) uint64 {
 	var buffer [protocol.MaxOperators]uint64
 	views := buffer[:len(m.peers)]
@@ -119,7 +120,8 @@ func (m *Machine) wantedBy(count int) uint64 {
 	return views[len(views)-count]
 }
 
-// othersWantOut passes over those that are silent, since a timeout never lapses.
+// othersWantOut reports whether a live peer wants a later view. It ignores
+// silent peers, because their timeouts never lapse.
 func (m *Machine) othersWantOut() bool {
 	for operator := range m.peers {
 		if operator != m.self && m.wants(operator) > m.view.number && m.silence(operator) <= m.silenceLimit() {
@@ -139,7 +141,8 @@ func (m *Machine) timeOutIfWanted() {
 		own.wish, own.wishedAt = next, m.now
 		m.host.Broadcast(&Wish{next})
 	case own.wish > left && m.now-own.wishedAt > m.resendInterval():
-		// Peers with slack would keep it for seconds, and add it to the next operator's.
+		// Withdraw the wish. Peers with slack would otherwise keep it for seconds,
+		// and add it to another operator's later wish.
 		own.wish = 0
 		m.host.Broadcast(&Wish{})
 	}

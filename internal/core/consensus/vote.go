@@ -15,8 +15,9 @@ func (m *Machine) onProposal(from int, p *Proposal) {
 	m.onPrepare(from, &Prepare{name, p.Signature})
 }
 
-// admit holds a block that has no certificate yet. A view gets one at each height
-// within reach, which bounds what a lying leader can make this node hold.
+// admit stores a block that has no certificate yet. It keeps one block for each
+// height within reach, which bounds what a lying leader can make this node
+// hold.
 func (m *Machine) admit(b *Block, hash protocol.Hash) bool {
 	if b.Height <= m.chain.final().Height || !m.chain.reaches(b.Height) {
 		return false

@@ -79,8 +79,9 @@ func (c *chain) next(tip consensus.Tip) *Segment {
 	return nil
 }
 
-// lastRestart returns the highest restart in (above, upTo], or nil. Its author has abandoned all below it that no block has taken.
-// Heights do not show that in a forked lane.
+// lastRestart returns the highest restart in (above, upTo], or nil. The author
+// has abandoned every lower segment that no block has taken. For a forked lane
+// it returns nil, because heights then prove nothing.
 func (c *chain) lastRestart(above, upTo uint64) *Segment {
 	for _, restart := range slices.Backward(from(c.restarts, max(above+1, c.least))) {
 		if restart.Height <= upTo && !c.forked() {

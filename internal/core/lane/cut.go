@@ -39,10 +39,10 @@ func (t *stretch) take(s *Segment) {
 
 func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCutSegments }
 
-// owed returns the height of lane that 2f+1 tips of a cut acknowledge, if the
-// cut should reach it and does not. Those tips include f+1 honest ones, so the
-// segments can be had, and a leader has no excuse to leave them out, but for a
-// fork at forkHeight. As many tips as are unknown are taken to acknowledge everything.
+// owed returns the height of lane that 2f+1 tips of a cut acknowledge, and
+// whether the cut wrongly falls short of it. f+1 of those tips are honest, so
+// the leader can get the segments. Its only excuses are a full cut and a fork
+// at forkHeight. unknown is how many tips to count as acknowledging everything.
 func (l *Lanes) owed(cut []stretch, lane, unknown int, forkHeight uint64) (height uint64, owed bool) {
 	height = highest(2*l.g.F()+1-unknown, len(cut), func(i int) uint64 {
 		if cut[i].acks == nil {
@@ -80,8 +80,8 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, upTo func(lane int) protocol
 	}
 }
 
-// level is extend, but through a backlog all lanes go up to the same time: a lane that
-// trailed would speak for the wrong order.
+// level is like extend, but in a backlog it takes all lanes up to the same
+// time. A lane that trailed the others would distort the order.
 func (l *Lanes) level(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, held []uint64) []stretch {
 	cut := l.extend(parent, upTo, protocol.MaxStamp, held)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
@@ -96,7 +96,9 @@ func (l *Lanes) level(parent []consensus.Tip, upTo func(lane int) protocol.Stamp
 	return cut
 }
 
-// meetDebts adds to a cut what it owes, or asks for the first lane that falls short and returns it.
+// meetDebts extends a cut to every height that it owes. If this node lacks the
+// segments, meetDebts asks for them and returns the first lane that falls
+// short.
 func (l *Lanes) meetDebts(cut []stretch) (short int, met bool) {
 	for grown := true; grown; {
 		grown = false
@@ -126,8 +128,9 @@ func tipsOf(cut []stretch) []consensus.Tip {
 
 func watermarkOf(cut []consensus.Tip) protocol.Stamp { return (&consensus.Block{Cut: cut}).Watermark() }
 
-// unknownTips counts the tips that this node has pruned and that bind a voter who has
-// not. It stops at f, so that whatever the cut then owes has an honest holder.
+// unknownTips counts the tips whose acks this node has pruned, but that other
+// voters may still apply. It returns at most f, so that whatever the cut then
+// owes has an honest holder.
 func (l *Lanes) unknownTips(cut []stretch) (count int) {
 	watermark := watermarkOf(tipsOf(cut))
 	for _, t := range cut {

@@ -16,8 +16,8 @@ const (
 	// more slowly.
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = 800 * time.Millisecond
-	// A lane that keeps growing is likely to bring what a block needs, but may be on
-	// another branch. It is trusted to for longPatience.
+	// A growing lane will probably bring what a block needs, unless it is on
+	// another branch. The node waits up to longPatience for that.
 	longPatience = 250 * time.Millisecond
 	// needLasts is how long a need stands unless it is stated again.
 	needLasts = time.Second
@@ -39,7 +39,9 @@ type Request struct {
 	least uint64 // Before leaves it this height
 }
 
-// Before cuts a request for a range where its answer would turn to copies, but leaves it spareSpan heights.
+// Before shortens a request for a range so that it ends below height, from
+// which the node already has the segments. The request keeps at least spareSpan
+// heights.
 func (q Request) Before(height uint64) Request {
 	if q.Tip == (protocol.Hash{}) {
 		q.To = min(q.To, max(height-1, q.From+spareSpan-1, q.least))
@@ -82,8 +84,9 @@ func (f *fetch) found(s *Segment) {
 	}
 }
 
-// Answer yields the segments held of those that a peer asks for: rising, or
-// from its Tip down. Abandoned ones go only to a peer that a block holds up.
+// Answer yields the requested segments that this node holds: in rising order,
+// or from the request's Tip down. It includes abandoned segments only if the
+// request is Blocking.
 func (l *Lanes) Answer(q Request) iter.Seq[*Segment] {
 	return func(yield func(*Segment) bool) {
 		c := &l.chains[q.Lane]
@@ -114,7 +117,8 @@ func (l *Lanes) blocked(lane int) bool {
 	return c.find(c.fetch.needed, c.fetch.missing) == nil
 }
 
-// Requests returns what to ask for now, if the last unread of what peers have sent is still to come. Call it every few milliseconds.
+// Requests returns what to ask for now. unread is how far the node is behind in
+// reading its peers. Call it every few milliseconds.
 func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 	for lane := range l.chains {
 		c := &l.chains[lane]
@@ -137,7 +141,8 @@ func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 			}
 		}
 		if l.due(&c.fetch, want, unread) {
-			// If the last round did not help, what is here may be of a chain that a restart has left.
+			// If the last round did not help, the segments here may belong to a chain
+			// that a restart has abandoned.
 			if c.fetch.tries > 1 {
 				if want.least = want.To; want.Blocking {
 					want.least = c.fetch.needed
@@ -213,8 +218,9 @@ func (l *Lanes) due(f *fetch, want Request, unread time.Duration) bool {
 	return true
 }
 
-// attempt counts the requests before this one that did not help. A lane that grows on another
-// branch makes each seem to, so a block's wait counts too.
+// attempt counts the earlier requests that did not help. If the lane is growing
+// on another branch, every request seems to help, so the time that a block has
+// waited counts too.
 func (l *Lanes) attempt(want Request, f *fetch) int {
 	if !want.Blocking {
 		return f.tries - 1

@@ -49,7 +49,7 @@ type Lanes struct {
 	outage    outage
 }
 
-// New returns empty lanes. They hold the runs that they list in p, and keep the time of s.
+// New returns empty lanes. They keep their runs in p, and set s's clock.
 func New(g *protocol.Genesis, self int, p *pool.Pool, s *standing.Table) *Lanes {
 	l := &Lanes{g: g, self: self, pool: p, standing: s, chains: make([]chain, g.N())}
 	for i := range l.chains {
@@ -90,8 +90,9 @@ func (l *Lanes) advance(lane int) {
 		c.acknowledge(false)
 		return
 	}
-	// A lane that is out is stored once f+1 acknowledge it. Were it acknowledged too, f liars
-	// and one operator that has not put it out would bind every cut to take it.
+	// Store a lane that is out once f+1 acknowledge it, but do not acknowledge
+	// it. Otherwise f liars and one operator that has not put the lane out could
+	// force every cut to take it.
 	if c.advance(l.now.Since, l.now.Clock+maxAhead); !l.out(lane) {
 		c.acknowledge(true)
 	}
@@ -112,7 +113,8 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 	case c.backlog > maxBacklogTxs, len(from(c.segments, c.final.Height+1)) > maxBacklogSegments:
 		return false
 	}
-	// Operators would hand one from the far future round for ever, as no cut takes it.
+	// Refuse segments from the far future. No cut takes them, so operators would
+	// pass them round for ever.
 	timely := h.date(l.now.Clock+staleAfter) >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
 	// And so they would an old one, if a need that has lapsed still let it in.
 	needed := c.fetch.needed > 0 && l.now.Since-c.fetch.neededAt <= needLasts &&
@@ -200,7 +202,8 @@ func (l *Lanes) release(s *Segment) {
 	s.rental = pool.Rental{}
 }
 
-// renewRentals keeps the few segments that outlive their time from keeping all its runs.
+// renewRentals gives long-lived segments new rentals, so that they do not keep
+// whole old generations of runs in memory.
 func (l *Lanes) renewRentals() {
 	for s := range l.All() {
 		if old := s.rental; l.pool.Wasteful(old) {
@@ -380,8 +383,9 @@ func (l *Lanes) Taken() consensus.Tip { return l.chains[l.self].final }
 // Frontier returns how far this node holds a lane, in time.
 func (l *Lanes) Frontier(lane int) protocol.Stamp { return l.chains[lane].have.Frontier }
 
-// Follows reports whether a header is the next of its lane here. Final blocks may have passed
-// it, and it then is unless a block lacks a lower one.
+// Follows reports whether a header is the next that this node needs of its
+// lane. A header that final blocks have passed also counts, unless a block
+// lacks a lower one.
 func (l *Lanes) Follows(h *Header) bool {
 	c := &l.chains[h.Lane]
 	switch {

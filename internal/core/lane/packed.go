@@ -157,8 +157,9 @@ func (p *Packed) BodyBytes() (size int) {
 // Confirmed reports whether Guess has found every run, and the signed hash has confirmed them.
 func (p *Packed) Confirmed() bool { return p.confirmed }
 
-// False reports whether Guess has found that the entries are not those that the header
-// signs. If any has a short name, the guess may be to blame instead.
+// False reports whether Guess has proved that the entries are not those that
+// the header signs. It is false if any entry has a short name, because the
+// guess may then be wrong.
 func (p *Packed) False() bool { return p.refuted && p.shorts == 0 }
 
 func (p *Packed) name(entry int) pool.Name {
@@ -227,7 +228,8 @@ func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
 // GuessAll looks for every run that is still lacking. Like Guess, it is safe away from the pool's goroutine.
 func (p *Packed) GuessAll(in *pool.Pool) { p.guessFrom(in, 0) }
 
-// Sample looks for up to so many of them, evenly spread, and returns the keys of those that the pool lacks.
+// Sample looks up at most count of the lacking runs, evenly spread, and returns
+// the keys of those that the pool still lacks.
 func (p *Packed) Sample(in *pool.Pool, count int) (lacking []pool.Key) {
 	count = min(count, len(p.missing))
 	keys, runs := make([]pool.Key, count), make([]*pool.Run, count)
@@ -243,8 +245,9 @@ func (p *Packed) Sample(in *pool.Pool, count int) (lacking []pool.Key) {
 	return lacking
 }
 
-// GuessOn does what Search has found Laborious, away from the pool's goroutine. It too stops at a run that is lacking,
-// so however often they are called, they look up each entry about once.
+// GuessOn continues a Search that returned Laborious, away from the pool's
+// goroutine. Both stop at the first lacking run, so repeated calls look up each
+// entry about once.
 func (p *Packed) GuessOn(in *pool.Pool) {
 	for nth := len(p.missing); nth > 0 && nth == len(p.missing); {
 		nth = max(nth-guessSpan, 0)
@@ -304,8 +307,10 @@ const (
 	Laborious                // what is left is for GuessOn
 )
 
-// Search is Lookup in a pool, after Guess. It goes back from the last run that is lacking, which is the likeliest
-// to be so still, and stops at one that is. Unlike Guess, it finds a transaction that came within a longer frame.
+// Search looks for the lacking runs in a pool, after Guess. It works backward
+// from the last, which is the likeliest to be lacking still, and stops at the
+// first that it cannot find. Unlike Guess, it finds a transaction that came
+// within a longer frame.
 func (p *Packed) Search(in *pool.Pool) Finding {
 	var keys [32]pool.Key
 	for step := 0; len(p.missing) > 0; step++ {

@@ -37,8 +37,9 @@ const (
 
 // Header is the signed part of a segment.
 type Header struct {
-	// ByID says that whoever stores the segment must have the stub of each transaction,
-	// so that the ledger knows its ID. Earlier releases wrote none such.
+	// ByID says that whoever stores the segment must have the stub of each
+	// transaction, so that the ledger knows its ID. Earlier releases never set
+	// it.
 	ByID   bool
 	Lane   int
 	Height uint64

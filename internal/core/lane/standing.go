@@ -69,8 +69,9 @@ func (l *Lanes) review() {
 		}
 		return l.chains[lane].acked.Frontier
 	})
-	// The middle lane stands in for one that is not stored. By its own claims, a flood would be let back in
-	// whenever it had made one honest lane late. By the clock, it would be whenever this node was overloaded.
+	// Compare with the median lane. Judged by its own claims, a flooding lane
+	// would be let back in whenever it had made one honest lane late. Judged by
+	// the clock, it would be let in whenever this node was overloaded.
 	middle := highest(2*l.g.F()+1, l.g.N(), l.Frontier)
 	limit := max(reach, middle-protocol.SpanOf(ackPatience)) - neededSlack
 	l.standing.Review(func(lane int) bool { return l.chains[lane].acked.Frontier >= limit })

@@ -42,13 +42,16 @@ func (w *Writer) Restart() []Entry {
 	return entries
 }
 
-// Relist restarts the lane, and hands list what the old chain has in open or unsealed. Each entry
-// keeps its stamp, or else an early frontier of the new chain would pass it while it is still to come,
-// and the watermark its expiry. Only those that the watermark has passed already move up, to
-// just below it, where peers still store them. All stay above taken, the lane's final frontier.
+// Relist restarts the lane, and passes to list the old chain's entries that are
+// in open or unsealed. Entries keep their stamps. Otherwise an early frontier
+// of the new chain could pass an entry that is still to come, and the watermark
+// could pass its expiry. Only entries that the watermark has already passed
+// move up, to just below it, where peers still store them. All stay above
+// taken, the lane's final frontier.
 //
-// A bundle that was listed by its expiry must stay so, or it could die with f+1 honest reports. So nothing
-// moves up before the last of those. Peers store those segments by their heights: see Header.date.
+// A bundle that was listed by its expiry must keep such a stamp, or it could
+// die despite f+1 honest reports. So no entry up to the last such bundle moves.
+// Peers judge the age of those segments by their heights: see Header.date.
 func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list func(Entry)) {
 	entries, txs := w.untaken(open)
 	promised := w.stamp
@@ -70,8 +73,10 @@ func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list f
 	w.stamp = max(w.stamp, least, promised)
 }
 
-// date returns the time by which a segment is judged old. That is its frontier, or if it is later and not past
-// latest, the time that its height shows. A chain takes that from the clock as it starts, and may list old stamps.
+// date returns the time by which to judge a segment's age. A restarted chain
+// takes its height from the clock, but may list old stamps. So date is the
+// later of the frontier and the time in the height, unless that time is past
+// latest.
 func (h *Header) date(latest protocol.Stamp) protocol.Stamp {
 	began := (protocol.Stamp(h.Height%(1<<termHeightBits)) - EditionHeight) * protocol.Millisecond
 	if began > latest {
@@ -136,7 +141,9 @@ func (w *Writer) List(run *pool.Run, stamp protocol.Stamp) {
 // Unsealed returns how many units await a segment.
 func (w *Writer) Unsealed() int { return w.txs }
 
-// lacksStubs is true only of what an earlier release listed. Nobody could store a segment that promised them.
+// lacksStubs reports whether an entry has a bare reference, which only an
+// earlier release could list. No peer could store a ByID segment with such an
+// entry.
 func lacksStubs(e Entry) bool { return e.Run.Bare && slices.ContainsFunc(e.Run.Txs, (*pool.Tx).Bare) }
 
 // Seal signs the next segment. Nothing that arrived up to now may be

@@ -7,10 +7,11 @@ import (
 	"tidewater/protocol"
 )
 
-// Memory is bounded by not counting a lane that has too many lonely IDs. To
-// skip its entry for A and count a later one for B would make it speak against
-// A, which its signed report is not. So a barred lane counts for nothing, until all
-// that it listed meanwhile is ordered or dead. An honest lane keeps within its Room.
+// To bound memory, the ledger bars a lane that has too many lonely IDs. If it
+// skipped the lane's entry for A but counted a later entry for B, the lane
+// would seem to have B first, which is false. So none of a barred lane's
+// reports count until all that it listed meanwhile is ordered or dead. An
+// honest lane keeps within its Room.
 
 // bars has, for each lane, the latest expiry that an entry skipped under its bar can
 // have, or zero. It is nil if no lane is barred. Checkpoints share it, so it is

@@ -33,8 +33,9 @@ type Loser struct {
 	Tx, Winner *pool.Tx
 }
 
-// copySet has the copies other than those that pendingSet holds. Only a held one is ever noted, so
-// the shortcuts in reading pass no other, and it has the listers that the others do not.
+// copySet has each pending ID's copies other than the one in pendingSet. Only
+// that held copy is ever noted, so the shortcuts in reading never skip another.
+// The held copy's listers are those that no other copy has.
 type copySet struct {
 	others   map[order.Slot][]Copy
 	claims   []claim // in the block that is being read
@@ -89,8 +90,9 @@ func rankCopies(copies []Copy, held Copy, others []Copy) []Copy {
 	return copies
 }
 
-// Contenders returns the copies that may take the position. One that more than f lanes list
-// has been checked by an honest one, so no number of forgeries beside it costs a check.
+// Contenders returns the copies that may take the position. If more than f
+// lanes list a copy, an honest lane has checked it. It is then the only
+// contender, so forgeries cost no checks.
 func Contenders(copies []Copy, f int) []Copy {
 	if copies[0].Listers > f {
 		return copies[:1]

@@ -34,9 +34,10 @@ const (
 	// patience is the least number of outputs between the expiry of a lonely ID and its being
 	// abandoned. It bounds the memory that an ID with no body can pin.
 	patience = 3 << 20
-	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime of agreed time counts
-	// for as many outputs. A block counts for at most its rules' LongestStep.
-	// A lane that is as far behind keeps no bundle viable.
+	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime
+	// of agreed time counts as patience outputs, and one block counts for at most
+	// its rules' LongestStep. A lane that is patienceTime behind keeps no bundle
+	// viable.
 	patienceTime = protocol.LanePatience
 )
 
@@ -44,10 +45,11 @@ const (
 // on, at a time. Misses that would stall the work one by one then overlap.
 const warmSpan = 128
 
-// MaxLonely is the measure of a lane's pending IDs that f or fewer lanes
-// list, which may have no body. A lane with over twice as many is barred; in blocks
-// of the first edition, one with this many has its new references skipped. It falls
-// on large networks, so that what f liars can add to a checkpoint does not grow.
+// MaxLonely sets the limit on a lane's lonely IDs: pending IDs that f or fewer
+// lanes list, and that may have no body. A lane with over twice MaxLonely is
+// barred. The first edition instead skips a lane's new references at MaxLonely.
+// The limit falls on large networks, so that f liars can add no more to a
+// checkpoint.
 func MaxLonely(g *protocol.Genesis) int { return 5 << 18 / max(g.F(), 5) }
 
 // Config is what both stages are built from.

@@ -13,7 +13,8 @@ import (
 const (
 	// A bundle that too few list in time has one or two gracePeriods of counted time in which to be relayed.
 	gracePeriod = protocol.Second
-	// dueAhead only trades time: it is how far the watermark moves between two looks at all that is pending.
+	// dueAhead is how far the watermark moves between two scans of all that is
+	// pending. It affects only speed.
 	dueAhead = protocol.Second / 2
 )
 
@@ -109,8 +110,10 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 	o.drop(dead, out)
 }
 
-// holdsHorizon reports whether a bundle that expires at the horizon keeps it there. It leaves that one first,
-// so that a crowd of others costs nothing in later blocks. If there is none, all that it leaves are pending.
+// holdsHorizon reports whether a bundle that expires at the horizon keeps the
+// horizon from rising. It leaves that bundle first in due.front, so that later
+// blocks find it at once. If there is no such bundle, it leaves only pending
+// bundles there.
 func (o *Orderer) holdsHorizon() bool {
 	d := &o.due
 	for range len(d.front) {

@@ -24,8 +24,8 @@ const (
 	countBits = 10
 	maxNames  = 1 << (31 - countBits)
 
-	// noName stands for a transaction that was done when its run was noted, and in first for a run
-	// that is all done.
+	// noName stands for a transaction that was done when its run was noted. As a
+	// note's first, it means that the whole run is done.
 	noName = ^order.Name(0)
 
 	// eraBlocks keeps the notes few on a quiet network.

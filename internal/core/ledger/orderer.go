@@ -45,7 +45,8 @@ type Ordered struct {
 	// Skipped holds the reports that did not count although their ID may
 	// yet be ordered. The lane may list it again. Their order differs between operators.
 	Skipped []Skip
-	// OutOfTurn counts each lane's reports that were skipped for that reason, heeded or not.
+	// OutOfTurn counts each lane's reports that were skipped as out of turn, even
+	// for Unheeded lanes.
 	OutOfTurn []int
 	// Room is, for each lane, how many entries later blocks are sure to count. It
 	// is negative if the lane is barred, or will be by its next entry.

@@ -14,9 +14,9 @@ import (
 // windowPage is how many entries Restore asks for at a time.
 const windowPage = 1 << 16
 
-// Window returns the feed's entries from a position on: at least one, and none
-// at or past to. The ledger trusts them, so they must be verified, and reads
-// them until Restore returns.
+// Window returns at least one of the feed's entries, starting at from and
+// ending before to. The entries must be verified, because the ledger trusts
+// them. It may read them until Restore returns.
 type Window func(from, to uint64) ([]protocol.Entry, error)
 
 // Resolver returns the transaction, with or without its body, that stands for a

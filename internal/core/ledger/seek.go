@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// Nothing that expires before a final checkpoint's oldest can be ordered, so that is just when clients
-	// ask after such IDs. The Sealer keeps them for afterlife longer, and answers with no read of the disk.
-	// That is as long as a client goes on asking, so a backlog of questions does not make each one dearer.
+	// Clients ask about an ID just after it can no longer be ordered, which is
+	// when it falls below a final checkpoint's oldest. So the Sealer keeps such
+	// IDs for afterlife longer, and answers without the disk. Clients ask for no
+	// longer than that, so a backlog of questions does not make each one dearer.
 	afterlife = 5 * CheckpointInterval
 	// maxWindows is how many final checkpoints' windows the Sealer keeps: those of a day and a half, in 1 MiB.
 	maxWindows = 1 << 16
@@ -40,9 +41,11 @@ func (r *reach) pass(final *Checkpoint) protocol.Stamp {
 	return r.since
 }
 
-// Seek returns an ID's position, if it remembers one. Otherwise it returns a position below which the ID surely
-// has none. That is size if the ID is not among so many final positions, and lower if the Sealer has forgotten
-// such IDs or has yet to seal those positions again. It is safe from any goroutine.
+// Seek returns an ID's position, if the Sealer remembers one. Otherwise it
+// returns a position below which the ID surely has none. That is size if the ID
+// is not in the first size positions. It is lower if the Sealer has forgotten
+// such IDs, or has yet to seal those positions again. Seek is safe from any
+// goroutine.
 func (s *Sealer) Seek(id protocol.ID, size uint64) (position uint64, placed bool) {
 	place, expiry := placeOf((*[32]byte)(&id)), id.UnitExpiry()
 	s.mutex.RLock()

@@ -12,8 +12,9 @@ const (
 	chunkBits  = 12
 	chunkSize  = 1 << chunkBits
 	firstCells = 16
-	// An index this large is never rebuilt, because that would pause the ledger
-	// for as long as clients who pick one expiry like. A new bucket takes over.
+	// An index this large is never rebuilt: a new bucket takes over instead.
+	// Otherwise clients could pause the ledger for as long as they liked, by all
+	// picking one expiry.
 	largeCells = 1 << 19
 )
 

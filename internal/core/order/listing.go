@@ -19,9 +19,10 @@ func (n Name) Slot() Slot { return Slot(uint32(n)) }
 // Holds reports whether a transaction is still pending.
 func (o *Order) Holds(n Name) bool { return o.entries[n.Slot()].life == uint32(n>>32) }
 
-// Chained reports whether transactions follow one another in an entry. A link is made only from a
-// chain's end, and once cut is never made again. So a Listing with the first one's slot and their
-// number means just these, for as long as that one is pending.
+// Chained reports whether the named transactions follow one another in an
+// entry. Links are added only at a chain's end, and a cut link is never
+// restored. So while the first is pending, a Listing with its slot and their
+// count means exactly these.
 func (o *Order) Chained(names []Name) bool {
 	for i, n := range names[1:] {
 		if !o.Holds(names[i]) || !o.Holds(n) || o.entries[names[i].Slot()].next != n.Slot() {
@@ -51,9 +52,11 @@ func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
 // WarmRefs does the same for Ref and Has.
 func (o *Order) WarmRefs(names []Name) { simd.TouchNumbered(o.refs, names, 0) }
 
-// ReportAll has the effect of Report on each transaction listed that is still pending, from one listing on, and a
-// chain costs as much as one. It stops at a chain that has been cut or has lost its first member, a listing
-// that is out of turn, or one that holds a place. It returns where it stopped, or how many listings there are.
+// ReportAll is like calling Report for each pending transaction in
+// listings[from:], but a whole chain costs as much as one transaction. It
+// returns the index at which it stopped, or len(listings). It stops at a chain
+// that has been cut or has lost its first member, at a listing that is out of
+// turn, and at a placeholder.
 func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
 	if from == 0 {
 		o.warmListings(listings[:min(touchAhead, len(listings))])
@@ -81,8 +84,9 @@ func (o *Order) warmListings(listings []Listing) {
 	simd.TouchNumbered(o.entries, listings, unsafe.Offsetof(Listing{}.After))
 }
 
-// reportPlain takes listings, from one on, for as long as each is of a whole entry that another lane
-// has listed, as nearly all are. It returns the first that is not.
+// reportPlain is ReportAll's fast path. From index i, it takes listings of
+// whole entries that another lane has already listed, and returns the index of
+// the first other listing.
 func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 	entries, frontier := o.entries, o.frontiers[lane]
 	half, bit := lane>>6&1, uint64(1)<<(lane&63)

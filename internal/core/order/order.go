@@ -209,6 +209,7 @@ func (o *Order) SetWaits(hold, deadline Stamp) { o.params.Hold, o.params.Deadlin
 // for replaying theirs. Every dissenter then weighs one, and the valve is charged for a long path all at once.
 func (o *Order) SetOldRule(old bool) { o.oldRule = old }
 
-// SetOwesAll says whether, in the next blocks, an output under the open valve makes everything owed and not only
-// its blockers. That too is only for replaying: it kept a batch open for as long as the valve was.
+// SetOwesAll says whether, in the next blocks, an output under the open valve
+// makes everything owed instead of only its blockers. It is only for replaying
+// old blocks, because it keeps a batch open for as long as the valve is open.
 func (o *Order) SetOwesAll(all bool) { o.owesAll = all }

@@ -67,8 +67,10 @@ func (c *Checker) check(batch []*Tx) {
 	}
 }
 
-// TakeBundles gives the drafts of a peer's bundles the bodies that came with them, and reports whether any was badly signed.
-// That one keeps only its stub. A bundle whose body p has, as from this operator's doors, gets that and is not verified again.
+// TakeBundles verifies the bodies that came with a peer's bundles, and attaches
+// them to the drafts. It reports whether any was badly signed; such a draft
+// keeps only its stub. If p already has a bundle's body, the draft gets that
+// body with no further check.
 func (c *Checker) TakeBundles(p *Pool, drafts iter.Seq[*Run]) (forged bool) {
 	var batch []*Run
 	signatures := 0

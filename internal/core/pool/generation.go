@@ -110,7 +110,8 @@ func (p *Pool) Keep(r *Run) Generation {
 	return gs.newest
 }
 
-// Rent keeps what an open generation holds, and all later ones, on behalf of so many entries.
+// Rent keeps the runs of the open generation first, and of all later
+// generations, for a segment with the given number of entries.
 func (p *Pool) Rent(first Generation, entries int) Rental {
 	if entries == 0 {
 		return Rental{}

@@ -160,8 +160,9 @@ func (p *Pool) Adopt(draft *Run) *Run {
 		}
 		size += RecordBytes + len(tx.Body)
 		if len(draft.Txs) > 1 && protocol.ID(tx.Ref).InBundle() {
-			// A liar's bare reference could be a bundle's, which must be a run by itself. A hold
-			// that is never released keeps it out of the table, so it has no namesake to learn from.
+			// A liar's bare reference could match a bundle, which must be a run by
+			// itself. A permanent hold keeps this Tx out of the table, so that it is
+			// never merged with the bundle.
 			tx.holds = max(tx.holds, 1)
 		} else if known := p.txs.add(tx); known != tx {
 			p.merge(known, tx)
@@ -206,8 +207,8 @@ func (p *Pool) Tx(ref protocol.Ref) *Tx {
 	return p.Best(&Tx{Ref: ref})
 }
 
-// Best returns tx if it has its body, and otherwise the namesake that the pool
-// would give the body to.
+// Best returns tx if it has its body. Otherwise it returns the pool's Tx of the
+// same name, which will get the body when that arrives.
 func (p *Pool) Best(tx *Tx) *Tx {
 	if tx.Body != nil {
 		return tx
@@ -234,8 +235,8 @@ func (p *Pool) Single(tx *Tx) *Run {
 	return p.Adopt(single.fill(single.list[:], *tx.name()))
 }
 
-// Revive returns r if it is held. Otherwise it was let go after it was found, and the pool may have
-// a namesake by now. The run that stands for it has all that r had.
+// Revive returns r if the pool still holds it. Otherwise it returns the pool's
+// current run of the same name, which then has all that r had.
 func (p *Pool) Revive(r *Run) *Run {
 	if r.holds > 0 {
 		return r
@@ -289,7 +290,8 @@ func (p *Pool) Release(runs ...*Run) {
 	}
 }
 
-// Pin keeps txs findable until the matching Unpin. It trades any that was let go for its namesake.
+// Pin keeps txs findable until the matching Unpin. It replaces each Tx that the
+// pool has released with the pool's Tx of the same name.
 func (p *Pool) Pin(txs []*Tx) {
 	for i, tx := range txs {
 		if tx.holds == 0 {

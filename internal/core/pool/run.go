@@ -161,8 +161,9 @@ func (r *Run) Watch() { r.state.Or(watched) }
 // Like Routine, it is safe from any goroutine.
 func (r *Run) Sated() bool { return r.state.Load()&(listed|watched) == listed }
 
-// Routine reports whether one more lane's entry for r can be stored without the pool's goroutine loading r:
-// the generation g has held it, and the record at loc is all that rebuilds it.
+// Routine reports whether another lane's entry for r can be stored without the
+// pool's goroutine loading r. That is so if the generation g has held r, and
+// the record at loc is enough to rebuild r.
 func (r *Run) Routine() (loc logaddr.Loc, g Generation, routine bool) {
 	record := r.record.Load()
 	g = Generation(r.state.Load() >> stateBits)

@@ -115,8 +115,8 @@ func (t *Tx) BodyLike(other protocol.Unit) protocol.Unit {
 	return slices.Concat(other[:len(other)-len(signature)], signature[:])
 }
 
-// Share trades transactions of one ID for the pool's. If any has its body then it gives
-// each of them one, and reports that it did.
+// Share replaces each of the copies of one ID with the pool's Tx. If any has a
+// body, Share gives bodies to all, and returns true.
 func (p *Pool) Share(copies []*Tx) bool {
 	var body protocol.Unit
 	for i, tx := range copies {
@@ -140,7 +140,8 @@ func (p *Pool) tableOf(r *Run) *table[Run] {
 	return &p.runs
 }
 
-// Identify notes that a run of the pool's is bare no longer, if that is so. It must then be logged again.
+// Identify marks a bare run as no longer bare, if all its transactions now have
+// stubs. The run must then be logged again.
 func (p *Pool) Identify(r *Run) {
 	if r.Bare && !slices.ContainsFunc(r.Txs, (*Tx).Bare) {
 		p.bare.remove(r)

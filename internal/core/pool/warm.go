@@ -61,7 +61,8 @@ func (p *Pool) Expect(drafts ...*Run) {
 	p.keys = keys
 }
 
-// WarmUnits starts to load the transactions of a few runs. Each step to those is a miss, so each loop follows those of the one before.
+// WarmUnits prefetches the transactions of a few runs. Reaching them takes two
+// cache misses, so one loop prefetches each level.
 func WarmUnits(runs []*Run) {
 	for _, r := range runs {
 		simd.Touch(&r.Txs[0])

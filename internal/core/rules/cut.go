@@ -9,8 +9,9 @@ import (
 // The releases of earlier editions started lanes at these heights.
 const secondEditionHeight, thirdEditionHeight = 1 << 48, 1 << 49
 
-// editionOfCut is for a block that names no edition, and gives 3 for the fourth. Each
-// begins for good once n-f lanes have started under it, since a tip's height never falls.
+// editionOfCut returns the edition of a block that names none. It returns 3 for
+// edition 4, which Book.Of tells apart. An edition begins for good once n-f
+// lanes have started under it, since a tip's height never falls.
 func editionOfCut(cut []consensus.Tip) protocol.Edition {
 	lacks := func(began func(height uint64) bool) bool {
 		below := 0

@@ -121,15 +121,16 @@ func TouchAll[T any](items []T) {
 	}
 }
 
-// TouchNumbered starts loading an element of table for each item. It has that element's number in
-// the 32 bits at offset. A number may be out of range.
+// TouchNumbered prefetches one element of table for each item. The element's
+// index is the 32-bit value at offset in the item, and may be out of range.
 func TouchNumbered[T, I any](table []T, items []I, offset uintptr) {
 	if len(items) > 0 {
 		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
 	}
 }
 
-// TouchPointed starts loading a field of what each item points to. It has that pointer at offset.
+// TouchPointed prefetches a field of what each item points to. The pointer is
+// at offset in the item.
 func TouchPointed[I any](items []I, offset, field uintptr) {
 	if len(items) > 0 {
 		touchPointed(field, unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
