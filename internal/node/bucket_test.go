@@ -136,6 +136,7 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 		return follower.Run(ctx, follower.Config{Genesis: first.Genesis, FS: disk.NewMemory(1), DataDir: "data", Listen: address, Bucket: place, Reports: true,
 			Upstreams: []string{"http://" + n.configs[1].ClientListen}})
 	})
+	n.until(func() bool { return n.getURL("http://"+address+"/v1/status") == http.StatusOK }) // It may not be listening yet.
 	n.expectHistory(n.via(address), entries)
 	audited(address)
 	n.must(following.end())
