@@ -98,9 +98,10 @@ func (q *queue) noteOldest() {
 // keeps returns the share of a stream's frames that the door has time to check. It takes those with the best
 // lots, as other late doors do, since every operator must fetch whatever one admits.
 //
-// A wait counts only if there is the work to explain it: after a stall the door soon catches up. It counts
-// less for streams with little in hand, so those lose last. A trickle is never refused, however slow the
-// machine: that would spare it nothing, and let later calls pass.
+// A wait counts only if the queued work explains it, because after a stall the
+// door soon catches up. It counts less for streams with little in hand, so
+// those are refused last. A trickle is never refused, however slow the machine:
+// that would save no work, and would let later calls pass.
 func (b *batches) keeps(s *Stream, now, backlog time.Duration) float32 {
 	q := &b.classes[b.classify(s)]
 	work := time.Duration(q.weight.Load() * q.cost.Load())

@@ -22,7 +22,9 @@ var (
 	hexField = regexp.MustCompile(`"(?:transaction|bundle)"\s*:\s*"([[:xdigit:]]*)`)
 )
 
-// readUnit returns the bytes in a body's field, of which there may be most. It gives a final refusal only for what the body says, and not for how it came.
+// readUnit returns the bytes in a field of a JSON body, up to most bytes. Its
+// error is final only if the content is at fault, and not if the transfer
+// failed.
 func (d *Door) readUnit(body io.Reader, field string, most int, tooLarge error) ([]byte, error) {
 	text, err := d.readText(body, 2*most+jsonRoom+1)
 	if err != nil {

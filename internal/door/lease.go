@@ -12,9 +12,11 @@ import (
 	"tidewater/protocol"
 )
 
-// The lane waits only deskapi.MaxHold for a door. After that it may list later frames, and relay from a peer what
-// the door has read, out of its place. A core that does not hear the door cannot refuse that, so the door does:
-// once its lease lapses, it answers behind for all that the desk has not acknowledged, and for all that it reads.
+// The lane waits at most deskapi.MaxHold for a door. After that it may list
+// later frames, and relay the door's frames from a peer, out of order. A core
+// that cannot hear the door cannot refuse those frames, so the door does. Once
+// its lease lapses, it answers behind for every frame that the desk has not
+// acknowledged, and for every new frame.
 
 const (
 	// TickInterval is how often a door needs Tick. A lapse is then noticed before the lane stops waiting.
@@ -141,7 +143,8 @@ func (l *lease) lapse(now time.Duration) (lost []lostFrame) {
 	return l.lose(now)
 }
 
-// tick lets the lease lapse if it is due. It returns what that loses, and whether anything has been refused of late.
+// tick lets the lease lapse if it is due. It returns the frames lost by that,
+// and whether any frame was refused recently.
 func (l *lease) tick(now time.Duration) (lost []lostFrame, refused bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -179,8 +182,10 @@ func (d *Door) Tick() {
 	}
 }
 
-// finishRefusals sends those that wait for the desk's heartbeat, which may not be coming. A door that is cut off
-// then closes their streams, or the clients would take the refusals for signs of life, and not move to another door.
+// finishRefusals sends the refusals that wait for the desk's heartbeat, which
+// may never come. If the door is cut off, it then closes their streams.
+// Otherwise the clients would take the refusals as signs of life, and not move
+// to another door.
 func (o *outlet) finishRefusals(cutOff bool) {
 	o.flush()
 	o.writing.Lock()

@@ -20,8 +20,9 @@ import (
 type letter struct {
 	to                 deskapi.Stream
 	frame, certificate []byte
-	// beat, unless zero, asks for that heartbeat. With all, it goes to those that expect one while idle.
-	// All with no beat tells every stream that operators have moved.
+	// A beat other than zero asks for that heartbeat, and with all it goes to
+	// every stream that expects one while idle. all without a beat tells every
+	// stream that operators have moved.
 	beat                     int64
 	wasted                   uint32 // see deskapi.Send
 	all, mark, last, confirm bool
@@ -360,8 +361,9 @@ func (o *outlet) release(s *Stream) {
 	clear(held)
 }
 
-// answerProbe waits for the desk if that has fallen silent and has other doors. The answer shows
-// a client that its frames get through, and one that has none moves to another door.
+// answerProbe answers a probe with a Head, which tells the client that its
+// frames get through. While the door is cut off from its desk, the answer
+// waits, so that the client moves to another door.
 func (o *outlet) answerProbe(s *Stream) {
 	if !s.session.state.Load().cutOff(o.door.config.Now()) {
 		o.queueHead(s, o.slow)

@@ -10,8 +10,9 @@ import (
 	"tidewater/protocol"
 )
 
-// sightings remembers references, and the fingerprints of bundles. It may forget any. A cell holds only a part of one, so nothing
-// but a charge rests on that: a verdict needs the whole. Every repeat still goes to the desk.
+// sightings remembers references, and the fingerprints of bundles. It may
+// forget any. A cell holds only part of a name, so a match there can cause a
+// charge but never a verdict. Every repeat still goes to the desk.
 type sightings struct {
 	cells  []atomic.Uint32
 	secret uint64

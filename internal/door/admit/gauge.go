@@ -72,8 +72,9 @@ func (g *gauge) offerOf(s *sums) offer {
 	return offer{}.plus(s.offer, min(max(counted/max(s.offer.all, 1), 1/trust), trust)*max(s.read/s.drawn(), 1))
 }
 
-// suddenOffer is offer for doors that are overrun. They read no faster than they check, so the size of a surge
-// shows only once enough of it is refused. Until then it is taken to be as large as is feared.
+// suddenOffer is like offer, for doors that are overrun. Such doors read no
+// faster than they check, so a surge's size shows only once enough of it is
+// refused. Until then, suddenOffer assumes a rate of up to feared.
 func (g *gauge) suddenOffer(feared float64) offer {
 	o, more := g.offer(), g.quick.backlogged
 	if g.quick.read > g.recent.read {

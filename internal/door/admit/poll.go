@@ -85,9 +85,10 @@ func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
 	return parts[len(parts)/2-min(absent, len(parts)/4)]
 }
 
-// salt returns the commonest salt if n-f have it, and otherwise that of an operator
-// whose stint it is. As in the phase-king protocol, the honest agree once one of them
-// has had a stint, and liars cannot part them again.
+// salt returns the commonest salt if n-f operators have it. Otherwise it
+// returns the salt of the king, a role that rotates among the operators. As in
+// the phase-king protocol, honest operators agree after the first honest king,
+// and liars cannot split them again.
 func (p *Poll) salt(now time.Duration, clock protocol.Stamp) uint64 {
 	n, holders := len(p.wishes), map[uint64]int{}
 	commonest := p.wishes[p.self].Salt

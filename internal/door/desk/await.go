@@ -57,8 +57,9 @@ func (j *judge) await(c *Client, id protocol.ID, until protocol.Stamp, forgotten
 // replaying reports whether the backend has yet to order again what the archive held at the start.
 func (j *judge) replaying() bool { return j.state.Clock-protocol.SpanOf(j.state.Lag) < j.desk.opened }
 
-// findFinal looks up the new watches that the cursor had passed. It asks for their
-// positions after they have begun, so that none slips between.
+// findFinal looks up the new watches whose IDs the cursor has already passed.
+// It asks for the positions after the watches have begun, so that no receipt is
+// missed.
 func (j *judge) findFinal(cursor uint64) {
 	j.locate()
 	locked := false

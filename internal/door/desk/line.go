@@ -51,8 +51,10 @@ func (d *Desk) Attach(door deskapi.Door) *Line {
 // SetDelay gives half of the last round trip to the door, before the batches that came with it.
 func (l *Line) SetDelay(delay time.Duration) { l.delay.Store(int64(delay)) }
 
-// Doubt says whether the door's stopwatch may have stood still, before the batches that this bears on. Their frames
-// would seem older than they are. So the lane waits as it does for a silent door, and turns them away if the doubt outlasts that.
+// Doubt says whether the door's stopwatch may have stopped, which would make
+// its frames seem older than they are. Call it before passing the affected
+// batches. The lane then waits as for a silent door, and turns the frames away
+// if the doubt lasts longer.
 func (l *Line) Doubt(doubted bool) { l.desk.merge.doubt(&l.queue, doubted) }
 
 // Close ends the session. What the door has handed over is still listed, unless it is in doubt.

@@ -194,7 +194,7 @@ func (d *Desk) resolve(l lookup, statements bool) (*protocol.Proven, protocol.Co
 	case !decided.has(l.id):
 		return nil, protocol.CodeBehind
 	case !d.closed(before, l.id):
-		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for
+		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so the wait could be endless
 	}
 	return nil, l.orElse
 }

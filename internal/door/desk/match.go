@@ -25,8 +25,9 @@ func (d *Desk) Match() {
 	d.announce(false)
 }
 
-// cursor returns the first position that must be matched. While nobody watches there is none below size,
-// but for a hole at the end: a follower has a block's certificate before the last of its pages.
+// cursor returns the first position that must be matched. While nobody watches,
+// it skips to size, or to the start of a hole that ends there. A follower has
+// such a hole while a block's last pages are still coming.
 func (d *Desk) cursor(size uint64) uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -91,7 +92,8 @@ func entryAt(page *archive.Page, position uint64) *protocol.Entry {
 	return &page.Entries[position-page.Span.Start()]
 }
 
-// unitAt returns the positions of the unit that has one of the page's. A bundle may begin before the page, and end after it.
+// unitAt returns all positions of the unit at a position of the page. A bundle
+// may begin before the page, and end after it.
 func unitAt(page *archive.Page, position uint64) archive.Range {
 	if page.Calls != nil {
 		if call := &page.Calls[position-page.Span.Start()]; call.Bundle != nil {

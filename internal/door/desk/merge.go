@@ -25,8 +25,9 @@ func paired[T any](stopwatch func() time.Duration, read func() T) (time.Duration
 	return now, value
 }
 
-// A gap of stall between two passes is the core's own, since the longest tick has them closer together. Its doors
-// are not to blame, so the lane then passes none for catchUp, in which their links are read.
+// A gap of stall between two passes means that the core itself stalled, since
+// passes are closer at any tick. The lane then waits catchUp for every door, so
+// that their links can be read.
 const stall, catchUp = deskapi.MaxHold * 3 / 4, deskapi.MaxHold / 2
 
 // merge holds the doors' frames until no older one can come. It has a lock of its
@@ -233,8 +234,9 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	return m.frontier
 }
 
-// holds returns the time at which a door keeps the lane. One that has been silent for as long as
-// the lane will wait has most likely hung, and is left only the time that its first fresh frames need.
+// holds returns the time up to which a door lets the lane advance. A door that
+// has been silent for MaxHold has probably hung, and holds the lane back by
+// only MaxTrail, which its first fresh frames need.
 func (q *queue) holds(now time.Duration, awake bool) time.Duration {
 	if !awake {
 		return q.complete + q.offset

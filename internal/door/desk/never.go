@@ -13,8 +13,9 @@ import (
 
 // Notary is an operator's ledger and key. Any goroutine may use it.
 type Notary interface {
-	// Seek returns an ID's position, if it remembers one. Otherwise it returns a position below
-	// which the ID surely has none: size itself, if it has none of so many final positions.
+	// Seek returns an ID's position, if it remembers one. Otherwise it returns a
+	// position below which the ID surely has none. That is size if the ID is not
+	// in the first size positions.
 	Seek(id protocol.ID, size uint64) (position uint64, placed bool)
 	// SignNevers is protocol.Genesis.SignNevers. It returns nil if the operator cannot sign.
 	SignNevers(lists [][]protocol.ID) []protocol.Never
@@ -38,7 +39,8 @@ type deniedCall struct {
 	answer chan *protocol.Never
 }
 
-// closed reports whether an ID can get no position but one that the archive was given before the state was taken.
+// closed reports whether an ID can get no new position. Any position that it
+// has was given to the archive before state was taken.
 func (d *Desk) closed(state State, id protocol.ID) bool {
 	switch l := state.Lingering; {
 	case id.InBundle():

@@ -17,9 +17,10 @@ const (
 
 // offset turns a door's stopwatch into the desk's.
 //
-// A batch's lead is the desk's stopwatch at its coming less the door's at its leaving. So the
-// true offset lies between the lead and a round trip less, and the middle is the best guess. A
-// guess stands while the link is congested, and falls as soon as a reading rules it out.
+// A batch's lead is the desk's stopwatch when the batch arrived, minus the
+// door's when it left. The true offset is up to one round trip below the lead,
+// so the middle is the best guess. The guess stays while the link is congested,
+// and falls as soon as a reading rules it out.
 type offset struct {
 	value time.Duration
 	doubt time.Duration // how far it may be out

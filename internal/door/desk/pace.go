@@ -6,9 +6,11 @@ import (
 	"time"
 )
 
-// A lane takes only so much until a block is final. A lifted mark can free seconds of frames at once, and a lane
-// that they filled would refuse them, and all that is new. So they go on as it has room, oldest first.
-// They lost their places behind the refusal. A frame that has lost nothing never waits for room: it is listed or refused.
+// A lane has limited room until the next block is final. Lifting a mark can
+// free seconds of frames at once, which could fill the lane and make it refuse
+// everything. So the desk passes them on as the lane has room, oldest first.
+// Only frames that were already delayed behind a refusal wait for room. Any
+// other frame is listed or refused at once.
 
 // room is how many more transactions the backend can take. It needs no lock.
 type room struct {

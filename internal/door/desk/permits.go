@@ -44,9 +44,10 @@ func (d *Desk) HalfIdle() bool { return d.crowding.halfIdle.Load() }
 // Crowded reports whether work that can wait would take processors from traders.
 func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }
 
-// permits shares out one kind of reading. Addresses take turns, and so do the callers at
-// each; a stream waits for one permit at a time. While the processors are crowded, it
-// keeps to an eighth of them. What can wait keeps to a quarter of that while traders are refused.
+// permits shares out one kind of reading. Addresses take turns, and so do the
+// callers at each address. A stream waits for one permit at a time. While the
+// processors are crowded, reading gets an eighth of them. Reading that can wait
+// gets a quarter of that while traders are being refused.
 type permits struct {
 	crowding *crowding
 	rest     float64 // how long a slot then rests, for the time that it worked

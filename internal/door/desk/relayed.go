@@ -31,7 +31,8 @@ func (d *Desk) Relayed(id protocol.ID) {
 	}
 }
 
-// liftRelayed leaves it to each line's next batch to pass on what may now go. It needs the desk's lock.
+// liftRelayed lifts the marks of the IDs that the lane has relayed. Each line's
+// next batch then passes on the freed frames. The caller holds the desk's lock.
 func (d *Desk) liftRelayed() {
 	d.relayed.mu.Lock()
 	ids := d.relayed.ids

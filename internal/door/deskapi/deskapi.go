@@ -104,8 +104,10 @@ const (
 	// Receipts and Forward are the client's own.
 	Receipts Flags = 1 << iota
 	Forward
-	// Confirm, on a frame of one transaction, asks for a Send with NoFrame once that no longer depends on this node, or after
-	// its refusal. Its receipt may come first. One that has expired gets only its receipt or refusal, and so does any at a follower.
+	// Confirm, on a frame of one transaction, asks for a Send with NoFrame once
+	// ordering no longer depends on this node, or after a refusal. The receipt
+	// may come first. An expired transaction, and any at a follower, gets only
+	// its receipt or refusal.
 	Confirm
 	// ByBlock asks that no page of a Follow join several blocks under one certificate.
 	ByBlock

@@ -52,8 +52,10 @@ const soundings = 2
 
 // timekeeper tells a door's line how far to trust its stopwatch.
 //
-// Times that come late may have been held up, or be by a stopwatch that stood still. The door is then in doubt until some
-// come in time, which a stopwatch that has lost cannot feign, or until fresh round trips have shown the link to be that slow.
+// A late timestamp means network delay or a suspended door. The core doubts the
+// door until it knows which. The doubt ends when a timestamp comes on time,
+// which a stopwatch that lost time cannot fake, or when fresh round trips show
+// that the link is that slow.
 type timekeeper struct {
 	line  Line
 	least leastLead

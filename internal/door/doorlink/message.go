@@ -54,8 +54,9 @@ type hello struct {
 
 // times let the core measure the link's round trip, and renew the door's lease, with no packets of their own.
 type times struct {
-	// now is the writer's stopwatch, and last the last now that it read. echo is that plus
-	// the time since then. Both are zero until it has read one.
+	// now is the writer's stopwatch. last is the latest now that the writer has
+	// received, and echo is last plus the time since it came. Both are zero until
+	// the first message.
 	now, last, echo time.Duration
 	// pace is the writer's own, which a door takes from its core.
 	pace time.Duration

@@ -17,8 +17,9 @@ const (
 	firstSlot = deskapi.MaxFrameBytes + 1
 )
 
-// pages are the last that crossed a link, which both ends remember alike. The desk gives
-// all readers of a page the same bytes, so it crosses once however many readers a door has.
+// pages is a cache of the latest pages that crossed a link, and is the same at
+// both ends. The desk gives all readers of a page the same bytes, so each page
+// crosses once however many readers a door has.
 type pages struct {
 	slots [pageSlots][]byte
 	next  int

@@ -28,8 +28,9 @@ const (
 	maxEarly, earlyBytes = 1 << 14, 32
 )
 
-// mark stands for a refused frame until each of its IDs has been lifted. They nearly always are in the
-// frame's order, and together. So a mark awaits only the first that is left, and no other is in any table.
+// mark stands for a refused frame until each of its IDs has been lifted. IDs
+// are nearly always lifted together and in the frame's order, so only the first
+// remaining ID is kept in a table.
 type mark struct {
 	keys      []key // that are left
 	twin      *mark // another that awaits the same ID

@@ -85,8 +85,9 @@ func (q *Queue[F]) Refused() Accounts { return q.refused }
 // Mark puts a refusal at the end.
 func (q *Queue[F]) Mark(r Refusal) { q.insert(len(q.places), place[F]{mark: q.newMark(r)}) }
 
-// MarkPassed records the refusal of a frame that had left the queue. That is older than all in
-// it, but for those that have been refused likewise since the last frame left.
+// MarkPassed records the refusal of a frame that had already left the queue.
+// Its mark goes ahead of everything queued, except other such marks made since
+// the last frame left.
 func (q *Queue[F]) MarkPassed(r Refusal) {
 	if len(q.outwaited) > 0 {
 		q.requeue(0)

@@ -51,8 +51,9 @@ func (q *Queue[F]) standing(yield func(*mark) bool) {
 	}
 }
 
-// endWaits clears the way up to the last stale frame. What the accounts of a refused frame have waiting behind that
-// is refused too. Otherwise each frame in turn would wait out its time for the lifting of the one before.
+// endWaits passes or refuses every frame up to the last stale one. When it
+// refuses a frame, it also refuses the later frames of the same accounts.
+// Otherwise each would wait its full time behind the one before.
 func (q *Queue[F]) endWaits(r Review[F]) {
 	stale := len(q.places)
 	for stale > 0 && (q.places[stale-1].mark != nil || q.places[stale-1].Since > r.Stale) {

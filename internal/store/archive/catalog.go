@@ -135,8 +135,8 @@ func readTable(r *protocol.Reader, weighed bool) *table {
 	return t
 }
 
-// sealIfFull makes room in the open table for this many entries, of at most so many, and one item.
-// Resume is where its successor's records start, or 0 for the log's end.
+// sealIfFull seals the open table if it lacks room: see lacksRoom. resume is
+// where the next table's records start, or 0 for the log's end.
 func (a *Archive) sealIfFull(entries, most int, resume wal.Loc) {
 	if a.open.lacksRoom(entries, most) {
 		a.seal(resume)

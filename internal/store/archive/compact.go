@@ -7,9 +7,11 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-// The oldest file of the log may have a part of a window. So it is on a quiet network, whose log is mostly agreement, and
-// where an earlier release logged what it fetched, newest first. That part goes into volumes before the file is deleted,
-// and is never written again. A kill at any point leaves one copy of it or two.
+// The oldest file of the log may hold data that retention must keep. That
+// happens on a quiet network, whose log is mostly agreement, and where an
+// earlier release logged what it fetched, newest first. Retention copies that
+// data into volumes, once, and then deletes the file. A kill at any point
+// leaves one or two copies.
 
 // maxCompactedBytes is after how much of that one call of Maintain stops.
 const maxCompactedBytes = 64 << 20
@@ -38,7 +40,8 @@ func (a *Archive) compact(cut wal.Loc, dependent extents) (bytes int64, done boo
 	return max(bytes, 1), true, nil
 }
 
-// sparedOf returns those of some positions that retention must keep, and where it begins to keep them.
+// sparedOf returns the part of positions that retention must keep, and the
+// first position that it keeps.
 func (a *Archive) sparedOf(positions extents) (spared extents, from uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

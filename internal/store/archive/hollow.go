@@ -12,11 +12,13 @@ import (
 // hollowFiles is how many of the oldest files are hollowed first. The number doubles while they give too little room.
 const hollowFiles = 4
 
-// hollower compacts the first file on a disk that has no room for that. Each step punches holes in the files that
-// retention is going to delete, wherever no window reads. It then compacts as much as fits, which the next step frees.
+// hollower compacts the log's first file when the disk has no room for the
+// copy. Each step punches holes in the files that retention will delete, except
+// where data must be kept. It then compacts as much as fits, which the next
+// step frees.
 //
-// It takes nothing that deleting those files would not. It is only for a start, since a reader, or a
-// restart before they are deleted, finds damage in their place.
+// It destroys only what deleting those files would. Use it only at a start,
+// because any reader of those files, even after a restart, finds damage.
 type hollower struct {
 	*Archive
 	copied   wal.Loc    // No window needs the log below it.
@@ -74,7 +76,8 @@ func (h *hollower) compactPart() (bool, error) {
 	return false, nil
 }
 
-// doomed returns the end of the oldest files, at most so many, that retention may delete once they are compacted.
+// doomed returns the end of the oldest files that retention may delete once
+// they are compacted. It considers at most the given number of files.
 func (h *hollower) doomed(files int) wal.Loc {
 	h.writing.Lock()
 	needed, position := h.restartNeeds()

@@ -11,8 +11,9 @@ import (
 
 // Reports is what retention must know of the blocks whose reports lie in the same files as the feed.
 type Reports interface {
-	// Surveyed reports whether the other methods know enough, though Reach may say too little unless exactly
-	// is set. If it is to wait, it finds out, however long that takes.
+	// Surveyed reports whether the survey is far enough for the other methods.
+	// Unless exactly is set, Reach may still understate. With wait, it finishes
+	// the survey, however long that takes.
 	Surveyed(exactly, wait bool) (bool, error)
 	// Reach returns the height after the last block that cannot be read without the log below an address, or the feed below a position.
 	Reach(cut wal.Loc, position uint64) uint64
@@ -179,7 +180,8 @@ func (a *Archive) logVictim(file wal.Span) (*victim, extents) {
 	return v, dependent
 }
 
-// oldestVolume returns the oldest that has no part of a window, or nil. One that has nothing above the floor comes first.
+// oldestVolume returns the oldest volume that holds nothing that retention must
+// keep, or nil. It prefers a volume with nothing above the floor.
 func (a *Archive) oldestVolume() *victim {
 	floor, blocks := a.Floor(), a.reports.Spared(a.options.RetainBytes)
 	a.mu.Lock()

@@ -120,8 +120,9 @@ func (a *Archive) sparedBy(retain int64) uint64 {
 	return a.reach(half + half/8)
 }
 
-// reach returns where the held positions, from the newest back, come to so many bytes, or 0.
-// A hole weighs nothing, so it is within reach until it is filled. The caller holds mu.
+// reach returns the position from which the held positions, counted from the
+// newest back, take room bytes, or 0. Holes count as empty until they are
+// filled. The caller holds mu.
 func (a *Archive) reach(room uint64) uint64 {
 	for _, e := range slices.Backward(a.held.tables) {
 		if bytes := e.table.weigh(e.Range); bytes < room {

@@ -168,7 +168,8 @@ func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc, 
 	return r
 }
 
-// lacksRoom reports whether an open table cannot take this many entries, of at most so many, and one item.
+// lacksRoom reports whether adding entries would take an open table past most,
+// or the table has no room for another piece or note.
 func (t *table) lacksRoom(entries, most int) bool {
 	return int(t.entries)+entries > most || len(t.directory.pieces) >= fullPieces || len(t.directory.notes) >= maxTableItems
 }

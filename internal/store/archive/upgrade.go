@@ -76,8 +76,9 @@ func (s *salvager) search(from, to wal.Loc) error {
 	return err
 }
 
-// take indexes one piece. Nothing else syncs during a start, so it does, unless the disk is
-// short of space: retention, which comes next, frees that.
+// take indexes one piece. It also syncs the log, because nothing else does
+// during a start. It puts that off while the disk is short of space, which
+// retention frees next.
 func (s *salvager) take(loc wal.Loc, put func(makeRoom func(entries int)) error) error {
 	if backlog := s.Backlog(); backlog > salvageBacklog {
 		free, err := s.log.Free()

@@ -117,8 +117,10 @@ func (a *Archive) loadVolumes() error {
 	return nil
 }
 
-// findVanished is for a start. Nothing lists the volumes, so one that is missing shows only as a hole above the
-// positions of another, which nobody left out. That is mended as damage is, though it be older than the window.
+// findVanished detects missing volumes at a start. Nothing lists the volumes,
+// so a missing one shows only as an unexplained hole above another volume's
+// positions. Such a hole is treated as damage, even if it is older than the
+// window.
 func (a *Archive) findVanished() {
 	inVolume := func(position uint64) bool {
 		e, held := a.held.find(position)

@@ -187,7 +187,8 @@ func (a *Archive) wanted(page *Page) []Range {
 	return a.held.holes(Range{max(from, a.first), from + uint64(len(page.Entries))})
 }
 
-// undurable is wanted, with what only the draft has. The owner's next sync must cover all of a page that it made.
+// undurable is like wanted, but includes positions that only the draft has,
+// because the owner's next sync must cover the whole page.
 func (a *Archive) undurable(page *Page) []Range {
 	if len(page.Entries) == 0 {
 		return nil

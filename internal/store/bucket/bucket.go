@@ -27,7 +27,8 @@ import (
 
 // Place stores objects by name. Its methods are safe for concurrent use, and each ends in a bounded time.
 type Place interface {
-	// List returns, in order, the first so many objects whose names have a prefix and sort after a name that has it too.
+	// List returns, in order, up to most objects whose names begin with prefix
+	// and sort after the name after, which has that prefix too.
 	List(ctx context.Context, prefix, after string, most int) ([]Object, error)
 	// ReadAt fills p, or fails.
 	ReadAt(ctx context.Context, name string, p []byte, offset int64) error

@@ -121,7 +121,8 @@ func (b *Bucket) secureOldest(ctx context.Context, hurry bool) (volume, error) {
 	}
 	slices.SortFunc(found, func(x, y volume) int { return cmp.Compare(x.height, y.height) })
 	for _, v := range slices.Compact(found) {
-		// One that leaves out something older must wait its turn, or all would be read back before anything could go.
+		// Skip a volume that leaves out something older, or every volume would be
+		// read back before any could be pruned.
 		inTurn := empty(below(positions.Range, v.positions.From)) && empty(below(blocks.Range, v.blocks.From))
 		if v.writer == b.secret.writer() && inTurn && b.readBack(ctx, v) == nil {
 			return v, nil

@@ -94,8 +94,8 @@ func (v *verdicts) sort(missing []span) Holes {
 // Hopeful returns the holes as they are while something other than the peers may yet fill them.
 func (h Holes) Hopeful() Holes { return Holes{Fetching: h.Fetching + h.Pruned + h.Lost} }
 
-// KeepingAll returns the holes as they are to an operator with no retention. Nobody
-// asked it to do without what its peers pruned, so that is lost too.
+// KeepingAll returns the holes as an operator that keeps everything sees them:
+// what its peers have pruned counts as lost too.
 func (h Holes) KeepingAll() Holes {
 	h.Lost, h.LostWithin = h.Lost+h.Pruned, hull(common([][]span{{h.LostWithin}, {h.PrunedWithin}}, 1))
 	return h

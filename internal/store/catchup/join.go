@@ -178,10 +178,10 @@ func (j *join) ask(now time.Duration, s *scheduler) {
 	}
 }
 
-// best returns the offer to try, and how many peers make it. One that f+1 make
-// has an honest maker, so its chunks' hashes are true: the newest of those is
-// best. Among the rest, liars cannot keep an honest offer from its turn, as
-// those of peers who have failed the fewest rounds come first.
+// best returns the offer to try, and how many peers make it. It prefers the
+// newest offer that f+1 peers make, since one of them is honest and the chunks'
+// hashes are true. Otherwise it prefers the peers that have failed the fewest
+// rounds, so liars cannot starve an honest offer.
 func (j *join) best(now time.Duration, s *scheduler) (best *offer, support int) {
 	makers := map[protocol.Hash]int{}
 	each := func(visit func(peer int, o *offer)) {

@@ -8,8 +8,9 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-// A sparse bundle lacks a checkpoint. Its source may never have had that certified, or may have lied.
-// So once no hole is left to ask a peer for, it is asked for each sparse bundle, until it has answered.
+// A sparse bundle lacks a checkpoint. Its source may have had no certificate
+// for the checkpoint, or may have lied. So once a peer has no holes left to
+// fill, the node asks it for each sparse bundle, until it answers.
 
 // nextSparse returns the newest sparse bundle that a peer has not answered for and that is not busy, or the zero place.
 func (r *Reports) nextSparse(peer int, busy func(span) bool) (next place) {

@@ -18,8 +18,9 @@ import (
 // any old transaction, and the block must not go when retention deletes that.
 const maxReach = 2 * protocol.Second
 
-// Each transaction of a run is a signed varint. If that is even, its half is the step from the last position
-// named. If not, its half is the pool.Form in which the transaction follows.
+// Each transaction of a run is a signed varint v. If v is even, v/2 is the step
+// from the last position named. Otherwise v/2 is the pool.Form in which the
+// transaction follows.
 const spelled = 1
 
 type condenser struct {

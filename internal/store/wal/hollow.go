@@ -18,9 +18,11 @@ func Extend(spans []Span, s Span) []Span {
 	return append(spans, s)
 }
 
-// Hollow gives back the space of the whole files that lie below before. It spares some spans, the header of any record
-// with which one begins, and all from the lowest durable mark on. All else in those files may read as damage from then on.
-// Like Prune it needs no free space. It frees nothing on a file system that has no holes.
+// Hollow punches holes in the whole files that lie below before. It keeps the
+// spans in keep, the header of any record that starts such a span, and
+// everything from the lowest durable mark on. The rest of those files may then
+// read as damage. Like Prune, it needs no free space. It frees nothing on a
+// file system without sparse files.
 func (l *Log) Hollow(before Loc, keep []Span) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()

@@ -45,8 +45,9 @@ func (l *Log) belowMarks(before Loc) Loc {
 	return before
 }
 
-// prunable returns the file that has so many older ones, and whether it lies below an address and a later one is synced.
-// The caller holds mu.
+// prunable returns file number older, counting from the oldest. It reports
+// whether that file lies below before, and a later file is synced. The caller
+// holds mu.
 func (l *Log) prunable(older int, before Loc) (file Span, ok bool) {
 	files := l.files[older:]
 	if len(files) < 2 {

@@ -16,8 +16,9 @@ const (
 	reserveStep = 4 << 20
 )
 
-// Reserve makes the space that is set aside so many bytes, but adds no more than growth, nor
-// than fits. It returns the outcome. Giving space back needs none, and works on a failed log.
+// Reserve resizes the reserved space to bytes, and returns the new size. It
+// grows the reserve by at most growth, and only as far as the disk allows.
+// Shrinking needs no free space, and works on a failed log.
 func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
