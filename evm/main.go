@@ -25,6 +25,7 @@ func main() {
 	var commands struct {
 		Localnet localnetCommand `cmd:"" help:"Run five operators and a rollup with funded accounts, until Ctrl-C."`
 		Run      runCommand      `cmd:"" help:"Run an executor and its gateway on a network."`
+		Encode   encodeCommand   `cmd:"" help:"Print the calls of the Solidity verifier that check some JSON files."`
 	}
 	command := kong.Parse(&commands, kong.Description("An EVM rollup on Tidewater."), kong.BindTo(ctx, (*context.Context)(nil)))
 	if err := command.Run(); err != nil && ctx.Err() == nil {

@@ -152,14 +152,18 @@ func (g *Genesis) checkLeaders() error {
 	return nil
 }
 
-func (g *Genesis) hash() Hash {
-	b := appendText(slices.Clone(tagNetwork[:]), g.Name)
+func (g *Genesis) hash() Hash { return sha256.Sum256(g.AppendIdentity(slices.Clone(tagNetwork[:]))) }
+
+// AppendIdentity appends the bytes that the network ID hashes after its tag.
+func (g *Genesis) AppendIdentity(b []byte) []byte {
+	g = g.first()
+	b = appendText(b, g.Name)
 	b = binary.BigEndian.AppendUint64(b, g.Epoch)
 	b = append(b, byte(g.N()))
 	for _, operator := range g.Operators {
 		b = append(appendText(b, operator.Name), operator.Key[:]...)
 	}
-	return sha256.Sum256(appendRules(b, g.Leaders, g.Params))
+	return appendRules(b, g.Leaders, g.Params)
 }
 
 // Network returns the network ID, which every signature covers.

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"tidewater/evm/contracts"
+)
+
+type encodeCommand struct {
+	Files []string `arg:"" help:"Each is a genesis, handover, certificate or receipt, or a node's answer to a lookup."`
+}
+
+func (c *encodeCommand) Run() error {
+	var all []contracts.Invocation
+	for _, path := range c.Files {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		invocations, err := contracts.Encode(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		all = append(all, invocations...)
+	}
+	return json.NewEncoder(os.Stdout).Encode(all)
+}
