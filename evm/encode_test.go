@@ -72,7 +72,10 @@ func TestTheContractVerifiesARunningNetworkThroughAHandover(t *testing.T) {
 func await(ctx context.Context, url string) []byte {
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
-		body := must(io.ReadAll(must(response, err).Body))
+		if err != nil {
+			panic(err)
+		}
+		body := must(io.ReadAll(response.Body))
 		if _ = response.Body.Close(); response.StatusCode == http.StatusOK {
 			return body
 		}
