@@ -130,19 +130,24 @@ func (s *searcher) lowestInfinite() entryID {
 	return best.id
 }
 
-// eachUnowedBlocker calls found, which may make it owed, for each blocker that is not owed yet.
-func (s *searcher) eachUnowedBlocker(id entryID, found func(entryID)) {
+// oweBlockers makes every blocker of a visited entry owed. All its members have the same, so once in a block is enough.
+func (s *searcher) oweBlockers(id entryID) {
+	v := s.o.visited(id)
+	if v.indebted {
+		return
+	}
+	v.indebted = true
 	s.setTarget(id)
 	s.aim(0)
 	s.search(unowed, s.o.f, func(from entryID) {
 		if s.dissent(from, 0) <= s.o.f {
-			found(from)
+			s.o.owe(from)
 		}
 	})
 }
 
-// eachUnowed does the same for every indexed entry.
-func (s *searcher) eachUnowed(found func(entryID)) {
+// oweAll does the same for every indexed entry.
+func (s *searcher) oweAll() {
 	s.within = nil
-	s.search(unowed, s.o.n, found)
+	s.search(unowed, s.o.n, s.o.owe)
 }

@@ -136,7 +136,7 @@ func (o *Order) force(from int, overdue bool) int {
 	}
 	id := o.path[weakest].id
 	if o.valve.floor == 0 {
-		o.searcher.eachUnowedBlocker(id, o.owe)
+		o.searcher.oweBlockers(id)
 	}
 	o.cutPath(weakest)
 	o.emit(id, 1)
@@ -168,10 +168,10 @@ func (o *Order) emit(id entryID, count int) {
 	if o.valve.floor > 0 {
 		o.stats.Floored += uint64(count)
 		if !o.owesAll {
-			o.searcher.eachUnowedBlocker(id, o.owe) // the walk has ignored the weak ones
+			o.searcher.oweBlockers(id) // the walk has ignored the weak ones
 		} else if !o.allOwed {
 			o.allOwed = true
-			o.searcher.eachUnowed(o.owe)
+			o.searcher.oweAll()
 		}
 	}
 	e := &o.entries[id]

@@ -21,7 +21,6 @@ type searcher struct {
 	most    int
 	among   maskKind
 	stopped bool
-	listing bool // it is making a shortlist
 
 	row           []Stamp    // the target's
 	within        *shortlist // the target's, or nil
@@ -72,7 +71,7 @@ func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) {
 	var hits [fan]uint16
 	if which = s.scan(&hits, depth, first, which); depth == 0 {
-		if which != 0 && !(s.listing && s.listPatch(first, which, &hits)) {
+		if which != 0 && (!s.listing || !s.listPatch(first, which, &hits)) {
 			s.yield(first, which, &hits, found)
 		}
 		return

@@ -35,6 +35,7 @@ type visit struct {
 	limit    int32 // on the suspects kept; zero before the first search
 	unready  bool  // with no cutoff: a blocker may be not ready
 
+	indebted  bool       // all its blockers are owed
 	crowded   bool       // it has too many blockers for a shortlist
 	shortlist *shortlist // or nil
 	weighing  *weighing  // or nil
