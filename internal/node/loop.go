@@ -119,6 +119,7 @@ func (n *node) report(status replica.Status) {
 	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
 	n.replica.Catchup().SetRoom(n.room())
 	n.exchange.SetCrowded(n.desk.Crowded())
+	tune.Crowded.Store(n.desk.Crowded())
 	tune.Quiet.Store(status.Load < fewHeld)
 	old := n.status.Swap(&status)
 	// Ask the desk, as the health calls do: a replica that is cut off does not
