@@ -309,3 +309,23 @@ func TestReadingABundleDoesNotAllocate(t *testing.T) {
 		t.Errorf("it allocates %v times, and reads %d bytes", allocations, payloads)
 	}
 }
+
+func TestNameByHeadersHashesNoCallButChecksTheShape(t *testing.T) {
+	g := sampleGenesis(5)
+	bundle := sampleBundle(g, 3, 1, 40)
+	bundle.packedCalls()[CallOverhead] ^= 1
+	var whole, cut Bodies
+	whole.AddCall(bundle, 2)
+	cut.AddCall(bundle[:BundleHeaderSize/2], 0)
+	var got ID
+	visit := func(_ int, id ID, _ Ref) error { got = id; return nil }
+	if _, err := whole.NameByHeaders(g.Network(), visit); err != nil || got != bundle.Header().ID().Call(2) {
+		t.Errorf("it named %v: %v", got, err)
+	}
+	if _, err := whole.Name(g.Network(), visit); err == nil {
+		t.Error("Name took a changed call")
+	}
+	if _, err := cut.NameByHeaders(g.Network(), visit); err == nil {
+		t.Error("it took half a header")
+	}
+}
