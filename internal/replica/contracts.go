@@ -35,7 +35,7 @@ type exchangeForExecution interface {
 	wantOutput(names []pool.Name) (again time.Duration)
 	// dropWaitingBefore gives up the waiting segments that a checkpoint of that time covers.
 	dropWaitingBefore(frontier protocol.Stamp)
-	// lacksMuch reports whether a good part of a second of a burst waits for its runs.
+	// lacksMuch reports whether thousands of entries have long waited for their runs.
 	lacksMuch() bool
 }
 

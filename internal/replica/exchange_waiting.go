@@ -22,6 +22,8 @@ const (
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
+	// muchLacking is what a lane lists in the time of a few blocks of a burst.
+	muchLacking = 1 << 12
 )
 
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
@@ -54,7 +56,7 @@ func (xc *exchange) lacksMuch() bool {
 				txs += w.Txs
 			}
 		}
-		if txs > windowTxs/4 {
+		if txs > muchLacking {
 			senders.Add(q.from)
 		}
 	}

@@ -65,6 +65,8 @@ func (ex *execution) trailing() bool {
 
 func (ex *execution) pause() catchup.Pause {
 	switch {
+	case ex.yielding() && ex.fetchingCheckpoint():
+		return catchup.PauseJoin
 	case ex.now.Since < startYield && !ex.current():
 		return catchup.PauseAll
 	case ex.gaining() || ex.trailing():

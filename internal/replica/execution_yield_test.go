@@ -52,7 +52,7 @@ func TestAnOperatorThatTrailsPutsOffTheRelaysThatItHadQueued(t *testing.T) {
 }
 
 func TestOnlyMoreThanFSendersShowThatMuchIsLacking(t *testing.T) {
-	b, runs := newBench(t), singles(windowTxs/4)
+	b, runs := newBench(t), singles(muchLacking)
 	for from := 1; from <= b.Genesis.F()+1; from++ {
 		b.deliver(from, b.sealed(from, pool.Short, runs...))
 		b.deliver(from, b.sealed(from, pool.Short, madeUp(0)))

@@ -71,11 +71,12 @@ type Service struct {
 	// Backfill waits while yielding is set, and copies of reports while copiesYield is.
 	yielding, copiesYield atomic.Bool
 
-	mu        sync.Mutex
-	scheduler *scheduler
-	backfill  *backfill
-	join      *join // Nil unless joining.
-	status    Status
+	mu         sync.Mutex
+	scheduler  *scheduler
+	backfill   *backfill
+	join       *join // Nil unless joining.
+	joinYields bool
+	status     Status
 }
 
 // New returns a Service that serves and backfills.
@@ -125,6 +126,8 @@ const (
 	PauseMost
 	// PauseAll spares nothing.
 	PauseAll
+	// PauseJoin is PauseMost, and holds back a join's requests too.
+	PauseJoin
 )
 
 // Yield pauses backfill and copies of reports, or ends the pause. A node that has just joined needs its
@@ -133,7 +136,8 @@ func (s *Service) Yield(pause Pause) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.copiesYield.Store(pause != PauseNothing)
-	s.yielding.Store(pause == PauseAll || pause == PauseMost && count(s.backfill.wanted()) > smallHoles)
+	s.yielding.Store(pause == PauseAll || pause != PauseNothing && count(s.backfill.wanted()) > smallHoles)
+	s.joinYields = pause == PauseJoin
 }
 
 // Cancel ends a join that is no longer needed.
@@ -190,6 +194,7 @@ func (s *Service) Status() Status {
 
 func (s *Service) advance(now time.Duration) {
 	switch {
+	case s.join != nil && s.joinYields:
 	case s.join != nil:
 		s.scheduler.run(now, s.join.advance(now, s.scheduler)...)
 	case !s.yielding.Load():
