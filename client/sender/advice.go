@@ -22,8 +22,9 @@ func (s *Sender) cutback(now time.Time) protocol.Cutback {
 	return protocol.Cutback{Usual: float32(max(-usual, 0)), Rest: float32(max(-rest, 0))}
 }
 
-// advised returns the lowest of some limit that enough nodes advise, or infinity. Operators must be f+1,
-// so that liars cannot cutback the client back; relays come with no such bound, and must all agree.
+// advised returns the lowest limit that enough nodes advise, or infinity. It
+// takes f+1 operators, so that liars cannot hold the client back. Any number of
+// relays may lie, so they must all agree.
 func (s *Sender) advised(now time.Time, limit func(*link) float32) float64 {
 	var space [protocol.MaxOperators]float64
 	rates, speaking := space[:0], 0

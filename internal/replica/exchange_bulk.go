@@ -9,8 +9,9 @@ import (
 	"tidewater/internal/net/fetch"
 )
 
-// A want of its own gets a run soonest, whatever a liar does, but costs more than all else that is done for a frame.
-// So past a ration, runs are asked for in bulk: see fetch.Bulk, and journal/late-frames.md.
+// A separate want fetches a run soonest, whatever a liar does, but costs more
+// than all other work on a frame. So past a ration, the node asks for runs in
+// bulk: see fetch.Bulk, and journal/late-frames.md.
 
 // statedRate bounds the runs that one peer's segments, or the blocks' outputs, may want one by one. The rest are asked for in bulk.
 var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}

@@ -23,7 +23,8 @@ _MOVE_MS, _DEAD_MS = 300, 3000
 BEAT_MS = 50
 ADVICE_LIFE_MS = 3000
 _FIRST_PENALTY_MS, _LAST_PENALTY_MS = 5000, 300_000
-# Heads that put a node's clock back by over the first must go on doing so for the second. They may have waited out a pause of this program.
+# The client believes that a node's clock went back by over _SET_BACK_MS only after _CLOCK_DOUBT_MS. The Heads may just
+# have been queued while this program paused.
 _SET_BACK_MS, _CLOCK_DOUBT_MS = 1000, 2000
 
 
@@ -38,7 +39,8 @@ class Listener(Protocol):
 
 
 class Pace:
-    """Tells a maker from one of a crowd. Whatever one of those does about a late call, tens of thousands do at once."""
+    """Tracks whether the client sends often. Other clients must react gently to a late call, as thousands do so at
+    once."""
 
     _gap_ms, _sent_at = float(_IDLE_GAP_MS), -inf
 

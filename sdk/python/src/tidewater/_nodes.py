@@ -108,7 +108,8 @@ class Nodes:
             self._follow_seats()
 
     async def moved(self, link: Link, epoch: int) -> None:
-        """Gets handovers from a node that says that operators have moved. If it fails, the others say so too."""
+        """Fetches handovers from a node that says that operators have moved. If that fails, other nodes send the same
+        notice."""
         try:
             while self.genesis.latest_epoch < epoch:
                 await self._learn(link)
