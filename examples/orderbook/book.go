@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/grant"
 	"tidewater/protocol"
 )
 
@@ -48,6 +50,8 @@ type book struct {
 	Spent spent `json:"spent,omitempty"`
 	// Takers has the orders that would have traded as they came, and their cancels.
 	Takers client.Delay[action] `json:"takers"`
+	// Keys has the keys that trade for an Ethereum key or a passkey.
+	Keys grant.Table `json:"keys"`
 }
 
 func newBook() book { return book{Takers: client.Delay[action]{Length: takerDelay}} }
@@ -71,6 +75,9 @@ func (b *book) settle(settled protocol.Stamp, events io.Writer) {
 func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer) {
 	b.settle(entry.Settled(), events)
 	say, o := sayer(entry, events), order{Account: call.Account, Nonce: call.Nonce}
+	if !b.authorize(entry, call, &o, say) {
+		return
+	}
 	switch words := strings.Fields(string(call.Payload)); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
 		b.take(entry, action{words[0], o}, say) // a cancel applies even after its expiry
@@ -88,6 +95,33 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 	default:
 		say("ignored %v: not an order", o)
 	}
+}
+
+// authorize reports whether a call may trade, and gives its order to the key's owner if there
+// is one. All of an owner's keys thus share its nonces. It applies grants and revocations itself.
+func (b *book) authorize(entry protocol.Entry, call protocol.Call, o *order, say func(string, ...any)) bool {
+	m, err := grant.Parse(call.Payload)
+	if err == nil {
+		err = b.Keys.Apply(entry, call.Account, m)
+	}
+	switch {
+	case errors.Is(err, grant.ErrOtherPayload):
+		owner, err := b.Keys.Owner(entry, call.Account)
+		if err == nil {
+			o.Account = owner
+		} else if !errors.Is(err, grant.ErrNoGrant) { // a plain key trades for itself
+			say("ignored %v: %v", o, err)
+			return false
+		}
+		return true
+	case err != nil:
+		say("ignored %v: %v", o, err)
+	case m.Revokes():
+		say("revoked %x for %x", m.Key[:4], m.Owner[:4])
+	default:
+		say("granted %x for %x", m.Key[:4], m.Owner[:4])
+	}
+	return false
 }
 
 // take executes an action at once, unless it takes liquidity. The cancel of a

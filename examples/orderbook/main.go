@@ -3,6 +3,7 @@
 // by the settled time, and save its cursor together with its state.
 //
 // Payloads are text: "buy 10 at 99", "sell 10 at 101" or "cancel NONCE".
+// It also takes grants for the venue "orderbook": see docs/grants.md.
 package main
 
 import (
@@ -16,6 +17,7 @@ import (
 	"syscall"
 
 	"tidewater/client"
+	"tidewater/grant"
 	"tidewater/protocol"
 )
 
@@ -23,9 +25,10 @@ func main() {
 	genesis := flag.String("genesis", "genesis.json", "the network's genesis `file`")
 	dir := flag.String("dir", "orderbook-data", "the `folder` for the book, its cursor and its event log")
 	via := flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
+	origin := flag.String("origin", "http://localhost:8000", "the `site` on which passkeys may sign grants; give every copy and every restart the same")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *genesis, *dir, strings.FieldsFunc(*via, func(r rune) bool { return r == ',' }))
+	err := run(ctx, *genesis, *dir, *origin, strings.FieldsFunc(*via, func(r rune) bool { return r == ',' }))
 	interrupted := ctx.Err() != nil
 	stop()
 	if !interrupted {
@@ -34,7 +37,7 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, genesisPath, dir string, relays []string) error {
+func run(ctx context.Context, genesisPath, dir, origin string, relays []string) error {
 	text, err := os.ReadFile(genesisPath)
 	if err != nil {
 		return err
@@ -48,6 +51,7 @@ func run(ctx context.Context, genesisPath, dir string, relays []string) error {
 		return err
 	}
 	defer store.close()
+	store.Book.Keys.Venue = grant.Venue{Network: genesis.Network(), Name: "orderbook", Origins: []string{origin}, MaxKeys: maxAccounts}
 	network, err := client.Dial(ctx, client.Config{Genesis: genesis, Relays: relays})
 	if err != nil {
 		return err

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -8,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/grant"
 	"tidewater/protocol"
 )
 
@@ -124,6 +128,46 @@ func TestATakerWaitsForTheSettledTimeThroughARestart(t *testing.T) {
 `
 	if got := names.Replace(events.String()); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}
+
+func TestAGrantedKeyTradesForItsOwnerThroughRestarts(t *testing.T) {
+	var vectors struct {
+		Venue grant.Venue
+		Valid []struct {
+			Key     protocol.PublicKey
+			Payload string
+		}
+	}
+	text, err := os.ReadFile("../../grant/testdata/grants.json")
+	if err := errors.Join(err, json.Unmarshal(text, &vectors)); err != nil {
+		t.Fatal(err)
+	}
+	granted, _ := hex.DecodeString(vectors.Valid[0].Payload)
+	revoked, _ := hex.DecodeString(vectors.Valid[1].Payload)
+	dir := t.TempDir()
+	var events strings.Builder
+	for i, payload := range [][]byte{granted[:60], granted, []byte("buy 1 at 9"), revoked, []byte("cancel 2"), granted} {
+		s, err := openStore(dir, vectors.Venue.Network)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Book.Keys.Venue = vectors.Venue
+		s.Book.apply(protocol.Entry{Position: uint64(i)}, protocol.Call{Account: vectors.Valid[0].Key, Nonce: uint64(i), Payload: payload}, &events)
+		if err := s.commit(nil); err != nil {
+			t.Fatal(err)
+		}
+		s.close()
+	}
+	const want = `0 ignored 3b6a27bc/0: malformed grant: the input ends too soon
+1 granted 3b6a27bc for f39fd6e5
+2 resting f39fd6e5/2: buy 1 at 9
+3 revoked 3b6a27bc for f39fd6e5
+4 ignored 3b6a27bc/4: the key is revoked
+5 ignored 3b6a27bc/5: the key is revoked
+`
+	if events.String() != want {
+		t.Errorf("got\n%swant\n%s", &events, want)
 	}
 }
 

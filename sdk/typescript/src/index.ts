@@ -4,6 +4,7 @@ export type { Committee } from "./committee.js";
 export { type ErrorCode, NeverError, TidewaterError, UnknownOutcomeError } from "./errors.js";
 export type { FollowOptions } from "./follow.js";
 export { Genesis, type Operator } from "./genesis.js";
+export { createPasskey, type GrantTerms, type Owner, type Passkey, passkeyOwner, signGrant, signRevocation, type TypedData, walletOwner } from "./grant.js";
 export { Key, type Signer } from "./keys.js";
 export { type NeverProof, type NeverStatement, verifyNever } from "./never.js";
 export { type Entry, type FeedEntry, type Page, type Receipt, verifyReceipt } from "./proof.js";

@@ -1,0 +1,110 @@
+package grant
+
+import (
+	"cmp"
+	"errors"
+
+	"tidewater/protocol"
+)
+
+const defaultMaxKeys = 1_000_000
+
+// Why a key may not trade for an owner.
+var (
+	ErrNoGrant = errors.New("the key has no grant")
+	ErrExpired = errors.New("the grant has expired")
+	ErrRevoked = errors.New("the key is revoked")
+)
+
+var (
+	errSender = errors.New("a grant must be sent by the key that it names")
+	errTaken  = errors.New("the key belongs to another owner")
+	errFull   = errors.New("the venue takes no more keys")
+)
+
+// Table says whom each key trades for. It depends only on its Venue and the feed, so all copies agree.
+// Save its JSON with your cursor, and set Venue again on loading. It is not safe for concurrent use.
+//
+// It forgets nothing, so no replay can undo a revocation. Owners cost nothing to make, so a
+// real venue applies only the messages of owners who have paid.
+type Table struct {
+	Venue  Venue                        `json:"-"`
+	Grants map[protocol.PublicKey]Terms `json:"grants,omitempty"`
+	// Revoked holds "OWNER/KEY", in hex.
+	Revoked map[string]bool `json:"revoked,omitempty"`
+}
+
+// Terms are a key's owner, and the latest expiry that it was given.
+type Terms struct {
+	Owner  protocol.PublicKey `json:"owner"`
+	Expiry protocol.Stamp     `json:"expiry"`
+}
+
+func pair(owner, key protocol.PublicKey) string { return owner.String() + "/" + key.String() }
+
+// Apply verifies and records a message that sender put in the feed. After an error nothing has changed.
+//
+// A grant counts only from the key that it names, or a stranger could claim that key's orders. A key has one
+// owner for good, whose later grants can only extend its time. Anyone may send a revocation. It is permanent,
+// and also stops grants that have yet to come. A full table takes no new key, but still revokes those that it has.
+func (t *Table) Apply(entry protocol.Entry, sender protocol.PublicKey, m *Message) error {
+	if err := t.admit(entry, sender, m); err != nil {
+		return err
+	}
+	if err := m.Verify(t.Venue); err != nil {
+		return err
+	}
+	if m.Revokes() {
+		put(&t.Revoked, pair(m.Owner, m.Key), true)
+	} else {
+		put(&t.Grants, m.Key, Terms{m.Owner, max(m.Expiry, t.Grants[m.Key].Expiry)})
+	}
+	return nil
+}
+
+func put[K comparable, V any](table *map[K]V, key K, value V) {
+	if *table == nil {
+		*table = map[K]V{}
+	}
+	(*table)[key] = value
+}
+
+// admit makes the checks that cost less than a signature.
+func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Message) error {
+	terms, known := t.Grants[m.Key]
+	owned := known && terms.Owner == m.Owner
+	switch {
+	case !owned && len(t.Grants)+len(t.Revoked) >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
+		return errFull
+	case m.Revokes():
+		return nil
+	case sender != m.Key:
+		return errSender
+	case known && !owned:
+		return errTaken
+	}
+	return t.inForce(entry, m.Key, Terms{m.Owner, m.Expiry})
+}
+
+// Owner returns the account that key trades for at an entry, or ErrNoGrant, ErrExpired or ErrRevoked.
+// Call it in the feed's order, between the calls of Apply.
+func (t *Table) Owner(entry protocol.Entry, key protocol.PublicKey) (protocol.PublicKey, error) {
+	terms, known := t.Grants[key]
+	if !known {
+		return protocol.PublicKey{}, ErrNoGrant
+	}
+	if err := t.inForce(entry, key, terms); err != nil {
+		return protocol.PublicKey{}, err
+	}
+	return terms.Owner, nil
+}
+
+func (t *Table) inForce(entry protocol.Entry, key protocol.PublicKey, terms Terms) error {
+	switch {
+	case t.Revoked[pair(terms.Owner, key)]:
+		return ErrRevoked
+	case entry.Time >= terms.Expiry:
+		return ErrExpired
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package grant
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/decred/dcrd/dcrec/secp256k1/v4"
+	"github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
+
+	"tidewater/protocol"
+)
+
+func wallet(name byte) *secp256k1.PrivateKey { return secp256k1.PrivKeyFromBytes([]byte{name}) }
+
+func head(m *Message, scheme byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append([]byte(tagGrant), m.Key[:]...), m.expiryMs()), scheme)
+}
+
+// step acts on a table. Wallets and keys have letters for names, and times are in seconds.
+type step func(*testing.T, *Table)
+
+func at(time protocol.Stamp) protocol.Entry { return protocol.Entry{Time: time * protocol.Second} }
+
+// sends applies a message at second 1.
+func sends(sender, signer, owner, key byte, expiry protocol.Stamp, want error) step {
+	return func(t *testing.T, table *Table) {
+		m := &Message{Owner: walletAccount(wallet(owner).PubKey()), Key: protocol.PublicKey{key}, Expiry: expiry * protocol.Second}
+		signature := ecdsa.SignCompact(wallet(signer), typedDataHash(table.Venue, m), false)
+		m = must(Parse(slices.Concat(head(m, schemeWallet), m.Owner[:addressSize], signature[1:], signature[:1])))
+		if err := table.Apply(at(1), protocol.PublicKey{sender}, m); !errors.Is(err, want) {
+			t.Fatalf("%c for %c until %d: got %v, want %v", key, owner, expiry, err, want)
+		}
+	}
+}
+
+func grants(owner, key byte, expiry protocol.Stamp, want error) step {
+	return sends(key, owner, owner, key, expiry, want)
+}
+
+func revokes(owner, key byte, want error) step { return sends('z', owner, owner, key, 0, want) }
+
+func trades(key byte, time protocol.Stamp, owner byte) step {
+	return func(t *testing.T, table *Table) {
+		if got, err := table.Owner(at(time), protocol.PublicKey{key}); err != nil || got != walletAccount(wallet(owner).PubKey()) {
+			t.Fatalf("%c at %d: got %v and %v, want %c", key, time, got, err, owner)
+		}
+	}
+}
+
+func fails(key byte, time protocol.Stamp, want error) step {
+	return func(t *testing.T, table *Table) {
+		if _, err := table.Owner(at(time), protocol.PublicKey{key}); !errors.Is(err, want) {
+			t.Fatalf("%c at %d: got %v, want %v", key, time, err, want)
+		}
+	}
+}
+
+func TestTable(t *testing.T) {
+	for name, steps := range map[string][]step{
+		"a grant ends at its expiry":       {fails('k', 1, ErrNoGrant), grants('A', 'k', 5, nil), trades('k', 4, 'A'), fails('k', 5, ErrExpired)},
+		"an expired grant is refused":      {grants('A', 'k', 1, ErrExpired), fails('k', 1, ErrNoGrant)},
+		"a replay does not undo a renewal": {grants('A', 'k', 5, nil), grants('A', 'k', 9, nil), grants('A', 'k', 5, nil), trades('k', 8, 'A')},
+		"a stranger cannot claim a key":    {sends('z', 'B', 'B', 'k', 5, errSender), fails('k', 1, ErrNoGrant)},
+		"a key cannot claim an owner":      {sends('k', 'B', 'A', 'k', 5, errSignature), fails('k', 1, ErrNoGrant)},
+		"a key keeps its owner":            {grants('A', 'k', 5, nil), grants('B', 'k', 9, errTaken), trades('k', 1, 'A'), fails('k', 5, ErrExpired)},
+		"a revocation is permanent":        {grants('A', 'k', 5, nil), revokes('A', 'k', nil), grants('A', 'k', 9, ErrRevoked), fails('k', 1, ErrRevoked)},
+		"a revocation spares other keys":   {grants('A', 'k', 5, nil), grants('A', 'l', 5, nil), revokes('A', 'k', nil), trades('l', 1, 'A')},
+		"a withheld grant can be revoked":  {revokes('A', 'k', nil), grants('A', 'k', 5, ErrRevoked), fails('k', 1, ErrNoGrant)},
+		"a stranger cannot revoke":         {grants('A', 'k', 5, nil), revokes('B', 'k', nil), sends('k', 'B', 'A', 'k', 0, errSignature), trades('k', 1, 'A')},
+		"a stranger cannot revoke ahead":   {revokes('B', 'k', nil), grants('A', 'k', 5, nil), trades('k', 1, 'A')},
+		"filling the table saves no thief": {grants('A', 'k', 5, nil), revokes('B', 'x', nil), grants('B', 'y', 5, nil), grants('A', 'k', 6, nil),
+			revokes('A', 'k', nil), fails('k', 1, ErrRevoked), revokes('A', 'l', errFull), grants('A', 'l', 5, errFull)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			saved := []byte("{}")
+			for _, step := range steps { // with a restart after each
+				table := &Table{Venue: Venue{Name: "venue", MaxKeys: 3}}
+				step(t, must(table, json.Unmarshal(saved, table)))
+				saved = must(json.Marshal(table))
+			}
+		})
+	}
+}
