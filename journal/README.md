@@ -105,6 +105,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [An EVM rollup](evm-rollup.md) | Blocks from entries alone, and a stream for each sender. |
 | [A Solidity verifier](solidity-verifier.md) | What it costs in gas, and which votes prove a fault. |
+| [Grants](grants.md) | How wallets and passkeys trade, and why a revocation is permanent. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
 | [Reading bundles](reading-bundles.md) | Who checks signatures, what the audit adds, and what released readers see after the seam. |
 | [One unit for both formats](one-unit.md) | Bundles in the pool, the ledger and the archive, and what the ledger's own scratch space costs. |
