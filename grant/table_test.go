@@ -72,7 +72,8 @@ func TestTable(t *testing.T) {
 		"a stranger cannot revoke":         {grants('A', 'k', 5, nil), revokes('B', 'k', nil), sends('k', 'B', 'A', 'k', 0, errSignature), trades('k', 1, 'A')},
 		"a stranger cannot revoke ahead":   {revokes('B', 'k', nil), grants('A', 'k', 5, nil), trades('k', 1, 'A')},
 		"filling the table saves no thief": {grants('A', 'k', 5, nil), revokes('B', 'x', nil), grants('B', 'y', 5, nil), grants('A', 'k', 6, nil),
-			revokes('A', 'k', nil), fails('k', 1, ErrRevoked), revokes('A', 'l', errFull), grants('A', 'l', 5, errFull)},
+			revokes('A', 'k', nil), fails('k', 1, ErrRevoked), revokes('A', 'l', errFull), grants('A', 'l', 5, errFull),
+			fails('l', 1, ErrNoGrant), trades('y', 1, 'B')},
 	} {
 		t.Run(name, func(t *testing.T) {
 			saved := []byte("{}")
