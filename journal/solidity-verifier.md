@@ -16,9 +16,9 @@ A rollup could neither settle a receipt on Ethereum nor punish an operator there
 
 `go test ./contracts -run Gas -v` in `evm` prints the gas of whole transactions, from go-ethereum's state transition under Osaka's rules. It uses 21 operators with test keys, and a path of 40 levels. The compiler is solc 0.8.39, by way of its IR. Deploying takes 4.4 million.
 
-A vote costs about 310,000. Its three blocks of SHA-512 take 47,000 each, so unrolling those rounds is what to try next. Ethereum caps a transaction at 2^24 gas, which by that rate allows handovers among about 69 operators. The first test held every method to the certificate's target of 5 million. `verifyCall` takes 5.04 and `handOver` 5.27, and neither has a target.
+A vote costs about 310,000. Its three blocks of SHA-512 take 47,000 each, so unrolling those rounds is what to try next. Ethereum caps a transaction at 2^24 gas, and a handover among 69 operators takes 99% of that. The first test held every method to the certificate's target of 5 million. `verifyCall` takes 5.04 and `handOver` 5.27, and neither has a target.
 
-The tests do not use go-ethereum's simulated backend, which would add 130 packages to each build. One test deploys the contract on the rollup instead, and gives it the bytes of the network below.
+The tests do not use go-ethereum's simulated backend, whose 130 further packages took 67 s of processor time to build. One test deploys the contract on the rollup instead, and gives it the bytes of the network below. Tried once by hand, a certificate from a localnet of 21 took 4,699,918 gas both on that backend and in the tests' harness.
 
 ## Which votes are faults
 
@@ -30,7 +30,7 @@ The tests do not use go-ethereum's simulated backend, which would add 130 packag
 | A prepare and a commit | No fault. An operator commits the certified block, even if it prepared another. |
 | A timeout that hides a commit, or a forked lane | Not built. |
 
-The first guess was that two commits always convict. Reading `order` in `internal/core/consensus/chain.go` showed otherwise: an operator undoes an ordered block for any higher certified one, even of the same view, and commits again. That takes two conflicting quorums of prepares, which convict 2q-n others. No test plays this. Refusing the second commit would make two conflicting certificates enough to slash on.
+The first guess was that two commits always convict. Reading `order` in `internal/core/consensus/chain.go` showed otherwise: an operator undoes an ordered block for any higher certified one, even of the same view, and commits again. That takes two conflicting quorums of prepares, which convict 2q-n others. `TestConflictingQuorumsOfPreparesGetOneCommitForEachRank` plays it. Refusing the second commit would make two conflicting certificates enough to slash on.
 
 ## What a handover checks
 

@@ -28,6 +28,29 @@ func TestAnOldDiskThatNoAnswerExposesSignsNoConflict(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
+// It takes far more than f liars, but then this operator's commits look as guilty as theirs.
+func TestConflictingQuorumsOfPreparesGetOneCommitForEachRank(t *testing.T) {
+	s, rival := newScript(t), child(origin, 0, 2)
+	s.judge.liars[s.node.operator] = true // so that it lets the conflict pass
+	for _, b := range []*Block{child(origin, 0, 1), child(rival, 0, 2)} {
+		s.propose(b)
+		s.step(1, s.certify(b))
+	}
+	s.run(100 * ms) // until it asks for the missing block
+	s.step(1, &Blocks{[]*Block{rival}})
+	committed := map[Rank]Commit{}
+	var seen error
+	for _, m := range s.sent {
+		if c, ok := m.(*Commit); ok {
+			if earlier, again := committed[c.rank()]; again && earlier.Block != c.Block {
+				seen = errors.New("it committed two blocks at one rank")
+			}
+			committed[c.rank()] = *c
+		}
+	}
+	knownbug.Always(t, seen)
+}
+
 // Any f of the leaders may lie, each is known only once it has had time to lead, and that time is some round trips.
 func TestEightEmptyLeadersInARowStopOutputForUnderFiveSeconds(t *testing.T) {
 	t.Parallel()
