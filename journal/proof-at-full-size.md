@@ -15,3 +15,10 @@ It needs one receiver of each size and six senders of 2 cores, for about three m
 
 The first packets cost most, since each wakes a core. A larger machine carries no more: its host took 18 to 47% of its time, and more as packets rose.
 So the crowd needs more door machines, not larger ones. Eight of 4 cores for each operator would each take 16,000 frames a second in the burst.
+
+## The second question: do the cures hold among 21?
+
+Clients now cut back by the agreed level, the order's searches are cheaper, and an operator that is behind returns. Each was shown on five operators, or in the simulator.
+Last time, cures that held there failed on 21 unequal machines, and 32 cores cannot offer 21 operators even a fifth of the burst.
+
+So: do 21 operators now hold 400,000 tx/s with five dead or lying, and what fills first on the way to a million? It needs the last set-up: 21 operators and 16 generators of 8 cores, for three short runs.
