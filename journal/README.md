@@ -132,6 +132,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
 | [Bundles at full size](bundles-at-full-size.md) | What 21 real operators did with bundles, and each collapse that they showed. |
+| [The proof at full size](proof-at-full-size.md) | Each question that needed many machines after that, and its answer. |
 | [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window may never recover, and a cure that failed. |
 | [The Go client's Stream](the-go-stream.md) | Signing a chain in parallel, keeping it from expiring, and gathering proofs. |
 | [Fixed costs](fixed-costs.md) | Two syncs fewer, an idle network's wake-ups, and when to take the heap's room. |

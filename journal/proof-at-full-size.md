@@ -22,3 +22,17 @@ Clients now cut back by the agreed level, the order's searches are cheaper, and 
 Last time, cures that held there failed on 21 unequal machines, and 32 cores cannot offer 21 operators even a fifth of the burst.
 
 So: do 21 operators now hold 400,000 tx/s with five dead or lying, and what fills first on the way to a million? It needs the last set-up: 21 operators and 16 generators of 8 cores, for three short runs.
+
+One unchecked run each of 525bfab, beside [the last runs](bundles-at-full-size.md#the-fifth-question), which had other machines:
+
+| Case | Offered, tx/s | Ordered | Before |
+|---|---|---|---|
+| Healthy | 400,000 | All, three times, at a p99 of 700 to 830 ms | All in three of four |
+| Healthy | 700,000; 1,000,000 | At least 543,000; 335,000 (one generator's table was lost) | 285,000; 212,000 |
+| Five plant cycles; five reverse | 400,000 | 394,000; 169,000 | 193,000; 236,000 |
+| Five dead; then back | 400,000 | 160,000; 247,000 | 228,000; 163,000 |
+
+- The level still swung, now every 4 s.
+- One operator's host took 57% of its time. It was behind when the five died, and nothing was final for 6 s.
+- When the liars began to reverse, the lag rose to 2.4 s and three leaders fell before their lanes were put out.
+- At 460,000 tx/s the median voter was 47% busy and the order 33%. So the voter now fills first.
