@@ -32,6 +32,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The order's cost on the crowd](order-cost.md) | Fewer waits for memory for each report. |
 | [The ledger's speed with bundles](ledger-speed.md) | Hashing in lanes, cheaper reports, and a checkpoint that only copies. |
 | [Searches in a backlog](searches-in-a-backlog.md) | Why the order stalled when lanes disagreed by seconds, and two narrower searches. |
+| [One search for each unit](one-search-for-each-unit.md) | Shortlists and tight minima make the order cheaper in trouble. Sheets that last did not. |
 | [Liars who break up frames](broken-frames.md) | Making single transactions cheaper, and putting out the lane that causes them. |
 | [Liars who reverse or scatter bundles](liars-with-bundles.md) | What they cost, and charging for reports that are out of turn. |
 | [Tilt under planted cycles](tilt.md) | The rules that were run against searching liars, and why five gain as much as before. |

@@ -43,4 +43,4 @@ They now span 3.3 s, in steps of 0.1 ms. In `BenchmarkQueuedCrowd`, with waits o
 On the world's map a healthy search compares at most 1% more tiles. One region, where more units fall within a step, was not measured.
 
 **That is still over ten times a healthy unit.** What is left is about 1,000 tiles, since the tree prunes little. The sieve is for that, but it takes no search for what is owed, nor one whose target lacks many reports.
-Wider cells, a shorter rest and more passes changed nothing. Next would be to put entries with no key in the sieve, and to give it a bitmap of what is owed.
+Wider cells, a shorter rest and more passes changed nothing. Next would be to put entries with no key in the sieve, and to give it a bitmap of what is owed. The first was [done later](one-search-for-each-unit.md).

@@ -39,6 +39,23 @@ In `TestSuccessorsThatAreBehindArePassedOver`, the leader of 21 dies in silence 
 
 It saves about 100 ms, and tilt moves both ways. The default stays: that does not show tilt to be no worse, loss and far victims were not played, and no attack aims at a deadline shorter than `hold`. Those are the next things to try.
 
+## Which wait it is
+
+In most blocks that stop under planted cycles, the walk is at a cycle that awaits a report, and not at a unit that is not ready. Under five liars' pump that was 139 of 154. So most of the wait is `hold`.
+Three changes of the rule were played as above, on calm networks. Each cell is the worst attack of one liar, then of five.
+
+| Rule | p99 wait in the order, ms | Longest lead overturned, ms |
+|---|---|---|
+| Today's | 401; 460 | 2.9; 65 |
+| Await only reports that could undo an edge | 367; 460 | 3.1; 65 |
+| Weigh before waiting | 399; 455 | 2.9; 65 |
+| Await no report | 285; 323 | 3.3; 57 |
+
+Only the last helps against five, and it gives up tilt. One liar won 20% of races at 2-5 ms, not 14%. Five who planted nothing won 8 to 12% of those under 2 ms, where they had won none. So the rule stays.
+
+Five reversing liars add little wait of their own. In one checked run of `tidelab solo` with 3,000 clients, the p99 at 60,000 tx/s was about 575 ms without them and 609 with them. At 160,000 it was 731.
+So their 1,065 ms at 400,000 is probably load. My one run at that rate was spoiled, with a generator 1.7 s late, and ordered 238,000.
+
 ## Not built
 
 These are judged by argument alone.

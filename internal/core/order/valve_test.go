@@ -86,3 +86,24 @@ func TestOpenValveHeedsALeadOfTheFloorTimesItsRungsWeight(t *testing.T) {
 		}
 	}
 }
+
+// Random worlds seldom weigh an entry twice with the floor passing its edge between.
+func TestARisenFloorHidesAnEdgeThatWasWeighed(t *testing.T) {
+	o := New(defaults(5))
+	a, b := o.Add(refOf(1)), o.Add(refOf(2))
+	for lane := range 5 {
+		o.Report(lane, a, Stamp(10*lane)*ms)
+		o.Report(lane, b, Stamp(10*lane+1)*ms)
+	}
+	o.AdvanceTo(0, slices.Repeat([]Stamp{100 * ms}, 5), nil)
+	o.watermark = 100 * ms
+	o.refreshKeys(true)
+	o.findRoot()
+	if from := o.blocker(entryID(b), true).from; from != entryID(a) {
+		t.Fatalf("the edge is from %d", from)
+	}
+	o.valve.set(maxDebt)
+	if from := o.blocker(entryID(b), true).from; from != noEntry {
+		t.Errorf("an edge from %d is above the highest floor", from)
+	}
+}
