@@ -3,6 +3,9 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"tidewater/lab/scene"
 )
 
 // A simulator that charges nothing for work cannot collapse.
@@ -24,4 +27,35 @@ func TestTrapASurgeFromClientsWithNoWindowCollapsesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem(t *testing.T) {
+	t.Parallel()
+	const from, settled, to, usual = 4 * second, 9 * second, 13 * second, 100 // bundles a second
+	s := story(to)
+	s.Slowness, s.Bundles = crowdSlowness, true
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.shedsNothing, w.startsSafely = true, true
+		w.begin()
+		w.clients.stopped = true
+		stream := w.newStreamer(scene.QuickKey([32]byte{3}))
+		trade := func(until, rate time.Duration) (ordered uint64, refused int) {
+			size, refusals := w.judge.head.Result.Size, w.outcome.Seen["refusals: busy"]
+			for ; w.now < until; w.runUntil(w.now + second/rate) {
+				stream.send(3*callsEach, nil)
+			}
+			return (w.judge.head.Result.Size - size) / (3 * callsEach), w.outcome.Seen["refusals: busy"] - refusals
+		}
+		w.runUntil(second)
+		trade(from, usual)
+		trade(settled, 4*usual)
+		if ordered, refused := trade(to, 4*usual); refused > 0 || ordered < 4*usual*3/2 {
+			t.Errorf("in 4 s, %d bundles were ordered and %d refused", ordered, refused)
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+	mustSee(t, outcome, "outcomes: held back", 4*usual)
 }

@@ -54,7 +54,7 @@ func (d *demand) add(o offer, agreed protocol.Cutback, elapsed time.Duration) {
 
 func (d *demand) estimate() offer {
 	o := d.offered
-	room := hiddenTimes*d.most - o.reserved
+	room := max(hiddenTimes*d.most-o.reserved, 0)
 	usual := min(o.usual/(1-d.shown[0]), room)
 	rest := min((o.all-o.reserved-o.usual)/(1-d.shown[1]), room-usual)
 	return offer{all: o.reserved + usual + rest, reserved: o.reserved, usual: usual}
@@ -72,10 +72,10 @@ func (d *demand) lead(rate, capacity float64, elapsed time.Duration) float64 {
 	return aim
 }
 
-// cutback returns what leaves a rate of the demand.
-func (d *demand) cutback(rate float64) protocol.Cutback {
+// cutback returns what leaves a rate of a demand.
+func (o offer) cutback(rate float64) protocol.Cutback {
 	var l Level
-	l.Usual, l.Rest = d.estimate().share(rate)
+	l.Usual, l.Rest = o.share(rate)
 	return protocol.Cutback{Usual: min(1-l.chance(0, 1), maxCutback), Rest: min(1-l.Rest, maxCutback)}
 }
 
@@ -89,12 +89,21 @@ func (d *demand) heeded(excess float64, elapsed time.Duration) bool {
 func (c *Controller) cutBack(rate float64, elapsed time.Duration) float64 {
 	offered, g := c.gauge.offer(), &c.governor
 	c.demand.add(offered, c.level.Cutback, elapsed)
-	aim := c.demand.lead(rate, g.capacity, elapsed)
-	if c.wish.Cutback = (protocol.Cutback{}); c.gauge.long.chained >= 1 {
-		c.wish.Cutback = c.demand.cutback(max(aim, minRate))
+	if g.trial > smoothing && offered.all < g.capacity*2/3 { // the surge is over, and those who ignored the cutback would keep it up
+		followOver(&c.demand.most, 0, elapsed, heedTime+smoothing)
 	}
-	heeded := c.demand.heeded(offered.all/max(rate*(1+ripple), g.capacity), elapsed)
-	if heeded && c.gauge.mostlyChains() && c.admitting >= 1 && offered.all < g.limit && !g.overrunDoors() {
+	aim := c.demand.lead(rate, g.capacity, elapsed)
+	if g.lumpy { // it then corrects little, but for the brake
+		aim = rate
+	}
+	if c.wish.Cutback = (protocol.Cutback{}); c.gauge.long.chained >= 1 {
+		c.wish.Cutback = c.demand.estimate().cutback(max(aim, minRate))
+	}
+	excess := offered.all / max(rate*(1+ripple), g.capacity)
+	if g.overrun > 0 { // it hides in the sockets
+		excess = max(excess, 2)
+	}
+	if c.demand.heeded(excess, elapsed) && c.gauge.mostlyChains() && c.admitting >= 1 && offered.all < g.limit {
 		return unlimited
 	}
 	return rate

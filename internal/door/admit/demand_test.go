@@ -38,6 +38,10 @@ func TestChainsThatIgnoreACutbackAreRefusedAndTakeNoUsualRate(t *testing.T) {
 		o := n.run(10*second, 0.4)
 		n.Logf("makers %.3f, newcomer %.2f, flood %.2f", n.makers.share(), newcomer.share(), flood.share())
 		n.require(o.used > 0.95 && n.makers.share() > 0.99 && newcomer.share() > 0.4*flood.share(), "those who heed it keep their share", o)
+		flood.rate = 0.1 * capacity
+		n.run(5*second/2, 0.4)
+		after := n.run(second, 0.4)
+		n.require(after.lost() == 0, "they do not keep the cutback up", after)
 	})
 }
 

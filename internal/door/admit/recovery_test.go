@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -63,5 +64,63 @@ func TestAStallOfTheDoorsAtAStepOfTheLoadIsSoonForgotten(t *testing.T) {
 	}
 	if rate < offered*(1+ripple) {
 		t.Errorf("2.5 s later it still admits only %.0f a second", rate)
+	}
+}
+
+// The governor then knows only the rate before the step.
+func TestTrapAMomentsWaitAtTheDoorsAtAStepOfTheLoadShedsNothing(t *testing.T) {
+	var g governor
+	const before, after, step = 150_000, 400_000, 8 * second
+	for now := Interval; now < step+3*second; now += Interval {
+		load, in := Load{Lag: 400 * time.Millisecond, Strain: Strain{Busy: 0.5}}, intake{weight: 1, offer: offer{all: before}, ordered: before * Interval.Seconds()}
+		if now >= step {
+			in.offer.all, load.Lag = after, 550*time.Millisecond
+		}
+		if now >= step+load.Lag {
+			in.ordered = after * Interval.Seconds()
+		}
+		if now >= step && now < step+2*smoothing {
+			in.door, load.Queueing = doorWait, 2*Interval
+		}
+		in.admitted = in.offer.all * Interval.Seconds()
+		if rate, _ := g.step(now, load, in); rate < in.offer.all {
+			t.Fatalf("%v after the step it admits %.0f a second", now-step, rate)
+		}
+	}
+}
+
+// Each sync takes 150 ms.
+func TestALongDelayThatWaversStaysExcused(t *testing.T) {
+	n := newNetwork(t)
+	n.run(3*second, 0.3)
+	run := func(length time.Duration) (lost int) {
+		for range length / (2 * Interval) {
+			n.floor = 950*time.Millisecond + time.Duration(150e6*math.Sin(n.now.Seconds()*1.7))
+			n.delay = min(n.delay+Interval, 450*time.Millisecond+n.floor)
+			lost += n.run(2*Interval, 0.3).lost()
+		}
+		return lost
+	}
+	run(20 * second)
+	if lost := run(20 * second); lost > 0 {
+		t.Errorf("%d were lost", lost)
+	}
+}
+
+func TestFullProcessorsSoonRegainTheirCapacityWhileClientsCutBack(t *testing.T) {
+	var g governor
+	const demand, from = 100_000, 5 * second
+	rate, load := float64(demand/2), Load{Lag: 400 * time.Millisecond, Strain: Strain{Busy: 0.85}}
+	for now := Interval; now < from+4*second; now += Interval {
+		if now == from {
+			g.lumpy, g.tested, g.shedding = true, true, recall // as a slow spell leaves it
+		}
+		sent := rate * Interval.Seconds()
+		if next, _ := g.step(now, load, intake{admitted: sent, ordered: sent, weight: 1, offer: offer{all: rate}, held: true, cutBack: true}); now >= from {
+			rate = min(next, demand)
+		}
+	}
+	if rate < demand {
+		t.Errorf("4 s later it asks for only %.0f a second", rate)
 	}
 }
