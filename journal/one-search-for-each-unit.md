@@ -57,6 +57,14 @@ These are medians of three alternating runs, against 2fb1b662, on an otherwise i
 The aim was a cost that hardly depends on disagreement, and that is **missed**: where no two units wait alike, one still costs 5 to 11 times a healthy one.
 The target of 667 ns is met only with merged sessions. The crowd **misses** it, and misses 1,000 under liars who scatter or scramble.
 
+## On 21 machines
+
+One run of 525bfab3 had all but the search for what a run owes. Its hosts were not the earlier ones, so this is no clean comparison.
+Under planted cycles the median order was 48% busy at 406,000 tx/s. It had been 51% busy at 217,000. The voter was now busier than it.
+
+As the liars began to reverse, the floor rose to 1.1 s, and the order was 74% busy for the 2 s of a profile. **Why the floor rose so far is not traced.**
+About a twentieth of that was a second search, to confirm a blocker that was not ready. The first search now confirms it. With eight silent lanes that took searches from 4.8 to 3.0 a unit.
+
 ## What failed, and wrong guesses
 
 - **Sheets that last**, in place of both the tree's leaves and the sieve. A lane's stamps only rise, so a late report costs one bit. It was less code, and twice as fast where no two units wait alike.

@@ -50,7 +50,9 @@ func (o *Order) lowestBlocker(id entryID) entryID {
 		best = s.lowestSuspect(v)
 	}
 	if best.id == noEntry && v.unready {
-		s.setTarget(id)
+		if s.setTarget(id); s.aboveFloor(v.witness, 0) {
+			return v.witness
+		}
 		s.searchAboveFloor(0, func(from entryID) {
 			if s.aboveFloor(from, 0) {
 				best.id, s.stopped = from, true

@@ -32,8 +32,9 @@ type visit struct {
 	// have risen since, as runs were output, and some suspects may be no blockers at all.
 	suspects []keyed
 	cutoff   Stamp
-	limit    int32 // on the suspects kept; zero before the first search
-	unready  bool  // with no cutoff: a blocker may be not ready
+	limit    int32   // on the suspects kept; zero before the first search
+	unready  bool    // with no cutoff: a blocker of some member is not ready
+	witness  entryID // that one
 
 	indebted  bool       // all its blockers are owed
 	crowded   bool       // it has too many blockers for a shortlist
@@ -96,7 +97,8 @@ func (s *searcher) findSuspects(v *visit) {
 	found := func(from entryID) {
 		switch key := o.entries[from].key; {
 		case key > o.watermark:
-			if v.unready = true; s.highest == Missing {
+			if s.highest == Missing && s.aboveFloor(from, slack) {
+				v.unready, v.witness = true, from
 				s.skipKeysAbove(o.watermark)
 			}
 		case key < v.cutoff && from != v.id:
