@@ -59,7 +59,7 @@ The target of 667 ns is met only with merged sessions. The crowd **misses** it, 
 
 ## On 21 machines
 
-One run of 525bfab3 had all but the search for what a run owes. Its hosts were not the earlier ones, so this is no clean comparison.
+One run of 525bfab3 had all of the above. Its hosts were not the earlier ones, so this is no clean comparison.
 Under planted cycles the median order was 48% busy at 406,000 tx/s. It had been 51% busy at 217,000. The voter was now busier than it.
 
 As the liars began to reverse, the floor rose to 1.1 s, and the order was 74% busy for the 2 s of a profile. **Why the floor rose so far is not traced.**
