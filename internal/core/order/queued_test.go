@@ -112,6 +112,17 @@ func BenchmarkQueuedCrowd(b *testing.B) {
 	}
 }
 
+// BenchmarkQueuedSessions has the rate and the blocks of 21 operators with merged sessions, past their peak.
+func BenchmarkQueuedSessions(b *testing.B) {
+	for _, most := range []Stamp{20, 200, 1000} {
+		for _, dead := range []int{0, 5} {
+			b.Run(fmt.Sprintf("most%d-dead%d", most, dead), func(b *testing.B) {
+				queued{rate: 150_000, dead: dead, lost: 0.05, length: 2000 * ms, most: most * ms, block: 20 * ms}.benchmark(b)
+			})
+		}
+	}
+}
+
 func (q queued) benchmark(b *testing.B) {
 	listed, count := q.lanes()
 	for b.Loop() {
@@ -120,5 +131,8 @@ func (q queued) benchmark(b *testing.B) {
 		b.ReportMetric(float64(stats.Tiles)/float64(count), "tiles/unit")
 		b.ReportMetric(float64(stats.Sheets)/float64(count), "sheets/unit")
 		b.ReportMetric(float64(stats.Passed)/float64(count), "passed/unit")
+		b.ReportMetric(100*float64(stats.Floored)/float64(count), "floored-%")
 	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(count*b.N), "us/unit")
 }
