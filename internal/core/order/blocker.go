@@ -81,9 +81,6 @@ func (s *searcher) strongest() edge {
 		}
 		s.aim(bar)
 		s.search(pending, dissenters, func(from entryID) {
-			if s.dissent(from, bar) > dissenters {
-				return
-			}
 			found := edge{from, Strength{o.kernel.Nth(s.leads, dissenters), dissenters, weight}}
 			if best.from == noEntry {
 				best = found
@@ -124,12 +121,5 @@ func (s *searcher) eachUnowedBlocker(id entryID, found func(entryID)) {
 		return
 	}
 	s.aim(0)
-	s.search(unowed, s.o.f, func(from entryID) {
-		if s.dissent(from, 0) <= s.o.f {
-			found(from)
-		}
-	})
+	s.search(unowed, s.o.f, found)
 }
-
-// eachUnowed does the same for every indexed entry.
-func (s *searcher) eachUnowed(found func(entryID)) { s.search(unowed, s.o.n, found) }

@@ -11,17 +11,8 @@ import (
 
 // These only trade time and memory. None can affect the output.
 const (
-	// rebuildTiles is the tile comparisons for each live entry after which a rebuild, which costs
-	// about a third of that, is worth trying: it packs thinned leaves and tightens their minima.
-	// It is due sooner while lanes are doubted, since most entries then got their place by few true stamps.
-	rebuildTiles, doubtedRebuildTiles = 120, 30
-
-	// ownGroup is how many entries on each side of a gap are worth an inner tile of their own.
-	// The padding stops short of what would make a rebuild due at once.
-	ownGroup = 64
-
-	// spareColumns bounds the dead columns kept between rebuilds, beyond two for each live entry.
-	spareColumns = 1 << 18
+	// A sheet that is down to one entry in thinShare is packed again, with the fresh entries.
+	thinShare = 4
 
 	// siteGap is a break in one lane's stamps that suggests senders in different places.
 	siteGap = 10 * protocol.Millisecond
@@ -33,22 +24,16 @@ const (
 // refreshIndex takes in the entries that reached f+1 listings in this block.
 func (o *Order) refreshIndex() {
 	x := &o.index
-	if x.live == 0 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
+	if o.fresh = x.dropSheets(o.tuning.sheetEntries/thinShare, o.fresh); len(x.leaves) == 0 {
 		o.rebuild()
 		return
 	}
 	o.insertFresh()
 }
 
-// tendIndex rebuilds the index between two roots, if that looks cheaper than searching it as it is.
+// tendIndex rebuilds the index between two roots, before its codes get coarse.
 func (o *Order) tendIndex() {
-	x := &o.index
-	distance := o.root.key - x.base
-	allowance := rebuildTiles * uint64(x.live+256)
-	if len(o.trust.doubted) > 0 {
-		allowance = doubtedRebuildTiles * uint64(x.live+256)
-	}
-	if max(distance, -distance) > exactRange/2 || o.searcher.tiles-x.tilesAtBuild > allowance {
+	if distance := o.root.key - o.index.base; max(distance, -distance) > exactRange/2 {
 		o.rebuild()
 	}
 }
@@ -56,9 +41,9 @@ func (o *Order) tendIndex() {
 func (o *Order) rebuild() {
 	x := &o.index
 	o.stats.Rebuilds++
-	o.fresh = x.empty(o.fresh)
+	o.fresh = x.dropSheets(sheetColumns, o.fresh)
 	o.findRoot()
-	x.base, x.tilesAtBuild = min(o.watermark, o.root.key), o.searcher.tiles
+	x.base = min(o.watermark, o.root.key)
 	o.insertFresh()
 }
 
@@ -77,55 +62,60 @@ func (o *Order) insertFresh() {
 	}
 	o.insert(c.items, true)
 	o.fresh = o.fresh[:0]
+	x.plant()
 }
 
-// insert gives leaves to some fresh entries so that like ones share tiles, as a k-d tree would.
+// insert gives sheets to some fresh entries so that like ones lie together, as a k-d tree would.
 // Unless they are wide, they are known to have no gap.
 func (o *Order) insert(items []int64, wide bool) {
-	x, c := &o.index, &o.index.cluster
-	if len(items) <= fan {
-		o.insertLeaf(items)
+	c, size := &o.index.cluster, o.tuning.sheetEntries
+	if len(items) <= size {
+		o.insertSheet(items)
 		return
 	}
 	widest, trusted := c.wideLanes(items)
-	if wide && len(items) > 2*fan {
+	cut := 0
+	if wide {
 		var pivot int64
 		if pivot, wide = c.gap(items, widest); pivot != noGap {
-			// A tile that mixed two clients' sites would be early in every lane, and match every search.
-			cut := splitBelow(items, pivot)
-			o.insert(items[:cut], true)
-			if min(cut, len(items)-cut) > ownGroup && x.used < 2*x.live+spareColumns/2 {
-				x.endGroup()
-			}
-			o.insert(items[cut:], true)
-			return
+			// A sheet that mixed two clients' sites would be early in every lane, and match every search.
+			cut = splitBelow(items, pivot)
 		}
 	}
-	// Cut at the roundest column in the range, so that no tile straddles a cut higher up.
-	last := x.used + len(items) - 1
-	roundness := bits.Len(uint(x.used^last)) - 1
-	cut := last>>roundness<<roundness - x.used
-	c.label(items, trusted)
-	partition(items, cut)
+	if min(cut, len(items)-cut) <= size/thinShare {
+		sheets := (len(items) + size - 1) / size
+		cut = len(items) * (sheets / 2) / sheets
+		c.label(items, trusted)
+		partition(items, cut)
+	}
 	o.insert(items[:cut], wide)
 	o.insert(items[cut:], wide)
 }
 
-func (o *Order) insertLeaf(items []int64) {
+func (o *Order) insertSheet(items []int64) {
 	if len(items) == 0 {
 		return
 	}
-	var ids [fan]entryID
-	var codes [fan][]int32
-	var owed uint16
-	for i, item := range items {
-		ids[i], codes[i] = o.fresh[uint32(item)], o.index.cluster.codesOf(item)
-		e := &o.entries[ids[i]]
-		if e.column = int32(o.index.used + i); e.owed {
-			owed |= 1 << i
+	x, c := &o.index, &o.index.cluster
+	number := x.addSheet()
+	h := &x.sheets[number]
+	h.perStep = int32((len(items) + realGrades - 1) / realGrades)
+	for column, item := range items {
+		id := o.fresh[uint32(item)]
+		e := &o.entries[id]
+		h.entries[column], e.column = id, number*sheetColumns+int32(column)
+		for kind := range 2 - oneIf(e.owed) {
+			h.masks[kind].Flip(column)
+			h.counts[kind]++
 		}
 	}
-	o.index.fillLeaf(ids[:len(items)], codes[:len(items)], owed)
+	var codes [sheetColumns]int32
+	for lane := range o.n {
+		for column, item := range items {
+			codes[column] = c.codes[int(uint32(item))*c.lanes+lane]
+		}
+		h.fill(&x.stripsOf(number)[lane], lane, codes[:len(items)])
+	}
 }
 
 // cluster is the scratch space of insert.

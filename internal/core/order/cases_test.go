@@ -344,8 +344,8 @@ func TestEndlessChainOfCyclesStreamsInFlatMemory(t *testing.T) {
 		longestSilence = max(longestSilence, silent)
 	})
 	closed := len(slices.DeleteFunc(slices.Clone(out), func(p placed) bool { return !p.closes }))
-	if len(out) < count-500 || closed > 100 || longestSilence > 40 || len(x.entries) > 1000 || cap(x.index.entries) > 20_000 {
-		t.Errorf("%d out, %d batches, silent for %d blocks, %d slots, %d columns", len(out), closed, longestSilence, len(x.entries), cap(x.index.entries))
+	if len(out) < count-500 || closed > 100 || longestSilence > 40 || len(x.entries) > 1000 || cap(x.index.sheets)*sheetColumns > 20_000 {
+		t.Errorf("%d out, %d batches, silent for %d blocks, %d slots, %d columns", len(out), closed, longestSilence, len(x.entries), cap(x.index.sheets)*sheetColumns)
 	}
 }
 

@@ -12,7 +12,6 @@ func (s *searcher) setTarget(id entryID) {
 
 // aim makes a lane a dissenter against an entry unless it leads the target there by more than lead.
 func (s *searcher) aim(lead Stamp) {
-	s.aims++
 	s.lead, s.encoded = lead, false
 }
 
@@ -113,7 +112,7 @@ func (s *searcher) searchInfinite(slack Stamp, found func(entryID)) {
 		return
 	}
 	s.aim(0)
-	s.second, s.ceiling = s.secondQuery, early
+	s.second = s.secondQuery
 	for lane, frontier := range o.frontiers {
 		s.second[lane] = o.index.code(early - 1)
 		if frontier < early {

@@ -2,17 +2,15 @@ package order
 
 import (
 	"math"
-	"math/bits"
+	"slices"
 
 	"tidewater/internal/core/order/simd"
 )
 
 const (
 	fan         = simd.Columns
-	maxDepth    = 8 // fan^maxDepth is more columns than an int32 can number
+	maxDepth    = 8 // fan^maxDepth is more sheets than an int32 can number
 	missingCode = math.MaxInt32
-	missingCell = math.MaxInt16
-	noOrigin    = missingCode>>simd.LeafShift - missingCell // no code has it, and it leaves missingCode missing
 )
 
 type maskKind int
@@ -24,151 +22,102 @@ const (
 
 // A level is a row of tiles, each of fan columns.
 type level struct {
-	codes []int32     // by tile, lane and column; not used for leaves
-	masks [][2]uint16 // by tile and maskKind: the columns with such an entry at or below them
+	codes []int32     // by tile, lane and column
+	masks [][2]uint16 // by tile and maskKind: the columns with such an entry below them
 }
 
-// index is a tree over the entries that f+1 lanes list. An inner column holds, as 32-bit codes,
-// the lane-wise minima of the stamps below it, so a column with too many dissenters against it has
-// no blocker below it. A leaf column holds one entry's stamps in 16 bits each, since searches spend
-// most of their time loading leaves. They count from origins that fan leaves share.
+// index holds the entries that f+1 lanes list, in sheets under a tree of tiles. A tile's column holds, as
+// 32-bit codes, the lane-wise minima of the stamps below it, so a column with too many dissenters
+// against it has no blocker below it.
 //
 // It is only a filter. Every code is a lower bound, and whatever a search finds is checked against
-// the exact stamps. That lets removal be the clearing of a bit, and lets the shape of the tree
-// differ between operators. Columns are handed out in order and reclaimed by rebuilding.
+// the exact stamps. That lets removal be the clearing of a bit, and lets its shape differ between operators.
 type index struct {
-	lanes, stride, leafCells int
+	lanes int
 	scale
-	levels  [maxDepth]level
-	leaves  []int16   // see simd.LeafCell
-	origins []int32   // by group of fan leaves, and then by padded lane
-	entries []entryID // by column
-	used    int       // columns handed out
-	live    int
+	sheets []sheet      // an entry's column counts through all of them
+	strips []simd.Strip // by sheet and lane
+	spare  []int32      // sheets not in use
+	leaves []int32      // the others, oldest first
 
-	tilesAtBuild uint64
-	cluster      cluster
+	// The tree is planted anew in each block.
+	levels [maxDepth]level
+	top    int // the level that has a single tile
+
+	cluster cluster
 }
 
-func (x *index) init(lanes int) {
-	x.lanes, x.stride, x.leafCells = lanes, simd.Padded(lanes), simd.LeafCell(lanes+1, 0)
-}
-
-// top is the lowest level that has a single tile.
-func (x *index) top() int { return max(0, bits.Len(uint(x.used-1))-1) / 4 }
-
-// lower brings one lane of a column, and of those above it, down to code.
-func (x *index) lower(depth, column, lane int, code int32) {
-	for ; depth < maxDepth; depth, column = depth+1, column>>4 {
-		cell := &x.levels[depth].codes[(column>>4*x.lanes+lane)*fan+column&(fan-1)]
-		if *cell <= code {
-			return
-		}
-		*cell = code
-	}
-}
+func (x *index) stripsOf(number int32) []simd.Strip { return x.strips[int(number)*x.lanes:][:x.lanes] }
 
 // write records new stamps of entries that have a column.
 func (x *index) write(writes []write) {
 	for _, w := range writes {
-		column, lane, code := int(w.column), int(w.lane), x.code(w.at)
-		origin := &x.origins[column>>8*x.stride+lane]
-		if *origin == noOrigin { // the first stamp in each lane of a group becomes the origin
-			*origin = code >> simd.LeafShift
-		}
-		x.leaves[column>>4*x.leafCells+simd.LeafCell(lane, column&(fan-1))] = min(simd.Narrow(code, *origin), missingCell-1)
-		x.lower(1, column>>4, lane, code)
+		number, lane := int(uint32(w.column)/sheetColumns), int(w.lane)
+		x.sheets[number].extend(&x.strips[number*x.lanes+lane], lane, int(w.column), x.code(w.at))
 	}
 }
 
-// fillLeaf gives the next leaf to at most fan entries. Each comes with a code for every lane.
-func (x *index) fillLeaf(ids []entryID, codes [][]int32, owed uint16) {
-	first, tile := x.used, x.used/fan
-	x.addLeaf()
-	x.live += len(ids)
-	copy(x.entries[first:], ids)
-	origins, leaf := x.origins[tile/fan*x.stride:][:x.lanes], x.leaves[tile*x.leafCells:][:x.leafCells]
-	for lane := range origins {
-		least := int32(missingCode)
-		for _, codes := range codes {
-			least = min(least, codes[lane])
-		}
-		if least == missingCode {
-			continue
-		}
-		if origins[lane] == noOrigin {
-			origins[lane] = least >> simd.LeafShift
-		}
-		origin, cells := origins[lane], (*[2*fan - 1]int16)(leaf[simd.LeafCell(lane, 0):])
-		for column, codes := range codes {
-			// A missing code narrows to a missing cell, or to a lower bound of one.
-			cells[2*(column%fan)] = simd.Narrow(codes[lane], origin)
-		}
-		x.lower(1, tile, lane, least)
+// addSheet returns the number of a sheet that is empty, but whose strips have yet to be filled.
+func (x *index) addSheet() int32 {
+	number := int32(len(x.sheets))
+	if last := len(x.spare) - 1; last >= 0 {
+		number, x.spare = x.spare[last], x.spare[:last]
+	} else {
+		x.sheets, x.strips = extend(x.sheets, 1), extend(x.strips, x.lanes)
 	}
-	columns := uint16(1<<len(ids) - 1)
-	x.mark(pending, tile, columns)
-	x.mark(unowed, tile, columns&^owed)
+	h := &x.sheets[number]
+	h.masks, h.counts, x.leaves = [2]simd.Bits{}, [2]int32{}, append(x.leaves, number)
+	return number
 }
 
-// addLeaf appends an empty leaf tile, and any tiles that are needed above it.
-func (x *index) addLeaf() {
-	x.entries = extend(x.entries, fan)
-	x.leaves = extendWith(x.leaves, x.leafCells, missingCell)
-	if x.used%(fan*fan) == 0 {
-		x.origins = extendWith(x.origins, x.stride, noOrigin)
-	}
-	for depth, tile := 0, x.used/fan; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
-		level := &x.levels[depth]
-		level.masks = append(level.masks, [2]uint16{})
-		if depth > 0 {
-			level.codes = extendWith(level.codes, x.lanes*fan, missingCode)
+// dropSheets removes those with at most so many entries, and appends these to ids.
+func (x *index) dropSheets(most int, ids []entryID) []entryID {
+	x.leaves = slices.DeleteFunc(x.leaves, func(number int32) bool {
+		h := &x.sheets[number]
+		if int(h.counts[pending]) > most {
+			return false
 		}
-	}
-	x.used += fan
+		ids, x.spare = slices.AppendSeq(ids, h.each(pending)), append(x.spare, number)
+		return true
+	})
+	return ids
 }
 
-// endGroup leaves empty what is left of the last group of fan leaves.
-func (x *index) endGroup() {
-	for x.used%(fan*fan) != 0 {
-		x.addLeaf()
+// plant builds the tree over the sheets.
+func (x *index) plant() {
+	for depth, columns := 0, len(x.leaves); depth == 0 || columns > 1; depth++ {
+		level, tiles := &x.levels[depth], max(1, (columns+fan-1)/fan)
+		level.codes = extendWith(level.codes[:0], tiles*x.lanes*fan, missingCode)
+		level.masks = extendWith(level.masks[:0], tiles, [2]uint16{})
+		x.top, columns = depth, tiles
+	}
+	for place, number := range x.leaves {
+		h, strips := &x.sheets[number], x.stripsOf(number)
+		h.place = int32(place)
+		for depth, column := 0, place; depth <= x.top; depth, column = depth+1, column/fan {
+			level := &x.levels[depth]
+			for kind, count := range h.counts {
+				level.masks[column/fan][kind] |= uint16(oneIf(count > 0)) << (column % fan)
+			}
+			codes := level.codes[column/fan*x.lanes*fan+column%fan:]
+			for lane := range strips {
+				codes[lane*fan] = min(codes[lane*fan], strips[lane].Bounds[0])
+			}
+		}
 	}
 }
 
-func (x *index) mark(kind maskKind, tile int, columns uint16) {
-	for depth := 0; depth < maxDepth && columns != 0; depth++ {
-		x.levels[depth].masks[tile][kind] |= columns
-		tile, columns = tile/fan, 1<<(tile%fan)
-	}
-}
-
+// clear takes a column out of a kind that it is of.
 func (x *index) clear(kind maskKind, column int) {
-	for depth := range maxDepth {
-		mask := &x.levels[depth].masks[column/fan][kind]
-		if *mask &^= 1 << (column % fan); *mask != 0 {
+	h := &x.sheets[column/sheetColumns]
+	h.masks[kind].Flip(column)
+	if h.counts[kind]--; h.counts[kind] > 0 {
+		return
+	}
+	for depth, place := 0, int(h.place); depth <= x.top; depth, place = depth+1, place/fan {
+		mask := &x.levels[depth].masks[place/fan][kind]
+		if *mask &^= 1 << (place % fan); *mask != 0 {
 			return
 		}
-		column /= fan
 	}
-}
-
-func (x *index) remove(column int) {
-	x.live--
-	x.clear(pending, column)
-	x.clear(unowed, column)
-}
-
-// empty removes every entry, and appends them to ids.
-func (x *index) empty(ids []entryID) []entryID {
-	for tile, masks := range x.levels[0].masks {
-		for columns := masks[pending]; columns != 0; columns &= columns - 1 {
-			ids = append(ids, x.entries[tile*fan+bits.TrailingZeros16(columns)])
-		}
-	}
-	for depth := range x.levels {
-		level := &x.levels[depth]
-		level.codes, level.masks = level.codes[:0], level.masks[:0]
-	}
-	x.leaves, x.origins, x.entries, x.used, x.live = x.leaves[:0], x.origins[:0], x.entries[:0], 0, 0
-	return ids
 }

@@ -66,9 +66,9 @@ type Stats struct {
 	Forced   uint64 // of those, forced out ahead of a blocker
 	Overdue  uint64 // of those forced, because the deadline had passed
 	Floored  uint64 // transactions output while the valve was open
-	Searches uint64 // of the index or the sieve
+	Searches uint64 // of the index
 	Tiles    uint64 // index tiles compared
-	Sheets   uint64 // sieve sheets compared
+	Sheets   uint64 // index sheets compared
 	Passed   uint64 // entries that passed the index
 	Rebuilds uint64 // times the index was built anew
 }
@@ -94,7 +94,6 @@ type Order struct {
 
 	store
 	index   index
-	sieve   sieve
 	roots   rootQueue
 	fresh   []entryID // listed by f+1 lanes, and not in the index yet
 	dirty   []entryID // key may have changed
@@ -118,7 +117,7 @@ func New(p Params) *Order {
 		o.frontiers[lane] = -1
 	}
 	o.initStore(o.n)
-	o.index.init(o.n)
+	o.index.lanes = o.n
 	o.searcher, o.root = newSearcher(o), keyed{Missing, noEntry}
 	o.trust.init(o.n)
 	return o

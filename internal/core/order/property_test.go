@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -67,7 +66,7 @@ func referenceResults(w *world) (results []blockResult) {
 	return results
 }
 
-// matchReference plays a world on every kernel, with and without runs, chains, restores and the sieve.
+// matchReference plays a world on every kernel, with and without runs, chains, restores and small sheets.
 func matchReference(w *world) error {
 	want := referenceResults(w)
 	var snapshots [][]byte
@@ -78,7 +77,7 @@ func matchReference(w *world) error {
 			x.tuning = strained
 		}
 		if play >= variants {
-			x.tuning = sifting(x.tuning, variant+len(w.refs))
+			x.tuning = withSmallSheets(x.tuning, variant+len(w.refs))
 		}
 		x.kernel, x.breakRuns = simd.Kernel(variant/4), variant%4 == 1
 		x.chains, x.stage = variant%3 == 2, w.stage
@@ -101,8 +100,8 @@ func matchReference(w *world) error {
 				err = fmt.Errorf("block %d:\n got %v\nwant %v", block, got, want[block])
 			case !bytes.Equal(snapshot, snapshots[block]):
 				err = fmt.Errorf("block %d: the snapshot differs", block)
-			case x.sieveHoldsFinished():
-				err = fmt.Errorf("block %d: the sieve holds an entry that is out", block)
+			case x.indexHoldsFinished():
+				err = fmt.Errorf("block %d: the index holds an entry that is out", block)
 			case variant%4 == 2 || variant%4 == 3 && block%4 == 0:
 				err = x.reload()
 			}
@@ -115,13 +114,13 @@ func matchReference(w *world) error {
 	return nil
 }
 
-// sieveHoldsFinished finds what would change the output only if a search happened to pick it.
-func (x *indexed) sieveHoldsFinished() bool {
-	v := &x.sieve
-	for column, id := range v.members[:min(len(v.members), len(v.live)*simd.SheetColumns)] {
-		live := v.live[column/simd.SheetColumns][column%simd.SheetColumns/64]>>(column%64)&1 != 0
-		if v.started && live && x.entries[id].length == 0 {
-			return true
+// indexHoldsFinished finds what would change the output only if a search happened to pick it.
+func (x *indexed) indexHoldsFinished() bool {
+	for _, number := range x.index.leaves {
+		for id := range x.index.sheets[number].each(pending) {
+			if x.entries[id].length == 0 {
+				return true
+			}
 		}
 	}
 	return false
@@ -159,24 +158,23 @@ func TestDropsMatchTheReference(t *testing.T) {
 }
 
 // These worlds fill many sheets, and are too large for the reference.
-func TestSieveMatchesIndexInCrowdedWorlds(t *testing.T) {
+func TestSheetsMatchTheTreeInCrowdedWorlds(t *testing.T) {
 	deepest := 0
 	for seed := range *seeds / 40 {
 		w := crowdedWorld(seed, 160)
 		plain := newIndexed(w.Params)
-		plain.tuning.trialTiles = math.MaxInt32
+		plain.tuning.sheetEntries = 1 // which leaves all to the tree
 		want := w.play(plain, nil)
 		for kernel := range simd.Best() + 1 {
 			x := newIndexed(w.Params)
-			x.kernel, x.tuning = kernel, sifting(x.tuning, int(seed)+int(kernel))
-			x.tuning.sieveLife *= 100
-			if !slices.Equal(w.play(x, func([]placed) { deepest = max(deepest, len(x.sieve.live)) }), want) {
+			x.kernel = kernel
+			if !slices.Equal(w.play(x, func([]placed) { deepest = max(deepest, len(x.index.leaves)) }), want) {
 				t.Fatalf("seed %d on %v: the outputs differ", seed, kernel)
 			}
 		}
 	}
-	if deepest <= simd.SiftSheets {
-		t.Errorf("no search needed more than %d sheets", deepest)
+	if deepest <= 8 {
+		t.Errorf("no index had more than %d sheets", deepest)
 	}
 }
 

@@ -35,7 +35,6 @@ type walk struct {
 func (o *Order) run(out []Output) []Output {
 	o.out, o.allOwed = out, false
 	o.forgetVisits()
-	o.dropSieve()
 	for o.findRoot() {
 		o.tendIndex()
 		if len(o.visits) > o.tuning.mostVisits {
@@ -171,7 +170,7 @@ func (o *Order) emit(id entryID, count int) {
 			o.searcher.eachUnowedBlocker(id, o.owe) // the walk has ignored the weak ones
 		} else if !o.allOwed {
 			o.allOwed = true
-			o.searcher.eachUnowed(o.owe)
+			o.oweAll()
 		}
 	}
 	e := &o.entries[id]
@@ -199,8 +198,9 @@ func (o *Order) retire(id entryID) {
 		o.owed--
 	}
 	if e.column != nowhere {
-		o.index.remove(int(e.column))
-		o.sieve.remove(id)
+		if o.index.clear(pending, int(e.column)); !e.owed {
+			o.index.clear(unowed, int(e.column))
+		}
 	}
 	o.freeEntry(id)
 }
@@ -210,6 +210,14 @@ func (o *Order) owe(id entryID) {
 	e.owed = true
 	o.owed++
 	o.index.clear(unowed, int(e.column))
+}
+
+func (o *Order) oweAll() {
+	for _, number := range o.index.leaves {
+		for id := range o.index.sheets[number].each(unowed) {
+			o.owe(id)
+		}
+	}
 }
 
 func (o *Order) push(id entryID) {

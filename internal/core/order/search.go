@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"tidewater/internal/core/order/simd"
 )
 
 // A searcher walks the index.
@@ -15,9 +17,7 @@ type searcher struct {
 	query   []int32 // the target less the lead, once encoded
 	encoded bool
 	second  []int32 // if not nil, another query that an entry must pass
-	ceiling Stamp   // with second: no entry that passes it has a higher key
 	highest Stamp   // if not Missing, entries with a higher key may be left out
-	aims    int
 	most    int
 	among   maskKind
 	stopped bool
@@ -28,6 +28,7 @@ type searcher struct {
 	target, leads []Stamp
 	secondQuery   []int32
 	keyQuery      []int32 // highest, in every lane
+	sifted        [sheetColumns]entryID
 
 	// These back the lists in visits.
 	suspects []keyed
@@ -54,86 +55,99 @@ func (s *searcher) nth(stamps []Stamp, k int) Stamp {
 	return s.o.kernel.Nth(s.leads, k)
 }
 
-// search calls found for every entry with at most most dissenters against it, and perhaps for others.
+// search calls found for every entry with at most most dissenters against it, and leaves its leads in s.leads.
 func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 	s.searches++
 	s.among, s.most, s.stopped = among, most, false
-	if among != pending || !s.o.tendSieve() || !s.sift(found) {
-		s.descend(s.o.index.top(), 0, 1, found)
-	}
+	s.descend(s.o.index.top, 0, found)
 }
 
-// descend searches the tiles first+i of a level, for each bit i of which.
-func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) {
+// descend searches below one tile.
+func (s *searcher) descend(depth, tile int, found func(entryID)) {
 	x := &s.o.index
-	masks := x.levels[depth].masks
-	var hits [fan]uint16
-	aims := s.aims
-	for which = s.scan(&hits, depth, first, which); which != 0 && !s.stopped; which &= which - 1 {
-		i := bits.TrailingZeros16(which)
-		if s.aims != aims {
-			s.scan(&hits, depth, first, 1<<i)
-		}
-		columns := hits[i] & masks[first+i][s.among]
-		if depth > 0 && columns != 0 {
-			s.descend(depth-1, (first+i)*fan, columns, found)
-			continue
-		}
-		for ; columns != 0 && !s.stopped; columns &= columns - 1 {
-			s.passed++
-			found(x.entries[(first+i)*fan+bits.TrailingZeros16(columns)])
+	for columns := s.scan(depth, tile); columns != 0 && !s.stopped; columns &= columns - 1 {
+		if below := tile*fan + bits.TrailingZeros16(columns); depth > 0 {
+			s.descend(depth-1, below, found)
+		} else {
+			s.sift(x.leaves[below], found)
 		}
 	}
 }
 
-func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint16 {
+// aimed returns the query.
+func (s *searcher) aimed() []int32 {
 	if !s.encoded {
 		s.encoded = true
 		s.o.index.encode(s.o.kernel, s.query, s.row, s.lead+1)
 	}
-	query := s.query
-	if s.second != nil {
-		query = s.second // which passes fewer
+	return s.query
+}
+
+// scan returns the columns of a tile that pass every query.
+func (s *searcher) scan(depth, tile int) uint16 {
+	level := &s.o.index.levels[depth]
+	columns, codes := level.masks[tile][s.among], level.codes[tile*s.o.n*fan:]
+	keep := func(query []int32, most int) {
+		if columns != 0 {
+			var hits [fan]uint16
+			s.tiles++
+			s.o.kernel.Scan(&hits, codes, 1, query, most)
+			columns &= hits[0]
+		}
 	}
-	which = s.scanWith(query, s.most, hits, depth, first, which)
 	if s.second != nil {
-		which = s.narrow(s.query, s.most, hits, depth, first, which)
+		keep(s.second, s.most)
 	}
+	keep(s.aimed(), s.most)
 	if s.highest != Missing {
-		which = s.narrow(s.keyQuery, 2*s.o.f, hits, depth, first, which)
+		keep(s.keyQuery, 2*s.o.f)
 	}
-	return which
+	return columns
+}
+
+// sift searches one sheet.
+func (s *searcher) sift(number int32, found func(entryID)) {
+	o := s.o
+	h, strips := &o.index.sheets[number], o.index.stripsOf(number)
+	var passed simd.Bits
+	among, words := &h.masks[s.among], uint8(1)
+	keep := func(query []int32, most int) {
+		if words != 0 {
+			s.sheets++
+			among, words = &passed, o.kernel.Sift(&passed, strips, query, among, most)
+		}
+	}
+	if s.second != nil {
+		keep(s.second, s.most)
+	}
+	keep(s.aimed(), s.most)
+	if s.highest != Missing {
+		keep(s.keyQuery, 2*o.f)
+	}
+	ids := s.sifted[:0]
+	for ; words != 0; words &= words - 1 {
+		word := bits.TrailingZeros8(words)
+		for columns := passed[word]; columns != 0; columns &= columns - 1 {
+			ids = append(ids, h.entries[64*word+bits.TrailingZeros64(columns)])
+		}
+	}
+	simd.TouchNumbered(o.entries, ids, 0)
+	for _, id := range ids {
+		if s.stopped {
+			return
+		}
+		s.passed++
+		if o.entries[id].key <= s.highest && s.dissent(id, s.lead) <= s.most {
+			found(id)
+		}
+	}
 }
 
 // skipKeysAbove lets this and later searches leave out entries with a higher key. Missing ends that.
 func (s *searcher) skipKeysAbove(key Stamp) {
 	if s.highest = key; key != Missing {
-		s.aims++
 		for lane := range s.keyQuery {
 			s.keyQuery[lane] = s.o.index.code(key)
 		}
 	}
-}
-
-// narrow keeps the hits that pass a further query.
-func (s *searcher) narrow(query []int32, most int, hits *[fan]uint16, depth, first int, which uint16) uint16 {
-	if which == 0 {
-		return 0
-	}
-	var passed [fan]uint16
-	which = s.scanWith(query, most, &passed, depth, first, which)
-	for left := which; left != 0; left &= left - 1 {
-		i := bits.TrailingZeros16(left)
-		hits[i] &= passed[i]
-	}
-	return which
-}
-
-func (s *searcher) scanWith(query []int32, most int, hits *[fan]uint16, depth, first int, which uint16) uint16 {
-	x := &s.o.index
-	s.tiles += uint64(bits.OnesCount16(which))
-	if depth == 0 {
-		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, query, x.origins[first/fan*x.stride:], most)
-	}
-	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, query, most)
 }

@@ -1,10 +1,6 @@
 package order
 
-import (
-	"slices"
-
-	"tidewater/internal/core/order/simd"
-)
+import "slices"
 
 // tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
 // inputs take the paths of large ones.
@@ -13,13 +9,10 @@ type tuning struct {
 	mostVisits    int   // kept from one root to the next
 	wideFinds     int   // after which searchLastRungs gives up
 	mostListed    int   // after which listBlockers does
-
-	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
-	sieveLife  uint64 // in outputs
-	cellShift  uint   // a cell of the sieve is 2^cellShift ticks
+	sheetEntries  int   // the most that a sheet is given
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, mostListed: 16, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, mostListed: 16, sheetEntries: sheetColumns}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -92,9 +85,6 @@ func (s *searcher) findSuspects(v *visit) {
 				s.skipKeysAbove(o.watermark)
 			}
 		case key < v.cutoff && from != v.id:
-			if len(s.suspects)-start < lookahead {
-				simd.Prefetch(o.stamps(from))
-			}
 			if s.suspects = append(s.suspects, keyed{key, from}); len(s.suspects)-start > 2*int(v.limit) {
 				trim()
 			}

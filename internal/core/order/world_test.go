@@ -3,7 +3,6 @@ package order
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -164,11 +163,11 @@ func crowdedWorld(seed uint64, crowd int) *world {
 }
 
 // strained makes small worlds forget their visits, and run out of suspects.
-var strained = tuning{firstSuspects: 1, mostVisits: 10, trialTiles: math.MaxInt32}
+var strained = tuning{firstSuspects: 1, mostVisits: 10, sheetEntries: sheetColumns}
 
-// sifting makes any world use the sieve, with cells from one tick to years, and renew it often.
-func sifting(t tuning, choice int) tuning {
-	t.trialTiles, t.sieveLife, t.cellShift = 0, []uint64{3, 1000}[choice%2], []uint{0, 4, 12, 26, 43}[choice%5]
+// withSmallSheets gives any world a tree of several levels, and sheets that are often packed again.
+func withSmallSheets(t tuning, choice int) tuning {
+	t.sheetEntries = []int{1, 2, 4, 9, 40}[choice%5]
 	return t
 }
 

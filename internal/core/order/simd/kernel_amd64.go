@@ -23,32 +23,17 @@ func (k Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query [
 	return scanPortable(hits, tiles, which, query, most)
 }
 
-// ScanLeaves is Scan for leaf tiles, with the query narrowed by each lane's origin. The query and
-// the origins are padded like rows, and the query's padding must narrow to the highest value.
-func (k Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
-	length := Padded(len(query))
-	_, _, _ = leaves[bits.Len16(which)*(len(query)+1)*Columns-1], query[:length], origins[length-1]
-	switch {
-	case k == Portable || length > 128:
-		return scanLeavesPortable(hits, leaves, which, query, origins, most)
-	case k == AVX2:
-		return scanLeavesAVX2(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
-	}
-	return scanLeavesAVX512(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
-}
-
-// Sift picks a grade for each of 4f+1 lanes, in one sheet for each of live. It sets in passed the
-// live columns that are set in at most most of the rows picked, and returns the words that have any.
-// Grades are below Grades, and most is below 32.
-func (k Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
-	_, _ = rows[len(live)*len(picks)*Grades-1], passed[len(live)-1]
+// Sift picks a row of each of 4f+1 strips by the query's code for it. It sets in passed, which may be among, those
+// columns of among that are in at most most of these rows, and returns the words that have any. Most is below 64.
+func (k Kernel) Sift(passed *Bits, strips []Strip, query []int32, among *Bits, most int) uint8 {
+	_ = strips[len(query)-1]
 	switch k {
 	case AVX512:
-		return siftAVX512(passed, &rows[0], &picks[0], len(picks), &live[0], len(live), most)
+		return siftAVX512(passed, &strips[0], &query[0], len(query), among, most)
 	case AVX2:
-		return siftAVX2(passed, &rows[0], &picks[0], len(picks), &live[0], len(live), most)
+		return siftAVX2(passed, &strips[0], &query[0], len(query), among, most)
 	}
-	return siftPortable(passed, rows, picks, live, most)
+	return siftPortable(passed, strips, query, among, most)
 }
 
 // Nth returns the n-th lowest value of a row of 4f+1, counting from 0.
@@ -144,16 +129,10 @@ func scanAVX512(hits *[Columns]uint16, tiles *int32, which uint16, query *int32,
 func scanAVX2(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
 
 //go:noescape
-func scanLeavesAVX512(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+func siftAVX512(passed *Bits, strips *Strip, query *int32, lanes int, among *Bits, most int) uint8
 
 //go:noescape
-func scanLeavesAVX2(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
-
-//go:noescape
-func siftAVX512(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64
-
-//go:noescape
-func siftAVX2(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64
+func siftAVX2(passed *Bits, strips *Strip, query *int32, lanes int, among *Bits, most int) uint8
 
 //go:noescape
 func nthAVX512(row *protocol.Stamp, lanes, n int) protocol.Stamp

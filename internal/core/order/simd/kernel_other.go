@@ -11,8 +11,8 @@ func (Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []i
 	return scanPortable(hits, tiles, which, query, most)
 }
 
-func (Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
-	return siftPortable(passed, rows, picks, live, most)
+func (Kernel) Sift(passed *Bits, strips []Strip, query []int32, among *Bits, most int) uint8 {
+	return siftPortable(passed, strips, query, among, most)
 }
 
 func (Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp { return nthPortable(row, n) }
@@ -34,7 +34,3 @@ func TouchAll[T any]([]T) {}
 func TouchNumbered[T, I any]([]T, []I, uintptr) {}
 
 func TouchPointed[I any]([]I, uintptr, uintptr) {}
-
-func (Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
-	return scanLeavesPortable(hits, leaves, which, query, origins, most)
-}

@@ -41,73 +41,56 @@ const (
 	OffsetRange = 1 << 30
 )
 
-// LeafShift is the number of low bits that a code loses in a leaf.
-const LeafShift = 10
-
-// LeafCell is where a lane's column is in a leaf tile. Lanes are interleaved in pairs, so a leaf of
-// 4f+1 lanes has LeafCell(4f+2, 0) cells.
-func LeafCell(lane, column int) int { return lane&^1*Columns + 2*column + lane&1 }
-
-// Narrow maps a code to a leaf's 16 bits, and never reverses two. An origin has LeafShift bits less.
-func Narrow(code, origin int32) int16 {
-	return int16(max(math.MinInt16, min(math.MaxInt16, code>>LeafShift-origin)))
-}
-
-// A sheet is a run of rows of Bits: Grades of them for lane 0, then for lane 1, and so on.
 const (
+	// SheetColumns is the width of a sheet, which is a Strip for each lane.
 	SheetColumns = 512
-	Grades       = 32
-	SiftSheets   = 8 // the most in one call of Sift
+	// Grades is how many a Strip sorts its columns into.
+	Grades = 16
 )
 
 // Bits has a bit for each column of a sheet.
 type Bits [SheetColumns / 64]uint64
 
-// All kernels count in binary, with a word for each digit, from 31 less most. A column fails when
+// Flip changes one. Columns past the last count round again.
+func (b *Bits) Flip(column int) { b[uint(column)%SheetColumns/64] ^= 1 << (column & 63) }
+
+// A Strip is one lane of a sheet. The columns in Later[i] are above any code that has reached just i of the Bounds.
+type Strip struct {
+	Bounds [Grades]int32
+	Later  [Grades + 1]Bits
+}
+
+// All kernels count in binary, with a word for each digit, from 63 less most. A column fails when
 // its count overflows.
-func siftPortable(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) (words uint64) {
+func siftPortable(passed *Bits, strips []Strip, query []int32, among *Bits, most int) (words uint8) {
+	var buffer [128]*Bits
+	rows := buffer[:len(query)]
+	for lane, code := range query {
+		strip, reached := &strips[lane], Grades
+		for _, bound := range &strip.Bounds {
+			reached += int((int64(code) - int64(bound)) >> 63)
+		}
+		rows[lane] = &strip.Later[reached]
+	}
 	digit := func(place int) uint64 { return uint64(most)>>place&1 - 1 }
-	for sheet := range live {
-		rows := rows[sheet*len(picks)*Grades:]
-		for word, left := range live[sheet] {
-			ones, twos, fours, eights, sixteens := digit(0), digit(1), digit(2), digit(3), digit(4)
-			for lane, grade := range picks {
-				carry := rows[lane*Grades+int(grade)][word]
-				ones, carry = ones^carry, ones&carry
-				twos, carry = twos^carry, twos&carry
-				fours, carry = fours^carry, fours&carry
-				eights, carry = eights^carry, eights&carry
-				sixteens, left = sixteens^carry, left&^(sixteens&carry)
+	for word, left := range among {
+		if left != 0 {
+			d1, d2, d4, d8, d16, d32 := digit(0), digit(1), digit(2), digit(3), digit(4), digit(5)
+			for _, row := range rows {
+				carry := row[word]
+				d1, carry = d1^carry, d1&carry
+				d2, carry = d2^carry, d2&carry
+				d4, carry = d4^carry, d4&carry
+				d8, carry = d8^carry, d8&carry
+				d16, carry = d16^carry, d16&carry
+				d32, left = d32^carry, left&^(d32&carry)
 			}
-			if passed[sheet][word] = left; left != 0 {
-				words |= 1 << (8*sheet + word)
-			}
+		}
+		if passed[word] = left; left != 0 {
+			words |= 1 << word
 		}
 	}
 	return words
-}
-
-func scanLeavesPortable(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) (found uint16) {
-	var buffer [128]int32
-	narrow := buffer[:len(query)+1]
-	for lane, code := range query[:len(narrow)] {
-		narrow[lane] = int32(Narrow(code, origins[lane]))
-	}
-	for ; which != 0; which &= which - 1 {
-		i := bits.TrailingZeros16(which)
-		leaf := leaves[i*len(narrow)*Columns:]
-		var counts [Columns]int32 // each counts down
-		for lane := 0; lane+1 < len(narrow); lane += 2 {
-			cells, even, odd := (*[2 * Columns]int16)(leaf[lane*Columns:]), narrow[lane], narrow[lane+1]
-			for column := range Columns {
-				counts[column] += (even-int32(cells[2*column]))>>31 + (odd-int32(cells[2*column+1]))>>31
-			}
-		}
-		if hits[i] = within(&counts, most); hits[i] != 0 {
-			found |= 1 << i
-		}
-	}
-	return found
 }
 
 func within(counts *[Columns]int32, most int) (columns uint16) {
