@@ -72,7 +72,7 @@ func Encode(text []byte) ([]Invocation, error) {
 		return encodeAs(text, VerifyCertificate)
 	case has.Entry != nil && has.Certificate != nil:
 		return encodeAs(text, VerifyReceipt)
-	case has.Receipt != nil && (has.Transaction != nil || has.Call != nil):
+	case has.Receipt != nil && (has.Transaction == nil) != (has.Call == nil): // with both, one would go unchecked
 		return encodeAs(text, VerifyCall)
 	}
 	return nil, errors.New("it is not a genesis, handover, certificate or receipt, or the answer to a lookup that succeeded")

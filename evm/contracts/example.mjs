@@ -9,7 +9,9 @@ const provider = new JsonRpcProvider(process.env.RPC_URL ?? "http://127.0.0.1:85
 const factory = new ContractFactory(abi, bytecode, new NonceManager(new Wallet(fundedKey, provider)));
 
 try {
-  const [genesis, ...invocations] = await json(process.stdin);
+  const [genesis, ...invocations] = await json(process.stdin).catch(() => {
+    throw new Error("the input is not the output of a successful `tidewater-evm encode`");
+  });
   if (genesis.method !== "constructor") throw new Error("the first file must be the genesis");
   const verifier = await (await factory.deploy(...genesis.inputs)).waitForDeployment();
   console.log(`${verifier.target} verifies network ${await verifier.network()}`);

@@ -158,6 +158,14 @@ func FuzzInputs(f *testing.F) {
 	})
 }
 
+func TestALookupWithTwoBodiesIsNotEncoded(t *testing.T) {
+	found := foundInBundle(3)
+	found.Transaction = foundAlone(vectors.Receipts[0]).Transaction
+	if got, err := Encode(must(json.Marshal(found))); err == nil {
+		t.Fatalf("got %v", got)
+	}
+}
+
 func FuzzEncode(f *testing.F) {
 	lineage, receipt := vectors.Epochs.Genesis.Keeping(nil), vectors.Receipts[0]
 	must(lineage, lineage.Learn(vectors.Epochs.Handovers...))
