@@ -161,6 +161,32 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/calls:
+    get:
+      operationId: getCalls
+      summary: Get one account's calls from a follower
+      description: |
+        Each call is proven. NOTHING PROVES THAT NONE IS MISSING. An operator answers not_found.
+        A page ends after 64 calls, about 512 KiB or 100 ms of searching, so it may be empty though more calls exist. Go on at `next`.
+        The follower has an index of the last 67 million positions since it started, in 256 MiB of memory. It searches its disk for earlier ones, but not its bucket.
+        A follower that lags answers behind in place of an empty last page. It keeps at most 16,384 HTTP connections.
+      parameters:
+        - {name: account, in: query, required: true, schema: {$ref: "#/components/schemas/Bytes32"}}
+        - {name: from, in: query, description: The first position. The default is 0., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: before, in: query, description: "In place of from: search backward from this position, which is left out.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: wait, in: query, description: "At the end of the feed, wait up to 10 s for the account's next call.", schema: {type: boolean, default: true}}
+      responses:
+        "200":
+          description: The calls in the order of the search, and the next request's from or before.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [calls, next]
+                properties:
+                  calls: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/FoundCall"}}
+                  next: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/stream:
     get:
       operationId: openStream
@@ -348,13 +374,7 @@ components:
       description: A receipt, with its format 1 transaction or the proof of its call.
       content:
         application/json:
-          schema:
-            type: object
-            required: [receipt]
-            properties:
-              transaction: {$ref: "#/components/schemas/Transaction"}
-              call: {type: string, pattern: "^([0-9a-f]{2})+$", description: "One call of a bundle, in place of transaction. wire-format.md gives its bytes."}
-              receipt: {$ref: "#/components/schemas/Receipt"}
+          schema: {$ref: "#/components/schemas/FoundCall"}
     Error:
       x-go-name: Failure
       description: A failure. Statuses 429 and 503 come with Retry-After.
@@ -423,6 +443,13 @@ components:
         entry: {$ref: "#/components/schemas/Entry"}
         path: {$ref: "#/components/schemas/Hashes"}
         certificate: {$ref: "#/components/schemas/Certificate"}
+    FoundCall:
+      type: object
+      required: [receipt]
+      properties:
+        transaction: {$ref: "#/components/schemas/Transaction"}
+        call: {type: string, pattern: "^([0-9a-f]{2})+$", description: "One call of a bundle, in place of transaction. wire-format.md gives its bytes."}
+        receipt: {$ref: "#/components/schemas/Receipt"}
     Page:
       type: object
       required: [certificate, entries, transactions, proof]

@@ -10,6 +10,16 @@ type Found struct {
 	Receipt     *Receipt   `json:"receipt"`
 }
 
+// Found returns p.Entries[i] with its body. It hashes all of p, and all of that call's bundle.
+func (p *Proven) Found(i int) (*Found, error) {
+	receipt, err := p.Receipt(i)
+	found := &Found{Transaction: p.Txs[i], Receipt: receipt}
+	if call := p.Bodies().Call(i); call.Bundle != nil && err == nil {
+		found.Call, err = call.Bundle.ProveCall(call.Index)
+	}
+	return found, err
+}
+
 // VerifyBody checks that f has the body that its receipt names. The caller must also verify the receipt.
 func (f *Found) VerifyBody(network Hash) error {
 	switch {

@@ -18,6 +18,7 @@ var parameters = map[string][]string{
 	transactionsPath:    {"wait", "timeout_ms", "forward"},
 	bundlesPath:         {"wait", "timeout_ms", "forward"},
 	"/v1/feed":          {"from", "limit"},
+	protocol.CallsPath:  {"account", "from", "before", "wait"},
 	"/v1/reports":       {"from", "to", "partial", "copy"},
 }
 

@@ -26,6 +26,7 @@ import (
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/monitor"
 	"tidewater/internal/door/reports"
+	"tidewater/internal/follower/filter"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
@@ -80,10 +81,11 @@ type Config struct {
 }
 
 type follower struct {
-	config  Config
-	log     *wal.Log
-	archive *archive.Archive
-	client  *client.Client
+	config   Config
+	log      *wal.Log
+	archive  *archive.Archive
+	client   *client.Client
+	accounts *filter.Index
 
 	scrubber *scrub.Scrubber
 	reports  *catchup.Followed // or nil
@@ -137,6 +139,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { _ = f.archive.Seal() }() // on failure, the next start fetches the unsealed part again
+	f.accounts = filter.NewIndex(f.next.Load(), filter.IndexSize)
 	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true, ForStrangers: true}); err != nil {
 		return err
 	}
@@ -163,7 +166,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		settings.Exports = (&reports.Handler{Bucket: f.bucket, Reports: f.reports.Reports, Archive: f.archive, Logger: c.Logger}).Exports()
 	}
 	inner := desk.New(settings)
-	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
+	server := door.New(door.Config{Genesis: c.Genesis, Calls: f.routes(inner), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
 		TrustedProxies: c.TrustedProxies})
 	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
@@ -254,6 +257,7 @@ func (f *follower) advance(page *protocol.Proven) error {
 	if err := f.store(page); err != nil {
 		return err
 	}
+	f.accounts.Add(page)
 	f.next.Store(page.End())
 	return nil
 }

@@ -18,6 +18,9 @@ func (d *Desk) Handler() http.Handler {
 	mux.Handle("GET "+protocol.NeverPath+"/{id}", answer.Call(d.getNever))
 	mux.Handle("GET /v1/positions/{position}", answer.Call(d.getPosition))
 	mux.Handle("GET /v1/feed", d.feedCalls.Guard(answer.Call(d.getFeed)))
+	mux.Handle("GET "+protocol.CallsPath, answer.Call(func(*http.Request) (any, error) { // a follower answers it before its desk
+		return nil, protocol.Errorf(protocol.CodeNotFound, "this is an operator, and only followers filter the feed")
+	}))
 	mux.Handle("GET "+protocol.CertificatePath, answer.Call(d.getCertificate))
 	mux.Handle("GET "+protocol.ExpiriesPath, answer.Call(d.getExpiries))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
@@ -159,7 +162,7 @@ func (d *Desk) getTransaction(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withReceipt(found)
+	return found.Found(0)
 }
 
 func (d *Desk) getPosition(r *http.Request) (any, error) {
@@ -172,17 +175,7 @@ func (d *Desk) getPosition(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, d.readFailure(before, err)
 	}
-	return withReceipt(found)
-}
-
-// withReceipt describes the one transaction in found.
-func withReceipt(found *protocol.Proven) (any, error) {
-	receipt, err := found.Receipt(0)
-	described := protocol.Found{Transaction: found.Txs[0], Receipt: receipt}
-	if call := found.Bodies().Call(0); call.Bundle != nil && err == nil {
-		described.Call, err = call.Bundle.ProveCall(call.Index)
-	}
-	return described, err
+	return found.Found(0)
 }
 
 func (d *Desk) getFeed(r *http.Request) (any, error) {

@@ -44,6 +44,14 @@ func (d *Desk) HalfIdle() bool { return d.crowding.halfIdle.Load() }
 // Crowded reports whether work that can wait would take processors from traders.
 func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }
 
+// Permit waits for leave to read the archive, in turn with lookups or else with replays of the feed.
+func (d *Desk) Permit(ctx context.Context, address uint32, replay bool) (end func(), _ error) {
+	if replay {
+		return d.replays.hold(ctx, address)
+	}
+	return d.readers.hold(ctx, address)
+}
+
 // permits shares out one kind of reading. Addresses take turns, and so do the
 // callers at each address. A stream waits for one permit at a time. While the
 // processors are crowded, reading gets an eighth of them. Reading that can wait

@@ -44,6 +44,16 @@ class Localnet:
         env = os.environ | {"TIDEWATER_GENESIS": str(self.genesis)}
         return subprocess.run([self.program, *words], input=input, cwd=self.folder, env=env, check=True, text=True, capture_output=True).stdout
 
+    @contextmanager
+    def follower(self, *flags: str) -> Iterator[str]:
+        command = [self.program, "follow", "--genesis", str(self.genesis), "--listen", "127.0.0.1:0", *flags]
+        with TemporaryDirectory() as folder, subprocess.Popen(command, cwd=folder, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                yield "http://" + next(line["listen"] for line in map(json.loads, process.stderr or []) if line["msg"] == "following")
+            finally:
+                process.terminate()
+                process.communicate()
+
     @asynccontextmanager
     async def proxied(self) -> AsyncIterator[tuple[Genesis, list["Proxy"]]]:
         file, proxies = json.loads(self.genesis.read_text()), []

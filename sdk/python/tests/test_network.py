@@ -98,6 +98,23 @@ class ProxiedTest(NetworkCase):
         self.assertEqual(receipts, sorted(receipts, key=lambda receipt: receipt.entry.position))
         return receipts
 
+    async def test_a_follower_filters_the_feed_by_account(self) -> None:
+        key = Key.generate()
+        receipts = await self.stream.submit(Call(KEY, "other"), Call(key, "one"), Call(KEY, "other"))
+        start, operator = receipts[1].entry.position, self.genesis.committees[0].urls[0]
+        follower = self.enterContext(self.network.follower("--from", str(start)))
+        async with Client.connect(self.genesis, via=[operator, follower], timeout_ms=HANG_S * 1000) as reader:
+            calls: list[tuple[object, bytes]] = []
+            async with aclosing(reader.follow_account(key.public, start)) as pages:
+                while len(calls) < 2:
+                    calls += [(receipt.entry, call.payload) for receipt, call in (await anext(pages)).calls]
+                    if len(receipts) == 3:
+                        receipts += await self.stream.submit(Call(key, "two"))
+            self.assertEqual(calls, [(receipts[1].entry, b"one"), (receipts[3].entry, b"two")])
+            with self.assertRaisesRegex(TidewaterError, "^pruned"):
+                await anext(reader.follow_account(key.public, 0))
+        self.assertRaisesRegex(TidewaterError, "only followers", self.client.follow_account, key.public, 0)
+
     async def test_calls_keep_their_order_and_the_feed_and_the_command_agree(self) -> None:
         self.network.run("keygen", "account.key")
         keys = [KEY, Key.from_pem((self.network.folder / "account.key").read_text())]

@@ -9,6 +9,7 @@ from unittest import TestCase
 
 from tidewater import Delay, Entry, Genesis, Key, Page, TidewaterError, verify_never, verify_receipt
 from tidewater import _frames as frames
+from tidewater._account import open_account_page
 from tidewater._bundle import NO_ID, call_id, expiry_of, sign_bundle
 from tidewater._bytes import Reader
 from tidewater._errors import CODES, code_of
@@ -17,7 +18,7 @@ from tidewater._json import Value
 from tidewater._never import Statement, shortfall
 from tidewater._page import open_page, open_receipts
 from tidewater._tree import fold_path, fold_proof
-from tidewater._unit import Unit, read_bundle, read_transaction
+from tidewater._unit import Unit, read_bundle, read_transaction, verify_call
 
 from .support import shared
 
@@ -67,7 +68,6 @@ def open_frame(vector: Any, data: bytes) -> list[Entry]:
 
 class VectorTest(TestCase):
     def test_every_section_is_known(self) -> None:
-        # This client looks nothing up over HTTP, so it has no use for call_proofs.
         self.assertEqual(
             [" ".join(file) for file in (VECTORS, BUNDLES, NEVER, SETTLED)],
             [
@@ -191,6 +191,27 @@ class VectorTest(TestCase):
             if vector["verdict"] == "valid":
                 self.assertEqual(open_frame(vector, unhex(vector["bytes"])), [entry_of(BUNDLES["entries"][at]) for at in vector["positions"]])
 
+    def test_proofs_of_calls(self) -> None:
+        for vector in BUNDLES["call_proofs"]:
+            entry = entry_of(BUNDLES["entries"][vector["positions"][0]])
+            self.assertEqual(verdict(verify_call, GENESIS, unhex(vector["bytes"]), entry), vector["verdict"], vector["name"])
+
+    def test_a_false_page_of_an_account_is_refused(self) -> None:
+        at = BUNDLES["receipt"]["entry"]["position"]
+        found = {"receipt": BUNDLES["receipt"], "call": BUNDLES["call_proofs"][at]["bytes"]}
+        swapped = {"receipt": BUNDLES["receipt"], "transaction": VECTORS["transactions"][0]["transaction"]}
+        account = unhex(found["call"])[90:122]
+
+        def judge(calls: list[Any], account: bytes, start: int, end: int) -> str:
+            return verdict(open_account_page, GENESIS, Value({"calls": calls, "next": end}, "it"), account, start)
+
+        self.assertEqual(judge([found], account, at, at + 1), "valid")
+        self.assertEqual(judge([found], bytes(32), at, at + 1), "bad_proof")
+        self.assertEqual(judge([found, found], account, at, at + 1), "bad_proof")
+        self.assertEqual(judge([found], account, at + 1, at + 2), "bad_proof")
+        self.assertEqual(judge([found], account, at, at), "bad_proof")
+        self.assertEqual(judge([swapped], unhex(swapped["transaction"])[10:42], at, at + 1), "bad_proof")
+
     def test_any_changed_byte_or_cut_is_refused_with_a_code(self) -> None:
         named = {vector["name"]: (unhex(vector["bytes"]), partial(open_frame, vector)) for vector in BUNDLES["frames"]}
         cases: list[tuple[bytes, Callable[[bytes], object]]] = [
@@ -198,6 +219,7 @@ class VectorTest(TestCase):
             (SERVER["Certificate"], lambda data: open_page(GENESIS, decode(SERVER["Page"], data), 1)),
             (unhex(BUNDLES["bundles"][1]["bytes"]), partial(check_unit, read_bundle)),
             (unhex(NEVER["frames"][0]), lambda data: decode(data).check(GENESIS)),
+            (unhex(BUNDLES["call_proofs"][3]["bytes"]), lambda data: verify_call(GENESIS, data, entry_of(BUNDLES["entries"][3]))),
             named["a page inside a bundle"],
             named["receipts of two bundles"],
         ]

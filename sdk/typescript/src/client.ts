@@ -1,8 +1,9 @@
-import { verifyCall } from "./bundle/call.js";
-import { fromHex, toHex, utf8 } from "./bytes.js";
+import { followAccount } from "./account.js";
+import { toHex, utf8 } from "./bytes.js";
 import { Chain } from "./chain.js";
 import { messageOf, NeverError, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { follow, type FollowOptions } from "./follow.js";
+import { type AccountPage, type Found, verifyFound } from "./found.js";
 import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
 import * as json from "./json.js";
@@ -12,10 +13,10 @@ import { lookUp } from "./lookup.js";
 import { type Link, Nodes } from "./nodes.js";
 import { nextNonce } from "./nonce.js";
 import { UNEXPLAINED } from "./platform/socket.js";
-import { checkBody, type Page, type Receipt, verifyReceipt } from "./proof.js";
+import { type Page, type Receipt, verifyReceipt } from "./proof.js";
 import { Sender } from "./sender.js";
 import { Stream, type StreamOptions } from "./stream.js";
-import { type BundledCall, Transaction } from "./transaction.js";
+import { Transaction } from "./transaction.js";
 import { Turns } from "./turns.js";
 import { sleep } from "./wait.js";
 
@@ -172,14 +173,8 @@ export class Client {
   }
 
   /** Looks up a final transaction, or a call of a bundle, with its receipt. */
-  async transaction(id: string, options: CallOptions = {}): Promise<{ transaction: Transaction | BundledCall; receipt: Receipt } | undefined> {
-    return lookUp(this.#nodes, `/v1/transactions/${json.hex(id, "the ID", 32)}`, async (answer) => {
-      const fields = json.object(answer, "the answer");
-      const receipt = await verifyReceipt(this.genesis, fields.receipt, id);
-      if (fields.call !== undefined) return { transaction: await verifyCall(this.genesis, fromHex(json.hex(fields.call, "call")), receipt.entry), receipt };
-      const transaction = Transaction.parse(this.genesis, fromHex(json.hex(fields.transaction, "transaction")));
-      return { transaction: checkBody(receipt.entry, transaction), receipt };
-    }, options.signal);
+  async transaction(id: string, options: CallOptions = {}): Promise<Found | undefined> {
+    return lookUp(this.#nodes, `/v1/transactions/${json.hex(id, "the ID", 32)}`, (answer) => verifyFound(this.genesis, answer, id), options.signal);
   }
 
   /**
@@ -188,6 +183,18 @@ export class Client {
    */
   follow(from = 0, options: FollowOptions = {}): AsyncGenerator<Page, never, undefined> {
     return follow(this.#nodes, json.whole(from, "the position"), options);
+  }
+
+  /**
+   * Yields one account's calls from a position on, in order and once each. The client's `relays` must be followers.
+   * Every call is verified, but nothing proves that a follower left none out: only `follow` proves that.
+   * A page may have no calls, and only move `next`. It waits out outages, and throws once every node in turn
+   * has pruned the position, is no follower or gave a false proof.
+   */
+  followAccount(account: Uint8Array | string, from = 0, options: CallOptions = {}): AsyncGenerator<AccountPage, never, undefined> {
+    if (!this.#nodes.relayed) throw new TidewaterError("malformed", "only followers filter the feed, so name some in relays");
+    const name = json.hex(account instanceof Uint8Array ? toHex(account) : account, "the account", 32);
+    return followAccount(this.#nodes, name, json.whole(from, "the position"), options.signal);
   }
 
   /**

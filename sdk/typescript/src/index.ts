@@ -3,6 +3,7 @@ export { type CallOptions, Client, type ClientOptions, type NodeStatus, type Sig
 export type { Committee } from "./committee.js";
 export { type ErrorCode, NeverError, TidewaterError, UnknownOutcomeError } from "./errors.js";
 export type { FollowOptions } from "./follow.js";
+export type { AccountPage, Found } from "./found.js";
 export { Genesis, type Operator } from "./genesis.js";
 export { createPasskey, type GrantTerms, type Owner, type Passkey, passkeyOwner, signGrant, signRevocation, type TypedData, walletOwner } from "./grant.js";
 export { Key, type Signer } from "./keys.js";

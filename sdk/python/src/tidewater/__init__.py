@@ -1,5 +1,6 @@
 """Sends calls to a Tidewater network, and verifies their outcomes and the feed against the genesis file alone."""
 
+from ._account import AccountPage
 from ._bundle import Call
 from ._certificate import Certificate
 from ._client import Client
@@ -13,6 +14,7 @@ from ._stream import Stream, Ticket
 from ._unit import Transaction
 
 __all__ = [
+    "AccountPage",
     "Call",
     "Certificate",
     "Client",

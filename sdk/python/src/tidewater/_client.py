@@ -3,6 +3,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from ssl import SSLContext
 
+from ._account import AccountPage, follow_account
 from ._bundle import check_id, expiry_of
 from ._clock import stopwatch
 from ._doors import new_session
@@ -92,6 +93,23 @@ class Client:
         nobody trades. `skip_signatures` leaves bundles' signatures unchecked. Accounts, nonces and payloads are still
         proven, which is enough for a reader that only executes the feed.
         """
-        if not isinstance(start, int) or not 0 <= start < 2**63:
-            raise malformed("a position must be a whole number, and not negative")
-        return Feed(self._nodes, start, settled, not skip_signatures).pages()
+        return Feed(self._nodes, _check_position(start), settled, not skip_signatures).pages()
+
+    def follow_account(self, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:
+        """Reads one account's calls from a position, in order and once each. The client's `via` must be followers.
+
+        Every call is verified, but nothing proves that a follower left none out: only `follow` proves that. A page may
+        have no calls, and only move `next`. It waits out outages, and raises once every node in turn has pruned the
+        position, is no follower or gave a false proof.
+        """
+        if not self._nodes.named:
+            raise malformed("only followers filter the feed, so name some in via")
+        if not isinstance(account, bytes) or len(account) != 32:
+            raise malformed("an account must be 32 bytes, such as Key.public")
+        return follow_account(self._nodes, account, _check_position(start))
+
+
+def _check_position(position: int) -> int:
+    if not isinstance(position, int) or not 0 <= position < 2**63:
+        raise malformed("a position must be a whole number, and not negative")
+    return position

@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from http import HTTPStatus
 from ipaddress import ip_address
 from random import random
 from socket import inet_aton
@@ -182,8 +183,12 @@ class Doors:
             doors = [door for text in urls[:_MAX_DOORS] if (door := sibling(self.home, text))]
             self._ranks = {door: self._ranks.get(door, -random()) for door in [*doors, *(self._ranks.keys() & {self.home})]}
 
-    async def get(self, path: str) -> Value:
-        async with _reaching(_CONNECT_S), self._session.get(self._current / path, headers={"Accept-Encoding": "identity"}) as response:
+    async def get(self, path: str, query: dict[str, str] | None = None, limit_s: float = _CONNECT_S) -> Value:
+        async with _reaching(limit_s), self._session.get(self._current / path, params=query, headers={"Accept-Encoding": "identity"}) as response:
+            if response.status == HTTPStatus.GONE:
+                raise TidewaterError("pruned", "the node no longer keeps that part of the feed")
+            if response.status == HTTPStatus.NOT_FOUND:
+                raise TidewaterError("not_found", f"the node does not serve {path}")
             response.raise_for_status()
             try:
                 body = await response.content.readexactly(_MAX_ANSWER + 1)

@@ -56,7 +56,10 @@ class Value:
 
     def hex(self, size: int = 32) -> bytes:
         digits = self.text()
-        return bytes.fromhex(digits) if re.fullmatch(f"[0-9a-fA-F]{{{2 * size}}}", digits) else self.refuse(f"{size} bytes in hex")
+        return bytes.fromhex(digits) if len(digits) == 2 * size and re.fullmatch("[0-9a-fA-F]*", digits) else self.refuse(f"{size} bytes in hex")
+
+    def any_hex(self) -> bytes:
+        return self.hex(len(self.text()) // 2)
 
     def hashes(self, most: int) -> list[bytes]:
         return [item.hex() for item in self.items(most)]

@@ -9,7 +9,7 @@ from ._bytes import STAMPS_PER_MS, Reader, digest
 from ._certificate import Certificate, certificate_fields, parse_certificate
 from ._errors import bad_proof
 from ._genesis import Genesis
-from ._json import parse
+from ._json import Value, parse
 from ._tree import fold_path, fold_proof
 
 _ENTRY = Struct(">QQQ32s32s")
@@ -72,7 +72,11 @@ def prove(genesis: Genesis, certificate: Certificate, entries: Sequence[Entry], 
 
 def verify_receipt(genesis: Genesis, text: str | bytes, id: bytes | None = None) -> Receipt:
     """Checks a receipt's JSON without the network. Pass the ID that you expect: without it, any call's receipt will do."""
-    file = parse(text, "the receipt").versioned()
+    return open_receipt(genesis, parse(text, "the receipt"), id)
+
+
+def open_receipt(genesis: Genesis, receipt: Value, id: bytes | None = None) -> Receipt:
+    file = receipt.versioned()
     fields, path, certificate = file["entry"], file["path"].hashes(64), parse_certificate(file["certificate"])
     entry = Entry(fields["position"].whole(), fields["batch"].whole(), fields["time"].stamp(), fields["id"].hex(), fields["ref"].hex())
     if id is not None and check_id(id) != entry.id:

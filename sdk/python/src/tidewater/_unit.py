@@ -4,10 +4,11 @@ from typing import NamedTuple
 
 from . import _bundle as bundle
 from ._bytes import Reader, digest, tag
-from ._errors import TidewaterError, malformed
+from ._errors import TidewaterError, bad_proof, malformed
 from ._genesis import Genesis
 from ._keys import signed_by
-from ._tree import root_of
+from ._receipt import Entry
+from ._tree import fold_path, root_of
 
 
 class Transaction(NamedTuple):
@@ -50,12 +51,11 @@ def read_transaction(genesis: Genesis, reader: Reader) -> Unit:
     return Unit(id, ref, [Transaction(account, nonce, payload, int.from_bytes(expiry))], tag("tx") + genesis.network + id, [(account, signature)])
 
 
-def read_bundle(genesis: Genesis, reader: Reader) -> Unit:
-    """Reads a bundle. It accepts only one encoding of any list of calls, so that the ID binds every byte but the
-    signatures."""
+def _read_header(genesis: Genesis, reader: Reader) -> tuple[bytes, int]:
+    """Returns a valid header of a bundle, and its expiry."""
     header = reader.take(bundle.HEADER.size)
     _check_preamble(genesis, 2, header)
-    *_, count, account_count, length, root, after = bundle.HEADER.unpack(header)
+    *_, count, account_count, length, _, after = bundle.HEADER.unpack(header)
     expiry = int.from_bytes(header[10:16])
     if not bundle.fits(count, account_count * bundle.ACCOUNT_BYTES + length):
         raise bundle.too_large()
@@ -63,6 +63,28 @@ def read_bundle(genesis: Genesis, reader: Reader) -> Unit:
         raise malformed("a bundle needs a call, and an expiry below 2^47")
     if after != bundle.NO_ID and (after[0] < 0x80 or bundle.expiry_of(after) > expiry):
         raise malformed("a bundle can only come after a bundle that expires no later")
+    return header, expiry
+
+
+def verify_call(genesis: Genesis, proof: bytes, entry: Entry) -> Transaction:
+    """Checks that one call of a bundle is the one that a verified entry names, and that its account signed it."""
+    reader = Reader(proof)
+    header, expiry = _read_header(genesis, reader)
+    *_, count, _, _, root, _ = bundle.HEADER.unpack(header)
+    index, call = reader.number(2), Transaction(reader.take(32), reader.number(8), reader.take(reader.number(4)), expiry)
+    signature, path, id = reader.take(64), reader.hashes(), bundle.bundle_id(expiry, header)
+    reader.finish()
+    if (entry.id, entry.ref) != (bundle.call_id(id, index), id) or fold_path(index, bundle.call_leaf(*call[:3]), count, path) != root:
+        raise bad_proof(f"the call is not the one at position {entry.position}")
+    Unit(id, id, [call], bundle.signed_text(genesis, id), [(call.account, signature)]).check_signatures()
+    return call
+
+
+def read_bundle(genesis: Genesis, reader: Reader) -> Unit:
+    """Reads a bundle. It accepts only one encoding of any list of calls, so that the ID binds every byte but the
+    signatures."""
+    header, expiry = _read_header(genesis, reader)
+    *_, count, account_count, length, root, _ = bundle.HEADER.unpack(header)
     accounts = [reader.take(32) for _ in range(account_count)]
     packed, calls = Reader(reader.take(length)), []
     for _ in range(count):

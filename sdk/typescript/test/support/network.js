@@ -93,12 +93,12 @@ export class Localnet {
   }
 
   /** Starts a follower for the length of a test, and returns its URL once it serves. */
-  async follower(t) {
+  async follower(t, ...flags) {
     const probe = createServer();
     await once(probe.listen(0, "127.0.0.1"), "listening");
     const address = `127.0.0.1:${probe.address().port}`, data = await mkdtemp(join(this.dir, "follower-"));
     await once(probe.close(), "close");
-    const child = spawn(this.binary, ["follow", "--genesis", this.genesisPath, "--data-dir", data, "--listen", address], { stdio: "ignore" });
+    const child = spawn(this.binary, ["follow", "--genesis", this.genesisPath, "--data-dir", data, "--listen", address, ...flags], { stdio: "ignore" });
     t.after(async () => child.kill() && await once(child, "exit"));
     await eventually("the follower serves", () => {
       assert.equal(child.exitCode, null);
@@ -121,7 +121,7 @@ export class Localnet {
   }
 }
 
-class Proxy {
+export class Proxy {
   /** Every frame that clients sent, but for probes, which are counted and always pass. */
   received = [];
   probes = 0;

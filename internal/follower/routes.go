@@ -1,0 +1,18 @@
+package follower
+
+import (
+	"net/http"
+
+	"tidewater/internal/door/answer"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/follower/filter"
+	"tidewater/protocol"
+)
+
+// routes adds to the desk's calls those that no operator serves.
+func (f *follower) routes(inner *desk.Desk) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", inner.Handler())
+	mux.Handle("GET "+protocol.CallsPath, answer.Call((&filter.Filter{Index: f.accounts, Archive: f.archive, Desk: inner}).Answer))
+	return mux
+}
