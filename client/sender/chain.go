@@ -67,9 +67,13 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	for _, call := range calls {
 		shares = append(shares, advice.Share{Account: call.Key.Public(), Weight: advice.WeighCall(len(call.Payload))})
 	}
-	// A lone call of a quiet client is left to the doors. Its refusal holds nothing up, and the client may not hear when a cutback ends.
-	lots, lone := s.lots.Uint64(), c.first == nil && !s.queue.busy()
-	if !lone && s.throttle.CutsBack(at, s.cutback(now), uint32(lots>>32), shares...) || !s.throttle.PassAll(at, s.advice(now), uint32(lots), shares...) {
+	// A quiet client is left to the doors, since it does not hear when a cutback ends.
+	lots := s.lots.Uint64()
+	if s.queue.busy() && s.throttle.CutsBack(at, s.cutback(now), uint32(lots>>32), shares...) {
+		s.queue.notePace(now) // so that it stays busy
+		return ErrNotSent
+	}
+	if !s.throttle.PassAll(at, s.advice(now), uint32(lots), shares...) {
 		return ErrNotSent
 	}
 	return nil

@@ -33,6 +33,7 @@ type queue struct {
 	bytes          int           // of those that are open
 	total          int64         // the bytes of all that have joined
 	joined         time.Time     // when the last flight joined
+	offered        time.Time     // the same, but counting what was cut back
 	gap            time.Duration // the recent mean gap between flights, minus idleGap
 	counted        *Flight       // the oldest that the window may count
 	unswept        *Flight       // where the last sweep stopped short, or nil
@@ -42,6 +43,12 @@ type queue struct {
 // clients must react gently to a late call, because tens of thousands of them
 // react at once.
 func (q *queue) busy() bool { return idleGap+q.gap < busyGap }
+
+// notePace counts a flight, or one that a cutback has held back.
+func (q *queue) notePace(now time.Time) {
+	q.gap += (min(now.Sub(q.offered), idleGap) - idleGap - q.gap) / 4
+	q.offered = now
+}
 
 // join puts f at the end of the queue.
 func (s *Sender) join(f *Flight) {
@@ -54,7 +61,7 @@ func (s *Sender) join(f *Flight) {
 	} else {
 		f.older.newer = f
 	}
-	q.gap += (min(f.created.Sub(q.joined), idleGap) - idleGap - q.gap) / 4
+	q.notePace(f.created)
 	q.newest, q.joined, q.counted = f, f.created, cmp.Or(q.counted, f)
 	f.place = q.total
 	q.total += int64(f.bytes)

@@ -174,3 +174,19 @@ func TestTrapAGatewaysLoneRefusedBundleIsSentAgainOnlyIfItsChainIsWanted(t *test
 		t.Errorf("%d calls of %d are ordered", ordered, sent+1)
 	}
 }
+
+// It polls no node, so it would obey a cutback for seconds after the overload.
+func TestAQuietStreamIsNotCutBackThoughItsCallsOverlap(t *testing.T) {
+	v := newVenue(t, 5, 30*step)
+	v.advising = true
+	for node := range 5 {
+		v.Hear(node, &protocol.Cutback{Usual: 0.9, Rest: 0.9}, v.now)
+	}
+	for range 20 {
+		v.place(1)
+		v.run(20*step, 0)
+	}
+	if v.notSent > 0 {
+		t.Errorf("%d calls were not sent", v.notSent)
+	}
+}

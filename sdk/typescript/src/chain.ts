@@ -58,7 +58,7 @@ export class Chain {
       if (first && !restraint.ignoreAdvice && this.#blocked(first, now - first.linkedAt, lagMs)) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
       }
-      if (!restraint.admits(outlook, shares, first !== undefined)) throw notSent("busy", "the network is overloaded or stalled; try again later");
+      if (!restraint.admits(outlook, shares)) throw notSent("busy", "the network is overloaded or stalled; try again later");
     }
     sender.reserve(shares.length, size);
   }

@@ -56,11 +56,15 @@ export class Restraint {
   }
 
   /** Reports whether to send a stream's calls, all or none. Liars and a change of leader make calls wait too, so only the operators' word counts. */
-  admits({ jammed, advice, cutback }: Outlook, shares: readonly Share[], chained: boolean): boolean {
+  admits({ jammed, advice, cutback }: Outlook, shares: readonly Share[]): boolean {
     const now = Math.floor(performance.now()), throttle = this.#throttle;
-    // A lone call of a quiet client is left to the doors. Its refusal holds nothing up, and the client may not hear when a cutback ends.
-    const lone = !chained && !this.nodes.pace.busy;
-    return this.ignoreAdvice || (!jammed && (lone || !throttle.cutsBack(now, cutback, Math.random(), shares)) && throttle.pass(now, advice, Math.random(), shares));
+    if (this.ignoreAdvice || jammed) return this.ignoreAdvice;
+    // A quiet client is left to the doors, since it does not hear when a cutback ends.
+    if (this.nodes.pace.busy && throttle.cutsBack(now, cutback, Math.random(), shares)) {
+      this.nodes.pace.note(); // so that it stays busy
+      return false;
+    }
+    return throttle.pass(now, advice, Math.random(), shares);
   }
 
   /**

@@ -43,9 +43,10 @@ class Restraint:
             chain.asked_at = now
             if chain.first and self._blocked(chain, chain.first, now):
                 raise NotSentError("busy", "earlier calls of the stream are overdue, and new ones would expire behind them")
-            # A lone call of a quiet client is left to the doors. Its refusal holds nothing up.
-            lone = not chain.first and not self._nodes.pace.busy
-            cut = not lone and self._throttle.cuts_back(now, self._cutback, random(), shares)
+            # A quiet client is left to the doors, since it does not hear when a cutback ends.
+            cut = self._nodes.pace.busy and self._throttle.cuts_back(now, self._cutback, random(), shares)
+            if cut:
+                self._nodes.pace.note()  # so that it stays busy
             if cut or not self._throttle.passes(now, self._advice, random(), shares):
                 raise NotSentError("busy", "the network is overloaded or stalled; try again later")
         self.calls += len(shares)
