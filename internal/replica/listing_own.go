@@ -29,13 +29,15 @@ type ownLane struct {
 // reporting says whether the lane may grow.
 func (ls *listing) reporting() bool { return ls.mayList() && ls.own.room > ls.reserve() }
 
-func (ls *listing) mayList() bool { return ls.maySign() && !ls.lanes.Full() }
+func (ls *listing) mayList() bool {
+	return ls.maySign() && !ls.execution.isJoining() && !ls.lanes.Full()
+}
 
 // maySign says whether the lane may have another segment. A stale node waits until
 // it may vote again: if it was started on the wrong disk by mistake, the right one
 // then still holds all that it has signed.
 func (ls *listing) maySign() bool {
-	return ls.seat.key != nil && ls.own.rejoined && !ls.own.stale && ls.now.InStep && !ls.execution.isJoining()
+	return ls.seat.key != nil && ls.own.rejoined && !ls.own.stale && ls.now.InStep
 }
 
 // crowded reports whether the lane is so full of lonely IDs that it should
@@ -113,15 +115,15 @@ func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 }
 
 func (ls *listing) sealLane() {
-	now := ls.sealTime()
-	if ls.sameTick(ls.own.sealed, now) || !ls.execution.isJoining() && (!ls.maySign() || !ls.rekeyLane()) {
+	now, joining := ls.sealTime(), ls.execution.isJoining()
+	if ls.sameTick(ls.own.sealed, now) || !joining && (!ls.maySign() || !ls.rekeyLane()) {
 		return
 	}
-	if ls.own.sealed = now; ls.execution.isJoining() {
+	if ls.own.sealed = now; joining && !ls.mayKeepTime() {
 		ls.pulse()
 		return
 	}
-	if stranded := !ls.own.mustRestart && ls.stranded(); stranded || ls.own.mustRestart {
+	if stranded := !joining && !ls.own.mustRestart && ls.stranded(); stranded || ls.own.mustRestart {
 		ls.restartLane(ls.execution.dead())
 		if stranded { // after a stale disk, the heights that it skips may be its own
 			ls.own.strandedAt = ls.own.writer.Height()
@@ -132,8 +134,22 @@ func (ls *listing) sealLane() {
 		return
 	}
 	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
-		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.lanes.Acks()))
+		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.acks()))
 	}
+}
+
+// mayKeepTime says whether the lane can go on through a join, with nothing in it. With f operators dead the watermark
+// waits for it, though the quorum may do without its vote. A restart or a new key must wait for the ledger.
+func (ls *listing) mayKeepTime() bool {
+	return ls.maySign() && !ls.own.mustRestart && !ls.own.rekey && ls.lanes.Latest(ls.Self) != nil
+}
+
+// acks promises nothing new during a join, which may drop what arrives meanwhile.
+func (ls *listing) acks() []uint64 {
+	if ls.execution.isJoining() {
+		return slices.Clone(ls.lanes.Latest(ls.Self).Acks)
+	}
+	return ls.lanes.Acks()
 }
 
 func (ls *listing) publishSegment(s *lane.Segment) {

@@ -8,7 +8,7 @@ import (
 	"tidewater/protocol"
 )
 
-// pulse stands in for a segment while the lane is full or resting, or the node is joining.
+// pulse stands in for a segment while the lane is full or resting, or waits for a join.
 // Peers would otherwise hear no quorum, and so not blame a leader that is away.
 func (ls *listing) pulse() {
 	if last := ls.lanes.Latest(ls.Self); last != nil {

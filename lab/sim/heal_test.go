@@ -150,7 +150,47 @@ func TestAnOperatorThatHasJustMissedWhatItsPeersKeepJoinsAtOnce(t *testing.T) {
 	})
 }
 
-// It signs no segment meanwhile. Its peers once heard no quorum, and blamed the leader only after the join.
+// holdJoin lets an operator find a checkpoint, and loses its requests for it until release.
+func (w *world) holdJoin(laggard *machine) (fetching func() bool, release func()) {
+	const tagCatchup, kindAsk = 10, 1
+	fetching = func() bool {
+		return laggard.process != nil && w.status(laggard.index).Behind == "fetching a checkpoint"
+	}
+	w.network.loses = func(from, _ int, message []byte) bool {
+		return from == laggard.index && message[0] == tagCatchup && (message[2] != kindAsk || fetching())
+	}
+	return fetching, func() {
+		w.network.loses = nil
+		for _, p := range w.pairsOf(laggard.index) {
+			w.drop(p, peer.Bulk)
+		}
+	}
+}
+
+// Among 13 the quorum can do without its vote, but the watermark needs its lane.
+func TestOrderingGoesOnWithFDeadWhileAnotherOperatorIsJoining(t *testing.T) {
+	t.Parallel()
+	s := story(14 * second)
+	s.Operators, s.Tick = 13, 100*ms
+	direct(t, s, func(w *world) {
+		laggard := w.machines[w.genesis.Leaders[9]]
+		w.runUntil(2 * second)
+		laggard.process.pause(7 * second)
+		fetching, release := w.holdJoin(laggard)
+		w.runUntil(11 * second)
+		for _, dead := range w.genesis.Leaders[10:] {
+			w.machines[dead].lose()
+		}
+		w.runUntil(12 * second)
+		size := w.judge.head.Result.Size
+		if w.runUntil(14 * second); !fetching() || w.judge.head.Result.Size == size {
+			t.Errorf("%d were ordered, and the laggard is %q", w.judge.head.Result.Size-size, w.status(laggard.index).Behind)
+		}
+		release()
+	})
+}
+
+// Its peers once heard no quorum, and blamed the leader only after the join.
 func TestADeadLeaderIsReplacedWhileAnOperatorThatTheQuorumNeedsIsJoining(t *testing.T) {
 	t.Parallel()
 	s := story(20 * second)
@@ -158,22 +198,13 @@ func TestADeadLeaderIsReplacedWhileAnOperatorThatTheQuorumNeedsIsJoining(t *test
 		leader, laggard := w.machines[w.genesis.Leaders[0]], w.machines[w.genesis.Leaders[4]]
 		w.runUntil(2 * second)
 		laggard.end(Kill, 10*second)
-		const tagCatchup, kindAsk = 10, 1
-		fetching := func() bool {
-			return laggard.process != nil && w.status(laggard.index).Behind == "fetching a checkpoint"
-		}
-		w.network.loses = func(from, _ int, message []byte) bool {
-			return from == laggard.index && message[0] == tagCatchup && (message[2] != kindAsk || fetching())
-		}
+		fetching, release := w.holdJoin(laggard)
 		w.runUntil(14 * second)
 		leader.lose()
 		w.runUntil(16 * second)
 		if next := w.status(w.genesis.Leaders[1]).Consensus.Leader; !fetching() || next == leader.index {
 			t.Errorf("operator %d leads, and the laggard is %q", next, w.status(laggard.index).Behind)
 		}
-		w.network.loses = nil
-		for _, p := range w.pairsOf(laggard.index) {
-			w.drop(p, peer.Bulk)
-		}
+		release()
 	})
 }
