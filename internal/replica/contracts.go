@@ -37,6 +37,8 @@ type exchangeForExecution interface {
 	dropWaitingBefore(frontier protocol.Stamp)
 	// lacksMuch reports whether thousands of entries have long waited for their runs.
 	lacksMuch() bool
+	// quorumHeard reports whether enough peers are alive to vote without this operator.
+	quorumHeard() bool
 }
 
 // listingForExchange is told what peers list, lack and give.
@@ -90,7 +92,7 @@ type executionForListing interface {
 	trailing() bool
 	// checkpointHeight is that of the last final checkpoint. What is dead in format 1 changes only with it.
 	checkpointHeight() uint64
-	// isJoining reports whether a peer's checkpoint is being fetched or restored. The lane must not grow meanwhile.
+	// isJoining reports whether a peer's checkpoint is being fetched or restored. The lane lists nothing meanwhile.
 	isJoining() bool
 	// positions is ledger.Sealer.Positions. Only those below the result's size are final.
 	positions(positions []uint64, ids []protocol.ID) []uint64

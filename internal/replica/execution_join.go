@@ -145,7 +145,7 @@ func (ex *execution) tickJoining() {
 		ex.exchange.dropWaitingBefore(chosen.Time)
 	}
 	// The next checkpoint costs far less than the frames up to it, if the doors have missed those. But it must be on its way.
-	coming := (ex.following() || status.Behind) && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
+	coming := (ex.following() || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
 	j.service.AwaitNext(j.fetching && coming && ex.exchange.lacksMuch())
 }
 

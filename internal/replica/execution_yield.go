@@ -29,7 +29,8 @@ func (ex *execution) beginPass() {
 	if y.now {
 		y.meter.Fine(yieldRate, ex.now.Since, int((ex.now.Since - y.looked).Microseconds()))
 	}
-	y.now, y.looked = ex.now.Trail.Duration() > lateDoors && ex.trailing() && y.meter.Left(ex.now.Since), ex.now.Since
+	y.looked = ex.now.Since
+	y.now = ex.now.Trail.Duration() > lateDoors && ex.trailing() && ex.exchange.quorumHeard() && y.meter.Left(ex.now.Since)
 }
 
 func (ex *execution) yielding() bool { return ex.yield.now }

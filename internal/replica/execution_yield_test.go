@@ -19,16 +19,26 @@ func (b *bench) trail() {
 }
 
 func TestABacklogWaitsForLateDoorsButNotForEver(t *testing.T) {
-	for trail, want := range map[protocol.Stamp]time.Duration{10 * protocol.Millisecond: 0, 150 * protocol.Millisecond: 3 * time.Second} {
+	for _, c := range []struct {
+		trail protocol.Stamp
+		alive int // of eight peers
+		want  time.Duration
+	}{{10 * protocol.Millisecond, 8, 0}, {150 * protocol.Millisecond, 7, 3 * time.Second}, {150 * protocol.Millisecond, 6, 0}} {
 		b := newBench(t)
+		hearPeers := func() {
+			for from := 1; from <= c.alive; from++ {
+				b.exchange.inbox.senders[from].reading = reading{until: 1, moved: b.now.Since}
+			}
+		}
 		b.hear(1, pool.Short, madeUp(0))
 		b.trail()
+		hearPeers()
 		now, began := b.now, b.now.Since
-		for now.Trail = trail; b.execution.chain.ordering == 0 && b.counts.Wanted == 0 && now.Since < time.Minute; now.Since += 10 * time.Millisecond {
-			b.Pass(now, nil, []Event{b.fetchAndRelay})
+		for now.Trail = c.trail; b.execution.chain.ordering == 0 && b.counts.Wanted == 0 && now.Since < time.Minute; now.Since += 10 * time.Millisecond {
+			b.Pass(now, nil, []Event{hearPeers, b.fetchAndRelay})
 		}
-		if waited := (b.now.Since - began).Round(100 * time.Millisecond); waited != want || b.execution.chain.ordering == 0 || b.counts.Wanted == 0 {
-			t.Errorf("with doors %v late, it ordered %d blocks and wanted %d runs after %v", trail.Duration(), b.execution.chain.ordering, b.counts.Wanted, waited)
+		if waited := (b.now.Since - began).Round(100 * time.Millisecond); waited != c.want || b.execution.chain.ordering == 0 || b.counts.Wanted == 0 {
+			t.Errorf("%+v: it ordered %d blocks and wanted %d runs after %v", c, b.execution.chain.ordering, b.counts.Wanted, waited)
 		}
 	}
 }
