@@ -108,9 +108,9 @@ func (ls *listing) reviewHeld() {
 // stamp must be the present. One that has expired is listed too, or a chain that had fallen behind would go on expiring.
 func (ls *listing) listReady(stamp protocol.Stamp) {
 	for g := &ls.gate; g.woken < maxWoken; g.woken++ {
-		b := g.held.takeReady(&g.held.ready)
+		b := g.held.takeReady(&g.held.ready, &g.held.ready)
 		if b == nil && g.window.hasRoom() {
-			b = g.held.takeReady(&g.held.stale)
+			b = g.held.takeStale()
 		}
 		if b == nil {
 			return

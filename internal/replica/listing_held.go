@@ -32,6 +32,10 @@ type held struct {
 	// These are the keys in byAfter that have been opened. One is stale if a client's bundle has waited for it since before fresh.
 	ready, stale fifo.Queue[wait]
 	fresh        protocol.Stamp
+	// A stale chain goes on before the next begins, for up to maxWoken bundles. Taken in turns, all would stay so late that they died.
+	going fifo.Queue[wait]
+	last  protocol.ID // that was taken of it
+	depth int
 	// tally counts the bundles by the last bits of what they wait for. It spares nearly every bundle that is listed its misses in byAfter.
 	tally [1 << 12]int32
 }
@@ -138,6 +142,8 @@ func (h *held) open(id protocol.ID) {
 		}
 		if h.byAfter.setRank(waiters, opened); onWord || waiters.Front().Value.(*heldBundle).arrival.Stamp >= h.fresh {
 			h.ready.Push(waiters.key)
+		} else if id == h.last && h.depth < maxWoken {
+			h.going.Push(waiters.key)
 		} else {
 			h.stale.Push(waiters.key)
 		}
@@ -153,17 +159,29 @@ func (h *held) openDead(horizon protocol.Stamp) {
 
 // takeReady removes a bundle whose turn has come from one of its queues, or returns nil. It goes
 // round the IDs, so no crowd behind one delays the others.
-func (h *held) takeReady(ready *fifo.Queue[wait]) *heldBundle {
+func (h *held) takeReady(ready, again *fifo.Queue[wait]) *heldBundle {
 	for ready.Len() > 0 {
 		key := ready.Pop()
 		if waiters := h.byAfter.all[key]; waiters != nil && waiters.rank == opened {
 			if waiters.Len() > 1 {
-				ready.Push(key)
+				again.Push(key)
 			}
 			return h.remove(waiters.Front().Value.(*heldBundle))
 		}
 	}
 	return nil
+}
+
+// takeStale is takeReady for those that have waited long.
+func (h *held) takeStale() *heldBundle {
+	b := h.takeReady(&h.going, &h.stale)
+	if h.depth++; b == nil {
+		b, h.depth = h.takeReady(&h.stale, &h.stale), 1
+	}
+	if b != nil {
+		h.last = b.id
+	}
+	return b
 }
 
 // awaited returns the IDs that bundles wait for.

@@ -50,6 +50,7 @@ type relay struct {
 	allowed [protocol.MaxOperators]budget.Meter
 	// resumeUntil is the certified height up to which the node is resuming.
 	resumeUntil uint64
+	published   protocol.Stamp // when a block last was
 }
 
 // sighting is a run in another lane.
@@ -190,7 +191,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	few := run.Listers.Len() <= ls.Genesis.F()
 	timely := ls.execution.current() || ls.now.Clock-stamp <= maxLag || ls.resuming()
 	needed := ls.following() || ls.resuming() && !few
-	if !timely || !needed {
+	if (!timely || !needed) && (few || !ls.sharesLag()) {
 		return refused
 	}
 	open, unchecked, calls := 0, false, run.Calls()/run.Len()
@@ -215,6 +216,12 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		return underway
 	}
 	return prepared
+}
+
+// sharesLag reports whether blocks keep becoming final here as elsewhere, however late they are. Promise 4
+// then rests on its relays of what f+1 lanes list. Those add no load, since they must be ordered anyway.
+func (ls *listing) sharesLag() bool {
+	return ls.now.Clock-ls.relay.published <= maxLag && !ls.execution.trailing()
 }
 
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
@@ -307,8 +314,8 @@ func (ls *listing) noteSupplied(run *pool.Run) {
 }
 
 func (ls *listing) chaseRelays() {
-	q := &ls.relay
-	if q.lines.stirred = true; !ls.execution.current() && !ls.resuming() || !ls.reporting() || ls.execution.trailing() {
+	q, late := &ls.relay, !ls.execution.current() && !ls.resuming()
+	if q.lines.stirred = true; late && !ls.sharesLag() || !ls.reporting() || ls.execution.trailing() {
 		return
 	}
 	for l := range ls.Genesis.N() {
@@ -320,12 +327,20 @@ func (ls *listing) chaseRelays() {
 			q.retries.end(next)
 			continue
 		}
-		if ls.following() || !run.Whole() { // or it awaits only the first block after an outage
-			next.tries++
-		}
-		if ls.seek(run, next.lane, run.Listers) && next.tries%withheldAfter == 0 {
-			ls.blameWithholders(run, next.stamp)
+		if !late {
+			ls.try(&next)
+		} else if run.Listers.Len() > ls.Genesis.F() { // it uses up no try, and nobody is blamed
+			ls.seek(run, next.lane, run.Listers)
 		}
 		q.retries.repeat(next, ls.now.Since+relayRetry)
+	}
+}
+
+func (ls *listing) try(next *retry) {
+	if ls.following() || !next.run.Whole() { // or it awaits only the first block after an outage
+		next.tries++
+	}
+	if ls.seek(next.run, next.lane, next.run.Listers) && next.tries%withheldAfter == 0 {
+		ls.blameWithholders(next.run, next.stamp)
 	}
 }

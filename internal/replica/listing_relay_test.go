@@ -309,3 +309,20 @@ func TestARelayIsNotStampedEarlyWhileADoorHangs(t *testing.T) {
 		t.Error("it was not relayed")
 	}
 }
+
+func TestWhatFPlusOneLanesListIsRelayedWhileTheWholeNetworkIsLate(t *testing.T) {
+	c := newBench(t).onChain()
+	owed, lonely := c.bundle("A", protocol.ID{}, 10*time.Second, 1), c.bundle("B", protocol.ID{}, 10*time.Second, 1)
+	c.certify()
+	c.advance(maxLag.Duration() + time.Second/2)
+	c.finalize()
+	c.peerLists(c.Genesis.N()-1, lonely)
+	for lister := 1; lister <= c.Genesis.F()+1; lister++ {
+		c.take(lister, c.report(lister, pool.Stubs, owed))
+	}
+	if c.pass(2 * grace); c.counts.Wanted == 0 {
+		t.Error("its body is not wanted")
+	}
+	c.take(1, pool.Draft(owed).Append([]byte{TagSupply}, pool.Bodies))
+	c.expectLane("A")
+}

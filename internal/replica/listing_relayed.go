@@ -25,6 +25,7 @@ type publication struct {
 
 // awaitRelays takes a block that has just been published.
 func (ls *listing) awaitRelays(block *consensus.Block) {
+	ls.relay.published = ls.now.Clock
 	ls.relayed.blocks.Push(publication{block, ls.now.Since})
 }
 

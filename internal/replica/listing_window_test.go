@@ -55,3 +55,16 @@ func TestAFullWindowHoldsUpNoRelayAndNoShortWait(t *testing.T) {
 		t.Errorf("%d of %d are listed", listed, len(brief)+len(relayed))
 	}
 }
+
+func TestOneChainCatchesUpBeforeTheNextBegins(t *testing.T) {
+	c := newBench(t).onChain()
+	first, second := c.chain("ABC"), c.chain("XYZ")
+	c.send(first[1], first[2], second[1], second[2])
+	c.advance(time.Second)
+	c.listing.endPass()
+	c.listing.gate.woken = maxWoken // so that both turns come in one pass
+	c.listing.arrive(c.Draft([]Frame{{Stamp: c.now.Clock, Source: new(pool.Source), Items: first[:1]}, {Stamp: c.now.Clock, Source: new(pool.Source), Items: second[:1]}}))
+	c.listing.endPass()
+	c.listing.endPass()
+	c.expectLane("AXBCYZ")
+}
