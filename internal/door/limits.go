@@ -123,6 +123,8 @@ const (
 	// maxLoud bounds the streams that get Heads while they are idle, and past crowdedStreams those come slowly.
 	maxLoud        = 1 << 14
 	crowdedStreams = 1024
+	// crowdPatience is the lag, beyond four ticks, at which receipts are about to alarm their clients.
+	crowdPatience = 650 * time.Millisecond
 	// A stream that sends busyFrames in a second gets Heads for busyTime. A Head costs as much
 	// as a frame, so slower streams are left to probe.
 	busyFrames = 8

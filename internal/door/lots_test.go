@@ -221,7 +221,7 @@ func TestACrowdBehindALateFeedGetsOneHeadASecond(t *testing.T) {
 	s.pass(3 * time.Second)
 	w.say(new(protocol.Watch)) // a probe, whose answer must not promise a quick heartbeat
 	s.run()
-	if heads := heard[*protocol.Head](w)[before:]; len(heads) != 3+1 || !heads[3].Slow {
+	if heads := heard[*protocol.Head](w)[before:]; len(heads) != 3+1 || !heads[3].Slow || len(heard[*protocol.Advice](w)) != 1 {
 		t.Errorf("in 3 s it got %v", heads)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
@@ -17,6 +18,8 @@ type session struct {
 	state atomic.Pointer[state] // nil until the desk has spoken
 	beats atomic.Int64
 	lease lease
+	// crowded is crowdWaits, as of the last beat.
+	crowded atomic.Bool
 
 	// The credit is spent as frames are read, and what the checks drop is given back.
 	items, bytes account
@@ -121,6 +124,9 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, cutback: news.Cutback, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
+		if s.crowdWaits(news) && next.advice == 0 {
+			next.advice = admit.AccountLimit
+		}
 		d.sockets.SetCrowded(news.Sieve.Rest > 0)
 		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()
 		if last := s.state.Load(); last != nil {
@@ -147,14 +153,21 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 	}
 }
 
+// crowdWaits reports whether a crowd waits behind a late feed. Its heartbeats, probes and Watches would make the
+// feed later still. So it is advised as in an overload, which has it ask less and holds nothing back.
+func (s *session) crowdWaits(news *deskapi.State) bool {
+	if news.Beat {
+		late := (news.Head.Clock - news.Head.Time - 4*s.door.config.Genesis.Latest().Params.Tick).Duration() > crowdPatience
+		s.crowded.Store(late && len(news.Waiting) > crowdedStreams)
+	}
+	return s.crowded.Load()
+}
+
 // beat sends Heads to the streams that expect one, and reads again from those that have paid their debts.
 func (s *session) beat(waiting []deskapi.Stream) {
 	d, beat, now := s.door, s.beats.Add(1), s.door.config.Now()
 	// A write costs about as much as an admission, and in an overload a whole crowd waits or is refused.
-	// So it does behind a late feed, which its Heads would make later.
-	state := s.state.Load()
-	late := (state.head.Clock - state.head.Time).Duration() > protocol.SlowHeartbeat-protocol.Heartbeat
-	slow := state.advice > 0 && d.open.Load() > crowdedStreams || late && len(waiting) > crowdedStreams
+	slow := s.state.Load().advice > 0 && d.open.Load() > crowdedStreams
 	hearers := d.batches.busyStreams(now)
 	busy := len(hearers)
 	for _, stream := range waiting {

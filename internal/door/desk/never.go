@@ -1,10 +1,13 @@
 package desk
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -140,6 +143,22 @@ func (c *Client) deny(ids []protocol.ID) {
 // roomForDenials needs the desk's lock.
 func (c *Client) roomForDenials() bool {
 	return len(c.denied) == 0 || len(c.denied) < streamDenials && c.line.desk.denials.ids < tickDenials
+}
+
+// runDenials calls deny at each tick, within the share of the processors that lookups have.
+func (d *Desk) runDenials(ctx context.Context) {
+	turns := newPermits(1, &d.crowding)
+	wait.Every(ctx, admit.Interval, func() {
+		if turn, err := turns.await(ctx, 0); err == nil {
+			defer turn.end()
+			d.deny()
+		}
+	})
+}
+
+func (d *Desk) deny() {
+	d.wakeDecided()
+	d.signDenials()
 }
 
 // signDenials makes the tick's one signature, if any is wanted.
