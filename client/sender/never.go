@@ -22,6 +22,7 @@ type quest struct {
 	// The network's agreed time has been at least reached ever since since.
 	reached protocol.Stamp
 	since   time.Time
+	patient bool // it asked f+1 in an overload, and has no statement yet
 }
 
 // PrepareAwait returns a flight, for Start, that sends nothing and awaits the outcomes of IDs of either format:
@@ -65,7 +66,9 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	case now.Sub(q.asked) < 2*protocol.Heartbeat, now.Sub(q.asked) < 2*blindWait<<min(q.rounds, 1) && s.shedding(now):
 		return // the answers may be on their way
 	case passed && q.asked.IsZero() && s.shedding(now):
-		nodes = s.Vouchers()
+		nodes, q.patient = s.Vouchers(), true
+	case q.patient && f != s.queue.oldest && now.Sub(q.asked) < 4*blindWait:
+		return // the horizon has not come, or the honest one would have answered
 	case sign && q.rounds == 0:
 		nodes, q.rounds = 2*s.Vouchers()-1, 1
 	case sign && again && (passed || upset || q.rounds == 1): // a statement may be a liar's
@@ -147,6 +150,9 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 		f, q := it.flight, it.flight.seeking()
 		if f.due = now; q.statements == nil {
 			q.statements = map[protocol.ID][]*protocol.Never{}
+		}
+		if q.patient { // the others get their time to answer too
+			q.patient, q.asked = false, now
 		}
 		known := q.statements[it.id]
 		switch at := slices.IndexFunc(known, func(n *protocol.Never) bool { return n.Operator == statement.Operator }); {

@@ -190,3 +190,22 @@ func TestAQuietStreamIsNotCutBackThoughItsCallsOverlap(t *testing.T) {
 		t.Errorf("%d calls were not sent", v.notSent)
 	}
 }
+
+func TestTheEndOfAnOverloadBringsNoStormOfWatches(t *testing.T) {
+	const calls = 20
+	v := newVenue(t, 5, near)
+	v.advising, v.judge, v.config.IgnoreAdvice = true, shedAll, true
+	v.run(time.Second, 0)
+	for range calls {
+		v.place(1)
+	}
+	for passed := time.Duration(0); passed < 9*time.Second; passed += step {
+		v.advising = passed < 3*time.Second
+		v.frozen, v.view.time = v.began, protocol.StampOf(v.now)
+		v.run(step, 0)
+	}
+	// The oldest goes on asking all, for the rest.
+	if v.asked < calls*v.Vouchers() || v.asked > calls*(v.Vouchers()+1)+6*len(v.links) {
+		t.Errorf("it asked %d times", v.asked)
+	}
+}

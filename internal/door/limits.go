@@ -116,8 +116,10 @@ func doorRate() budget.Rate {
 // Limits on answers.
 const (
 	maxOutlets = 8
-	// maxPosted bounds the bytes that wait for one outlet. Past it, whoever adds more does the writing.
-	maxPosted = 4 << 20
+	// maxPosted bounds the bytes that wait for the outlets. Past one's share, whoever adds more does the writing.
+	maxPosted = 32 << 20
+	// maxHeld bounds the refusals and statements that one outlet keeps for a later write.
+	maxHeld = 4 << 20
 	// drainedBelow is the backlog at which a client counts as having taken what it was sent.
 	drainedBelow = 64 << 10
 	// maxLoud bounds the streams that get Heads while they are idle, and past crowdedStreams those come slowly.

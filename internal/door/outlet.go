@@ -98,7 +98,7 @@ func (d *Door) post(count int, letterAt func(i int) letter) {
 		if !locked {
 			continue
 		}
-		over := o.bytes > maxPosted
+		over := o.bytes > maxPosted/len(d.outlets)
 		o.mu.Unlock()
 		if over {
 			o.flush()
@@ -319,7 +319,7 @@ func (o *outlet) refuse(s *Stream, frame []byte) {
 
 // hold keeps a frame for the next write to a stream that is being refused, if there is room.
 func (o *outlet) hold(s *Stream, frame []byte) bool {
-	if !s.told.refused || s.told.heldBytes+len(frame) >= worthAWrite || o.heldBytes >= maxPosted {
+	if !s.told.refused || s.told.heldBytes+len(frame) >= worthAWrite || o.heldBytes >= maxHeld {
 		return false
 	}
 	s.told.heldBytes += len(frame)

@@ -68,7 +68,7 @@ func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 		run.Relay |= gated
 	}
 	ls.counts.OutOfTurn++
-	for b := ls.gate.held.takeExcess(ls.LingerBytes / 2); b != nil; b = ls.gate.held.takeExcess(ls.LingerBytes / 2) {
+	for b := ls.gate.held.takeExcess(); b != nil; b = ls.gate.held.takeExcess() {
 		if b.arrival != nil {
 			ls.turnAway(b.arrival, b.run, protocol.CodeBusy)
 		}

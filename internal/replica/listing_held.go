@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxHeldBytes bounds the bundles that wait for their turn, unless half of Config.LingerBytes is more. Past that, the owner that has the most
+	// maxHeldBytes bounds the bundles that wait for their turn. Past it, the owner that has the most
 	// loses the newest of its largest source. So each owner can always keep an equal share, whatever connections others open.
 	maxHeldBytes = 64 << 20
 	// heldOverhead is about what one takes besides its body.
@@ -123,8 +123,8 @@ func (h *held) remove(b *heldBundle) *heldBundle {
 }
 
 // takeExcess removes the next bundle that must go for want of room, or returns nil.
-func (h *held) takeExcess(limit int) *heldBundle {
-	if h.bytes <= max(limit, maxHeldBytes) {
+func (h *held) takeExcess() *heldBundle {
+	if h.bytes <= maxHeldBytes {
 		return nil
 	}
 	return h.remove(h.bySource[h.byOwner.ranking[0].key].ranking[0].Back().Value.(*heldBundle))

@@ -118,7 +118,7 @@ func (t *tip) count(calls, usualPart float32, gap protocol.Stamp) float32 {
 
 // follow returns the chain's chance as of a bundle.
 func (t *tip) follow(sieve *deskapi.Sieve, calls, usualPart float32, gap protocol.Stamp) float32 {
-	t.seen = min(t.seen, max(t.rate, steadyCalls)) + calls
+	t.seen = min(t.seen, max(t.rate*float32(protocol.Heartbeat.Seconds()), steadyCalls)) + calls
 	t.part += (usualPart - t.part) * calls / t.seen
 	chance := meshFor(sieve, min((1+margin)*t.part, 1))
 	if chance < 1 && t.chance > 0 {
