@@ -221,6 +221,28 @@ paths:
           content:
             application/octet-stream: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/explanations/{id}:
+    get:
+      operationId: explainCall
+      summary: Have a follower audit what became of one call
+      description: |
+        Only a follower with `--support` serves this, and the page at /support/. It runs one audit at a time, for at most a minute, and answers limit meanwhile.
+        The answer is not_held until it has the reports, and pruned if its disk does not keep them.
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        "200": {$ref: "#/components/responses/Explained"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explanations/{id}/{other}:
+    get:
+      operationId: explainPair
+      summary: Have a follower audit why one of two ordered calls came first
+      description: All that is said of one call holds here too.
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+        - {name: other, in: path, required: true, schema: {$ref: "#/components/schemas/Bytes32"}}
+      responses:
+        "200": {$ref: "#/components/responses/Explained"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/doors:
     get:
       operationId: getDoors
@@ -375,6 +397,17 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/FoundCall"}
+    Explained:
+      description: What `tidewater audit --explain` prints, and one field of its JSON. Nothing in it is signed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [text]
+            properties:
+              text: {type: string}
+              story: {type: object, description: For one call.}
+              explanation: {type: object, description: For a pair.}
     Error:
       x-go-name: Failure
       description: A failure. Statuses 429 and 503 come with Retry-After.

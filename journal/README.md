@@ -107,6 +107,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [An EVM rollup](evm-rollup.md) | Blocks from entries alone, and a stream for each sender. |
 | [A Solidity verifier](solidity-verifier.md) | What it costs in gas, and which votes prove a fault. |
 | [The feed filtered by account](account-filter.md) | A long poll on followers, its index, and 10,000 readers. |
+| [The page for support staff](support-page.md) | What the browser verifies, and what the follower does. |
 | [Grants](grants.md) | How wallets and passkeys trade, and why a revocation is permanent. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
 | [Reading bundles](reading-bundles.md) | Who checks signatures, what the audit adds, and what released readers see after the seam. |

@@ -14,14 +14,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/audit"
-	"tidewater/internal/core/ledger"
-	"tidewater/internal/core/rules"
 	"tidewater/protocol"
-)
-
-const (
-	// maxLookBack bounds how far before its range an audit looks for a start.
-	maxLookBack = 600 * protocol.Second
 )
 
 type auditCommand struct {
@@ -97,16 +90,6 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	return report.Print(out.out)
 }
 
-// blocks returns the most blocks that a length of time holds, in any epoch.
-func (r *auditRun) blocks(span protocol.Stamp) uint64 {
-	g := r.options.Genesis
-	tick := g.Params.Tick
-	for _, handover := range g.Handovers() {
-		tick = min(tick, handover.Committee.Params.Tick)
-	}
-	return uint64(span/tick) + 1
-}
-
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	if r.saved() {
 		return r.auditSaved(ctx)
@@ -114,7 +97,7 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	head := r.head()
 	from, to := max(r.From, 1), cmp.Or(r.To, head.Height)
 	// Whoever names a block may have heard of it before most operators have.
-	if beyond := max(from, to); to == 0 || beyond > head.Height+r.blocks(protocol.Second) {
+	if beyond := max(from, to); to == 0 || beyond > head.Height+audit.MostBlocks(r.options.Genesis, protocol.Second) {
 		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", beyond, head.Height)
 	}
 	if to = max(from, to); r.Last > 0 {
@@ -178,30 +161,12 @@ func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uin
 
 // auditSource asks for ever earlier reports until they start at a checkpoint that is early enough.
 func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) (report *audit.Report, err error) {
-	for _, start := range r.starts(from) {
+	for _, start := range audit.Starts(r.options.Genesis, from, r.reach) {
 		if report, err = r.auditOnce(ctx, source, start); !errors.Is(err, audit.ErrOutOfRange) {
 			break
 		}
 	}
 	return report, err
-}
-
-// starts returns ever earlier heights at which to look for a checkpoint r.reach
-// before block from. The first suits an idle network, which makes the fewest
-// blocks. The list includes the height that a busy network needs, so that the
-// audit tries it before older blocks, which may be lost.
-func (r *auditRun) starts(from uint64) (heights []uint64) {
-	span := r.reach + ledger.CheckpointInterval*5/4
-	idle := uint64(span/rules.Known[len(rules.Known)-1].LongestStep(r.options.Genesis.Latest().Params.Tick)) + 1
-	margins := []uint64{r.blocks(span), r.blocks(span + maxLookBack)}
-	for margin := idle; margin < margins[1]; margin *= 2 {
-		margins = append(margins, margin)
-	}
-	slices.Sort(margins)
-	for _, margin := range margins {
-		heights = append(heights, max(from-min(from, margin), 1))
-	}
-	return slices.Compact(heights)
 }
 
 // reachBack makes the audit cover everything since the time to. It returns the

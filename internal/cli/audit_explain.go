@@ -39,7 +39,7 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 		return r.auditFrom(ctx, r.sources(), 0, 0)
 	}
 	// Most reports of a transaction come within a second of its block.
-	first, last, second := slices.Min(heights), slices.Max(heights), r.blocks(protocol.Second)
+	first, last, second := slices.Min(heights), slices.Max(heights), audit.MostBlocks(r.options.Genesis, protocol.Second)
 	return r.auditFrom(ctx, r.sources(), first-min(first, second), max(last, min(last+second, r.head().Height)))
 }
 

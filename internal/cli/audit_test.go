@@ -235,14 +235,13 @@ func TestAnAuditLooksBackLittleFurtherThanItMust(t *testing.T) {
 	g := &protocol.Genesis{Params: protocol.DefaultParams()}
 	for _, reach := range []protocol.Stamp{0, protocol.Second, 40 * protocol.Second} {
 		for _, step := range []protocol.Stamp{20, 35, 100, 200} { // the milliseconds between blocks
-			run := &auditRun{options: audit.Options{Genesis: g}, reach: reach}
 			needed := uint64((reach + 2*protocol.Second) / (step * protocol.Millisecond))
-			starts := run.starts(head)
+			starts := audit.Starts(g, head, reach)
 			first := slices.IndexFunc(starts, func(start uint64) bool { return start <= head-needed })
 			if first < 0 || first > 4 || head-starts[first] > 2*needed {
 				t.Errorf("%d blocks are needed, and the starts are %v", needed, starts)
 			}
-			if young := run.starts(5); !slices.Equal(young, []uint64{1}) {
+			if young := audit.Starts(g, 5, reach); !slices.Equal(young, []uint64{1}) {
 				t.Errorf("the starts before block 5 are %v", young)
 			}
 		}
@@ -266,8 +265,7 @@ func TestTimeIsCountedInBlocksOfTheShortestTick(t *testing.T) {
 	if err := g.Learn(slower); err != nil {
 		t.Fatal(err)
 	}
-	run := &auditRun{options: audit.Options{Genesis: g}}
-	if blocks := run.blocks(1500 * g.Params.Tick); blocks < 1500 {
+	if blocks := audit.MostBlocks(g, 1500*g.Params.Tick); blocks < 1500 {
 		t.Errorf("1,500 ticks of the first epoch are taken for %d blocks", blocks)
 	}
 }

@@ -21,6 +21,7 @@ type followCommand struct {
 	TLSKey      string `env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"PEM private key of that certificate."`
 	Retain      string `default:"all" env:"TIDEWATER_RETAIN" placeholder:"SIZE" help:"Delete the oldest history beyond this size, such as 2TB (default all: delete nothing)."`
 	KeepReports bool   `env:"TIDEWATER_KEEP_REPORTS" help:"Keep the operators' reports too, so that audits can read them here."`
+	Support     bool   `env:"TIDEWATER_SUPPORT" help:"Serve a page for support staff at /support/. Any visitor can start audits, so keep this follower private."`
 	LogLevel    string `default:"info" env:"TIDEWATER_LOG_LEVEL" help:"debug, info, warn or error."`
 	LogFormat   string `default:"json" env:"TIDEWATER_LOG_FORMAT" help:"json or text."`
 
@@ -49,7 +50,7 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate}, func(ctx context.Context) error {
 		return c.serve(ctx, follower.Config{
 			Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: certificate.Config(), Upstreams: c.Via, From: c.From, RetainBytes: retain, Logger: logger,
-			TrustedProxies: proxies, Bucket: place, Reports: c.KeepReports,
+			TrustedProxies: proxies, Bucket: place, Reports: c.KeepReports, Support: c.Support,
 		})
 	})
 }

@@ -69,6 +69,9 @@ type Config struct {
 	// Reports makes it keep and serve the operators' reports too, so that it can be audited. It is off since
 	// an operator hashes its traffic again for each such follower. Turn it on at archives. See journal/volumes.md.
 	Reports bool
+	// Support serves the page for support staff. It is off since any visitor can make the follower audit
+	// seconds of the feed. Turn it on where only staff can connect. See journal/support-page.md.
+	Support bool
 	// Bucket, if set, gets a copy of the history before any is deleted.
 	Bucket bucket.Place
 	Logger *slog.Logger

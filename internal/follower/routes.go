@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/follower/filter"
+	"tidewater/internal/follower/support"
 	"tidewater/protocol"
 )
 
@@ -14,5 +15,8 @@ func (f *follower) routes(inner *desk.Desk) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", inner.Handler())
 	mux.Handle("GET "+protocol.CallsPath, answer.Call((&filter.Filter{Index: f.accounts, Archive: f.archive, Desk: inner}).Answer))
+	if f.config.Support {
+		support.Route(mux, &support.Explainer{Genesis: f.config.Genesis, Archive: f.archive, Reports: f.reports})
+	}
 	return mux
 }

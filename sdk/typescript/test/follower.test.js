@@ -1,16 +1,21 @@
 // What only a follower serves.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { Client, Genesis, Key } from "../dist/index.js";
-import { HANG_MS, Localnet, Proxy } from "./support/network.js";
+import { bundle, committed } from "../support/build.js";
+import { launch } from "./support/browser.js";
+import { eventually, HANG_MS, Localnet, Proxy } from "./support/network.js";
 
 const key = Key.generate(), other = Key.generate(), MARKUP = '<img src=x onerror="document.title=1">\u202e';
-let network, genesis, trader, stream, receipts;
+let network, genesis, trader, stream, receipts, unsent;
 before(async () => {
   network = await Localnet.start();
   genesis = Genesis.parse(network.file);
   trader = await Client.connect(genesis);
   stream = trader.stream({ lifetimeMs: 25_000 });
+  unsent = await trader.sign(key, "unsent", { lifetimeMs: 1 });
   receipts = await stream.send([{ signer: other, payload: "a" }, { signer: key, payload: MARKUP }]).wait();
   receipts.push(await trader.submit(await trader.sign(key, "format 1", { lifetimeMs: 25_000 })));
 });
@@ -49,4 +54,106 @@ test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
   const idle = await Client.connect(genesis, { relays: [follower] }), waiting = idle.followAccount(key.publicKey, 99).next();
   idle.close();
   await assert.rejects(waiting, { code: "closed" });
+});
+
+test("the support page's committed script is current", async () => {
+  assert.ok(await readFile(committed, "utf8") === await bundle(), "run `npm run support`, and commit the result");
+});
+
+test("the support page's SHA-256 agrees with Node's", async () => {
+  const { sha256, bytesToHex, hexToBytes } = await import(`data:text/javascript,${encodeURIComponent(await bundle("hashes.ts"))}`);
+  for (const length of [...Array(300).keys(), 70_000]) {
+    const input = createHash("shake128", { outputLength: length }).update(String(length)).digest();
+    assert.equal(bytesToHex(sha256(hexToBytes(input.toString("hex")))), createHash("sha256").update(input).digest("hex"));
+  }
+});
+
+test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
+  const busy = Key.generate(), many = await stream.send(Array.from({ length: 70 }, () => ({ signer: busy, payload: Uint8Array.of(255) }))).wait();
+  const [first, last] = [many[0].entry.position, many[69].entry.position];
+  const [browser, follower, late] = await Promise.all([
+    launch(), network.follower(t, "--support", "--keep-reports"), network.follower(t, "--support", "--keep-reports", "--from", String(last)),
+  ]);
+  t.after(() => browser.close());
+  const page = await browser.newPage(), errors = [];
+  page.on("pageerror", (error) => errors.push(error));
+  page.setDefaultTimeout(HANG_MS);
+  const shown = () => page.locator('main[aria-busy="false"]').innerText();
+  const ask = async (fields) => {
+    for (const [name, value] of Object.entries({ other: "", ...fields })) await page.fill(`[name=${name}]`, String(value));
+    let text;
+    await eventually("the follower is in step", async () => {
+      await page.press(`[name=${Object.keys(fields)[0]}]`, "Enter");
+      return !(text = await shown()).includes("behind");
+    });
+    return text;
+  };
+  const visit = async (url) => {
+    await eventually("the follower has the feed", async () => (await fetch(`${url}/v1/positions/${last}`)).ok);
+    await page.goto(`${url}/support`);
+  };
+  await visit(follower);
+
+  await t.test("a pair has its reason, and a mark for each operator and call", async () => {
+    assert.match(await ask({ call: receipts[2].entry.id, other: 1 }), /A: ordered at position 1.*B: ordered at position 2.*B had to wait for A/s);
+    const { explanation } = await (await fetch(`${follower}/v1/explanations/${receipts[1].entry.id}/${receipts[2].entry.id}`)).json();
+    const rows = await page.locator("svg g").evaluateAll((rows) => rows.map((row) => [...row.querySelectorAll("circle")].map((mark) => mark.cx.baseVal.value)));
+    assert.deepEqual(rows.map(([a, b]) => a < b), explanation.views.map(({ first, second }) => first < second));
+    assert.ok(rows.some(([a, b]) => a < b));
+    assert.equal(await page.innerText("footer"), `Network ${genesis.network}`);
+  });
+
+  await t.test("a payload is text", async () => {
+    assert.ok((await ask({ call: 1 })).includes(MARKUP.replace("\u202e", "\\u{202e}")));
+    assert.match(await shown(), /gave it position 1/);
+    assert.equal(await page.locator("img").count(), 0);
+  });
+
+  await t.test("a call with no position, and bad input", async () => {
+    await trader.outcome(unsent.id).catch(() => undefined);
+    await eventually("the follower can tell", async () => (await fetch(`${follower}/v1/never/${unsent.id}`)).ok);
+    assert.match(await ask({ call: unsent.id }), /Never ordered.*0 of 5 operators had a report/s);
+    assert.match(await ask({ call: "7f".repeat(32) }), /Not known yet.*Is this an account/s);
+    assert.match(await ask({ call: 1, other: unsent.id }), /Only two ordered calls/);
+    assert.match(await ask({ call: 1, other: receipts[1].entry.id }), /same call/);
+    assert.match(await ask({ call: 9999 }), /no position 9999/);
+    assert.match(await ask({ call: "../status" }), /is not a position/);
+  });
+
+  await t.test("an account's calls come with the latest first", async () => {
+    assert.match(await ask({ account: busy.account }), /\\hex\{ff\}/);
+    while (await page.getByText("Search further back").isVisible()) await page.click("main button").then(shown);
+    assert.deepEqual(await page.locator("td a").allInnerTexts(), many.map((_, index) => String(last - index)));
+    await page.click(`a[href="#call=${first}"]`);
+    await page.getByText(`Ordered at position ${first}`).waitFor();
+  });
+
+  await t.test("a false answer is not shown", async () => {
+    const flip = (hex, at) => hex.slice(0, at) + (hex[at] === "0" ? "1" : "0") + hex.slice(at + 1);
+    const spoil = (vote) => (vote.signature = flip(vote.signature, 70)), zero = await (await fetch(`${follower}/v1/positions/0`)).json();
+    for (const [path, fields, lie] of [
+      [/positions/, { call: 2 }, (found) => (found.transaction = flip(found.transaction, 121))],
+      [/positions/, { call: 2 }, (found) => spoil(found.receipt.certificate.votes[0])],
+      [/positions/, { call: 1 }, (found) => Object.assign(found, zero)],
+      [/never/, { call: unsent.id }, (proof) => spoil(proof.statements[0])],
+      [/calls/, { account: key.account }, (answer) => (answer.calls = [zero])],
+    ]) {
+      await page.route(path, async (route) => {
+        const response = await route.fetch(), json = await response.json();
+        if (response.ok()) lie(json);
+        await route.fulfill({ status: response.status(), json });
+      });
+      assert.match(await ask(fields), /bad_proof/);
+      assert.equal(await page.locator("td, svg").count(), 0);
+      await page.unrouteAll();
+    }
+  });
+
+  await t.test("it says what is no longer kept", async () => {
+    await visit(late);
+    assert.match(await ask({ call: last }), /Ordered at position.*no longer kept/s);
+    assert.match(await ask({ call: 1 }), /pruned/);
+    assert.match(await ask({ account: busy.account }), new RegExp(`Found 1 in.*none before position ${last}`));
+  });
+  assert.deepEqual(errors, []);
 });

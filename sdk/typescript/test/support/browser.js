@@ -12,6 +12,13 @@ function findChromium() {
   return path;
 }
 
+export function launch() {
+  return chromium.launch({
+    executablePath: findChromium(),
+    args: ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
+  });
+}
+
 /** Bundles a module as a web project would, and opens a page that has its exports in `globalThis.app`. */
 export async function openPage(entryPoint) {
   const bundle = await build({ entryPoints: [entryPoint], bundle: true, minify: true, globalName: "app", platform: "browser", write: false });
@@ -21,10 +28,7 @@ export async function openPage(entryPoint) {
     else response.writeHead(200, { "Content-Type": "text/html" }).end('<!doctype html><script src="/app.js"></script>');
   }).unref();
   await once(server.listen(0, "127.0.0.1"), "listening");
-  const browser = await chromium.launch({
-    executablePath: findChromium(),
-    args: ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
-  });
+  const browser = await launch();
   const page = await browser.newPage(), errors = [];
   page.on("pageerror", (error) => errors.push(error));
   await page.goto(`http://127.0.0.1:${server.address().port}/`);

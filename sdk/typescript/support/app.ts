@@ -1,0 +1,127 @@
+// The page for support staff. The search is in the URL's fragment, so that staff can share a link to it.
+import { expiryOf } from "../src/bundle/header.js";
+import { messageOf } from "../src/errors.js";
+import type { Found } from "../src/found.js";
+import { sleep } from "../src/wait.js";
+import { Follower, unless } from "./follower.js";
+import { plot } from "./plot.js";
+import { callRow, callTable, details, element, utc, warning } from "./view.js";
+
+/** One step of an account's list ends once it has found this many calls, or has searched for this long. */
+const STEP_CALLS = 50, STEP_MS = 5000;
+/** A follower fetches reports every 5 s, and works on one explanation at a time. */
+const RETRY_MS = 500, RETRIES = 60;
+
+function hexOf(text: string, wanted: string): string {
+  const digits = /^(?:0x)?([0-9a-f]{64})$/.exec(text.toLowerCase())?.[1];
+  if (!digits) throw new Error(`${JSON.stringify(text.slice(0, 80))} is not ${wanted} of 64 hex digits.`);
+  return digits;
+}
+
+/** Marks the output as busy during some work, and shows why that failed. */
+async function attempt(out: Element, work: () => Promise<void>): Promise<void> {
+  out.ariaBusy = "true";
+  await work().catch((error: unknown) => { out.append(warning(messageOf(error))); });
+  out.ariaBusy = "false";
+}
+
+async function listCalls(follower: Follower, out: Element, account: string): Promise<void> {
+  const table = callTable(), reach = element("p"), more = element("button", "Search further back"), { first, size } = follower.status;
+  const caveat = "This browser verified each call below. Nothing proves that the list is complete, and calls that were never ordered are not in it.";
+  out.append(element("h2", "The account's latest calls"), element("p", caveat), table, reach, more);
+  let before = size;
+  const step = async () => {
+    more.hidden = true;
+    try {
+      for (const enough = table.rows.length + STEP_CALLS, end = Date.now() + STEP_MS; before > first && table.rows.length < enough && Date.now() < end;) {
+        const { calls, next } = await follower.calls(account, before);
+        table.append(...calls.map(callRow));
+        before = next;
+      }
+    } finally {
+      more.hidden = before <= first;
+      reach.textContent = `Found ${table.rows.length - 1} in the last ${size - before} of ${size} positions.`;
+      if (first > 0) reach.append(` This follower's disk keeps none before position ${first}.`);
+    }
+  };
+  more.onclick = () => attempt(out, step);
+  await step();
+}
+
+/** Returns an ordered call, or else the ID for which the follower has none. */
+async function lookUp(follower: Follower, text: string): Promise<Found | string> {
+  if (!/^\d{1,15}$/.test(text)) {
+    const id = hexOf(text, "a position, or an ID");
+    return await follower.find(id).catch(unless("not_found")) ?? id;
+  }
+  const found = await follower.at(Number(text)).catch(unless("not_found"));
+  if (!found) throw new Error(`The follower has no position ${text} yet.`);
+  return found;
+}
+
+/** Shows what is known of an ID with no position, and reports whether that is final. */
+async function showUnplaced(follower: Follower, out: Element, id: string): Promise<boolean> {
+  const proof = await follower.never(id).catch(unless("timeout")), expiry = expiryOf(id);
+  if (proof) {
+    const verdict = `This browser verified ${proof.statements.length} operators' statements that it has no position, and can get none.`;
+    out.append(element("h2", "Never ordered"), element("p", `${id} expired at ${utc(expiry)}. ${verdict} A mistyped ID gets this answer too.`));
+  } else {
+    out.append(element("h2", "Not known yet"), element("p", `${id} expires at ${utc(expiry)}. It may still be ordered, so ask again after that.`));
+    if (expiry > Date.now() + 2 * follower.genesis.maxExpiryMs) out.append(warning("That expiry is too far ahead for a real ID. Is this an account?"));
+  }
+  return proof !== undefined;
+}
+
+async function showReports(follower: Follower, out: Element, ids: string[]): Promise<void> {
+  out.append(element("h2", ids.length === 2 ? "Why A came first" : "When each operator saw it"));
+  let explained;
+  for (let retries = RETRIES; !explained; retries--) {
+    explained = await follower.explain(ids).catch(retries > 0 ? unless("not_held", "limit") : unless());
+    if (!explained) await sleep(RETRY_MS, follower.signal);
+  }
+  const caveat = "The follower checked this part against the operators' signed reports, and this browser did not. Each time is that operator's own word.";
+  out.append(element("p", caveat), plot(explained), element("pre", explained.text));
+}
+
+async function explain(follower: Follower, out: Element, texts: string[]): Promise<void> {
+  const answers = await Promise.all(texts.map((text) => lookUp(follower, text)));
+  const ids = answers.map((answer) => (typeof answer === "string" ? answer : answer.receipt.entry.id));
+  if (ids[0] === ids[1]) throw new Error("Those are the same call.");
+  const placed = answers.filter((answer) => typeof answer !== "string").sort((a, b) => a.receipt.entry.position - b.receipt.entry.position);
+  placed.forEach((found, index) => {
+    out.append(element("h2", `${placed.length === 2 ? `${"AB".charAt(index)}: ordered` : "Ordered"} at position ${found.receipt.entry.position}`), details(found));
+  });
+  let final = true;
+  for (const answer of answers) if (typeof answer === "string") final = await showUnplaced(follower, out, answer);
+  if (ids.length === 2 && placed.length < 2) out.append(warning("Only two ordered calls can be compared."));
+  else if (final) await showReports(follower, out, ids);
+}
+
+let searching = new AbortController();
+
+function search(): void {
+  searching.abort();
+  const { signal } = (searching = new AbortController()), query = new URLSearchParams(location.hash.slice(1)), out = element("main");
+  const field = (name: string) => query.get(name)?.trim() ?? "", calls = [field("call"), field("other")].filter(Boolean);
+  for (const input of document.querySelectorAll("input")) input.value = field(input.name);
+  document.querySelector("main")?.replaceWith(out);
+  void attempt(out, async () => {
+    if (!isSecureContext) throw new Error("Open this page by HTTPS or on localhost. Elsewhere, browsers cannot verify signatures.");
+    const follower = await Follower.open(signal);
+    document.querySelector("footer")?.replaceChildren(`Network ${follower.genesis.network}`);
+    if (!follower.status.serving) out.append(warning("This follower is behind the network, and may lack the latest calls."));
+    if (field("account")) await listCalls(follower, out, hexOf(field("account"), "an account"));
+    else if (calls.length > 0) await explain(follower, out, calls);
+  });
+}
+
+for (const form of document.forms) {
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const fields = Array.from(form.querySelectorAll("input"), ({ name, value }) => [name, value]);
+    history.pushState(null, "", `#${new URLSearchParams(fields).toString()}`);
+    search();
+  };
+}
+addEventListener("hashchange", search);
+search();
