@@ -70,7 +70,7 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	case q.patient && f != s.queue.oldest && now.Sub(q.asked) < 4*blindWait:
 		return // the horizon has not come, or the honest one would have answered
 	case sign && q.rounds == 0:
-		nodes, q.rounds = 2*s.Vouchers()-1, 1
+		nodes, q.rounds = 2*s.genesis.F()+1, 1 // relays too, since they may be operators
 	case sign && again && (passed || upset || q.rounds == 1): // a statement may be a liar's
 		q.rounds++
 	case !sign && again && (clock-expiry).Duration() > alarmAfter && (q.asked.IsZero() || upset):

@@ -216,3 +216,21 @@ func TestAHeldHorizonIsNoReasonToGiveUp(t *testing.T) {
 		}
 	}
 }
+
+// An operator that serves as a relay gives only its own statement, and the chain waits for the proof.
+func TestAChainThroughRelaysGoesOnSoonAfterABlackout(t *testing.T) {
+	v := newVenue(t, 21, near)
+	v.config.Relayed, v.config.Forward = true, true
+	v.treat(0, always)
+	v.place(1)
+	v.run(near, 0)
+	for node := range v.links {
+		v.Down(node, Broken, v.now)
+	}
+	v.run(5*time.Second, 0)
+	clear(v.watches)
+	v.connect()
+	if v.run(2*protocol.Heartbeat, 0); v.place(1) == nil {
+		t.Error("it still waits for the proof")
+	}
+}

@@ -54,7 +54,7 @@ export class Quest {
     // The answers may be on their way.
     if (now - this.#askedAt < ASK_AGAIN_MS * (nodes.shedding() ? 2 << Math.min(this.#rounds, 2) : 0.5)) return 0;
     if (passed && this.#askedAt === -Infinity && nodes.shedding()) count = faulty + 1;
-    else if (sign && this.#rounds === 0) count = 2 * faulty + 1;
+    else if (sign && this.#rounds === 0) count = 2 * nodes.genesis.faulty + 1; // Relays too, since they may be operators.
     else if (sign && again && (passed || newcomer || this.#rounds === 1)) count = links.length; // A statement may be a liar's.
     else if (!sign && again && newcomer && nodes.now() - expiry > ASK_AGAIN_MS) count = faulty + 1;
     if (count > 0) [this.#askedAt, this.#rounds] = [now, this.#rounds + (sign ? 1 : 0)];

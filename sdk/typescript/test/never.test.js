@@ -44,7 +44,7 @@ test("trap: one operator, however often it says so, and operators of two committ
 test("trap: a proof is not given up while the network stands still, nor asked for again", (t) => {
   let now = 0, time = 0;
   t.mock.method(performance, "now", () => now);
-  const nodes = { faulty: 1, shedding: () => false, links: Array(5).fill({ readyAt: 0 }), now: () => now, time: () => time }, quest = new Quest(), expiry = 2000;
+  const nodes = { genesis, faulty: 1, shedding: () => false, links: Array(5).fill({ readyAt: 0 }), now: () => now, time: () => time }, quest = new Quest(), expiry = 2000;
   const run = (ms, timeOf) => {
     const asked = [];
     for (const end = now + ms; now < end; now += 50) {
@@ -64,4 +64,9 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
 test("a bundle that was sent to operators outwaits a held horizon, unless f+1 have pruned its time", () => {
   const patience = (relayed, ...codes) => patienceForProof({ relayed, faulty: 1 }, { bundle: {}, pending: new Set([{ refusals: new Map(codes.entries()) }]) }, 10_000);
   assert.deepEqual([patience(false, "timeout", "pruned"), patience(false, "pruned", "pruned"), patience(true)], [130_000, 10_000, 10_000]);
+});
+
+test("the first round asks enough relays for a proof, since an operator gives only its own statement", () => {
+  const relays = { genesis, faulty: 0, shedding: () => false, links: Array(5).fill({ readyAt: 0 }), now: () => 2, time: () => 2 };
+  assert.equal(new Quest().nodesToAsk(relays, 1), 3);
 });
