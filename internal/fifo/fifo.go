@@ -2,8 +2,6 @@
 // frames would be copied whole each time that it grew, while votes wait.
 package fifo
 
-import "slices"
-
 const (
 	blockSize = 512
 	// spareBlocks that have been emptied are kept, so that a steady flow makes no garbage.
@@ -66,7 +64,7 @@ func (q *Queue[T]) Pop() (value T) {
 	block := q.blocks[0]
 	value, block[q.popped] = block[q.popped], value
 	if q.popped++; q.popped == len(block) {
-		q.blocks, q.popped = slices.Delete(q.blocks, 0, 1), 0
+		q.blocks[0], q.blocks, q.popped = nil, q.blocks[1:], 0
 		if len(q.spare) < spareBlocks {
 			q.spare = append(q.spare, block[:0])
 		}

@@ -22,5 +22,5 @@ func (v *Verdicts) Verdict() Verdict { return Verdict(v.state.Load()) }
 
 // Settle records a verdict, and reports whether it was the first.
 func (v *Verdicts) Settle(verdict Verdict) bool {
-	return v.state.CompareAndSwap(uint32(Unknown), uint32(verdict))
+	return v.Verdict() == Unknown && v.state.CompareAndSwap(uint32(Unknown), uint32(verdict))
 }
