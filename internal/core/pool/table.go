@@ -32,10 +32,6 @@ type table[T any] struct {
 	salt   [2]uint64 // keeps clients from aiming keys at one place; no result depends on it
 	name   func(*T) Name
 
-	// private says that there is no other reader. An atomic store waits for every store
-	// before it, so the cache misses of neighbouring values would not overlap.
-	private bool
-
 	filled [1 << shardBits]int
 	count  int
 	vacant []uint32 // places in pages
@@ -190,28 +186,12 @@ func (t *table[T]) add(value *T) *T {
 		t.addPage()
 	}
 	place, t.vacant = t.vacant[len(t.vacant)-1], t.vacant[:len(t.vacant)-1]
-	t.setValue(place, value)
-	t.setSlot(&s[i], uint64(m.tag())<<32|uint64(place))
+	storePointer(t.at(place), value)
+	store64(&s[i], uint64(m.tag())<<32|uint64(place))
 	if t.filled[m.shard()]++; 2*t.filled[m.shard()] > len(s) {
 		t.resize(m.shard(), 2*len(s))
 	}
 	return value
-}
-
-func (t *table[T]) setValue(place uint32, value *T) {
-	if t.private {
-		*(**T)(unsafe.Pointer(t.at(place))) = value
-	} else {
-		t.at(place).Store(value)
-	}
-}
-
-func (t *table[T]) setSlot(slot *atomic.Uint64, value uint64) {
-	if t.private {
-		*(*uint64)(unsafe.Pointer(slot)) = value
-	} else {
-		slot.Store(value)
-	}
 }
 
 func (t *table[T]) addPage() {
@@ -229,7 +209,7 @@ func (t *table[T]) remove(value *T) {
 	s := *t.shards[m.shard()].Load()
 	switch i, place := s.seek(m.tag()); value {
 	case t.at(place).Load():
-		t.setValue(place, nil)
+		storePointer(t.at(place), nil)
 		t.vacant = append(t.vacant, place)
 		t.empty(s, i)
 		if t.filled[m.shard()]--; 16*t.filled[m.shard()] < len(s) && len(s) > minimumSlots {
@@ -250,11 +230,11 @@ func (t *table[T]) empty(s shard, hole int) {
 	mask := len(s) - 1
 	for i := (hole + 1) & mask; s[i].Load() != 0; i = (i + 1) & mask {
 		if slot := s[i].Load(); (i-s.home(uint32(slot>>32)))&mask >= (i-hole)&mask {
-			t.setSlot(&s[hole], slot)
+			store64(&s[hole], slot)
 			hole = i
 		}
 	}
-	t.setSlot(&s[hole], 0)
+	store64(&s[hole], 0)
 }
 
 func (t *table[T]) resize(index, size int) {
@@ -262,7 +242,7 @@ func (t *table[T]) resize(index, size int) {
 	for i := range old {
 		if slot := old[i].Load(); slot != 0 {
 			at, _ := s.seek(uint32(slot >> 32))
-			t.setSlot(&s[at], slot)
+			store64(&s[at], slot)
 		}
 	}
 	t.shards[index].Store(&s)
