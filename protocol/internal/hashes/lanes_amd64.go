@@ -3,6 +3,7 @@ package hashes
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"sync"
 
 	"golang.org/x/sys/cpu"
@@ -10,6 +11,7 @@ import (
 
 const (
 	laneCount = 16
+	allLanes  = uint16(1<<laneCount - 1)
 	// With fewer than leastInputs the lanes are slower than hashing one at a time. So is an input
 	// that does not fit into laneBytes with its padding, since the other lanes may idle beside it.
 	leastInputs = 8
@@ -22,8 +24,10 @@ const (
 type lanes struct {
 	state [8][laneCount]uint32
 	bytes [laneCount][laneBytes]byte
-	lane  [laneCount]struct{ input, done, padded int } // done and padded are lengths
+	lane  [laneCount]progress
 }
+
+type progress struct{ input, done, padded int } // done and padded are lengths
 
 var spareLanes = sync.Pool{New: func() any { return new(lanes) }}
 
@@ -35,31 +39,32 @@ func sumAll(count int, input Input, output Output) {
 		sumEach(count, input, output)
 		return
 	}
-	ls, next, active := spareLanes.Get().(*lanes), 0, 0
+	// Inputs differ in length, so a branch for each lane would often be mispredicted. idle has a bit for each instead.
+	ls, next, idle := spareLanes.Get().(*lanes), 0, allLanes
 	var blocks [laneCount]*[sha256.BlockSize]byte
-	for next < count || active > 0 {
+	for next < count || idle != allLanes {
+		for ; idle != 0 && next < count; next++ {
+			at := bits.TrailingZeros16(idle)
+			b := input(ls.bytes[at][:0], next)
+			if len(b)+leastPadding > laneBytes {
+				output(next, sha256.Sum256(b))
+				continue
+			}
+			ls.lane[at], idle = progress{input: next, padded: ls.begin(at, len(b))}, idle&(idle-1)
+		}
+		var busy uint16
 		for at := range ls.lane {
 			l := &ls.lane[at]
-			for ; l.padded == 0 && next < count; next++ {
-				b := input(ls.bytes[at][:0], next)
-				if len(b)+leastPadding > laneBytes {
-					output(next, sha256.Sum256(b))
-					continue
-				}
-				l.input, l.padded = next, ls.begin(at, len(b))
-				active++
-			}
 			blocks[at] = (*[sha256.BlockSize]byte)(ls.bytes[at][l.done:])
+			more := (l.done + sha256.BlockSize - l.padded) >> 63 // all ones or none
+			l.done, busy = (l.done+sha256.BlockSize)&more, busy|uint16(more&(1<<at))
 		}
 		compress(&ls.state, &blocks, &roundConstants)
-		for at := range ls.lane {
-			l := &ls.lane[at]
-			l.done = min(l.done+sha256.BlockSize, l.padded)
-			if l.padded > 0 && l.done == l.padded {
-				output(l.input, ls.sum(at))
-				l.done, l.padded, active = 0, 0, active-1
-			}
+		for ended := ^(busy | idle); ended != 0; ended &= ended - 1 {
+			at := bits.TrailingZeros16(ended)
+			output(ls.lane[at].input, ls.sum(at))
 		}
+		idle |= ^busy
 	}
 	spareLanes.Put(ls)
 }
