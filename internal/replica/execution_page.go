@@ -42,7 +42,7 @@ func (f finals) page() archive.Page {
 	page.Locs = make([]wal.Loc, 0, len(page.Entries))
 	for _, block := range f.blocks {
 		for i, tx := range block.Txs {
-			pool.WarmAhead(block.Txs, i)
+			pool.WarmBodyAhead(block.Txs, i)
 			if !tx.IsBundle() {
 				bodies.AddTx(protocol.Tx(tx.Body))
 				page.Locs = append(page.Locs, locs[i])

@@ -134,3 +134,25 @@ func WarmAhead(txs []*Tx, at int) {
 		}
 	}
 }
+
+// WarmBodyAhead is WarmAhead for a pass that also reads the start of each body.
+func WarmBodyAhead(txs []*Tx, at int) {
+	const step = warmSpan / 4
+	if rest := txs[min(at+step, len(txs)):]; at%step == 0 {
+		near := min(step, len(rest))
+		WarmTxs(rest[near:min(2*step, len(rest))])
+		for _, tx := range rest[:near] {
+			simd.Touch(unsafe.SliceData(tx.Body))
+		}
+	}
+}
+
+// WarmUnit starts to load a body. The processor fetches the rest of a long one by itself.
+func WarmUnit(unit protocol.Unit) { simd.TouchAll(unit[:min(len(unit), 1<<10)]) }
+
+// WarmUnitAhead starts to load a body that a pass over entries will soon reach.
+func WarmUnitAhead(bodies *protocol.Bodies, at int) {
+	if at += warmSpan / 4; at < len(bodies.Txs) && !bodies.Continues(at) {
+		WarmUnit(bodies.Unit(at))
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/core/order/simd"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
@@ -57,11 +58,14 @@ func NewChains(tips int, secret uint64) *Chains {
 func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle, id *protocol.ID, pressed bool) (lot, mesh float32) {
 	header := bundle.Header()
 	after, linked := header.After()
+	key, last := c.keyOf(purse.Stream, id), c.keyOf(purse.Stream, &after)
+	simd.TouchAll(c.bucket(last))
+	simd.TouchAll(c.bucket(key))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	chain, known, gap := tip{}, false, protocol.Stamp(0)
 	if linked {
-		chain, known = c.take(c.keyOf(purse.Stream, &after))
+		chain, known = c.take(last)
 	}
 	if known {
 		gap = min(id.UnitExpiry()-after.UnitExpiry(), meanTurn)
@@ -69,7 +73,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	if !known || mix(sieve.Salt, 0, id)%uint64(meanTurn) < uint64(gap) {
 		chain.root, chain.broke = rootOf(id), false
 	}
-	part, spared, key := float32(1), !pressed, c.keyOf(purse.Stream, id)
+	part, spared := float32(1), !pressed
 	if pressed {
 		part, spared = usualOf(sieve, accountsOf(bundle))
 	} else {
@@ -83,8 +87,8 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
 	tries := key ^ 1<<62
 	if !known {
-		if last, tried := c.take(tries); tried {
-			chain.root = last.root + 1
+		if earlier, tried := c.take(tries); tried {
+			chain.root = earlier.root + 1
 		}
 	}
 	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)

@@ -3,6 +3,7 @@ package archive
 import (
 	"sort"
 
+	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
 
@@ -46,6 +47,7 @@ func (p *Page) detach() {
 	bodies := p.bodies()
 	room, copies := make([]byte, 0, bodies.Size()), protocol.Bodies{Txs: make([]protocol.Tx, 0, len(p.Txs))}
 	for i := range bodies.Txs {
+		pool.WarmUnitAhead(bodies, i)
 		unit := bodies.Unit(i)
 		if !bodies.Continues(i) {
 			room = append(room, unit...)
