@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"unsafe"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
@@ -182,26 +183,27 @@ func (h *Header) callsOf(run *pool.Run) int {
 
 // sumEntries also sets each entry's Number and fills a triage, unless that is nil, while the run is in the cache.
 func (h *Header) sumEntries(entries []Entry, triage *Triage) (hash protocol.Hash, txs, calls int) {
-	const size = 8 + 2 + len(protocol.Hash{})
-	var buffer [32 * size]byte
-	digest, b := sha256.New(), append(buffer[:0], "tidewater/entries/1"...)
-	for i, e := range entries {
-		if ahead := i + 16; ahead < len(entries) {
-			entries[ahead].Run.WarmName()
+	const size, span = 8 + 2 + len(protocol.Hash{}), 32
+	var buffer [span * size]byte
+	digest := sha256.New()
+	digest.Write(append(buffer[:0], "tidewater/entries/1"...))
+	for from := 0; from < len(entries); from += span {
+		to := min(from+span, len(entries))
+		for i := from; i < to; i++ {
+			e, b := &entries[i], (*[size]byte)(buffer[(i-from)*size:])
+			binary.BigEndian.PutUint64(b[:], uint64(e.Stamp))
+			binary.BigEndian.PutUint16(b[8:], uint16(e.Run.Len()))
+			name := e.Run.Digest // or the copy would be a call
+			*(*protocol.Hash)(b[10:]), e.Number = name, e.Run.Number()
+			txs, calls = txs+e.Run.Len(), calls+h.callsOf(e.Run)
 		}
-		if len(b)+size > len(buffer) {
-			digest.Write(b)
-			b = b[:0]
+		// The next runs arrive while these are hashed.
+		pool.WarmNames(entries[to:min(to+span, len(entries))], unsafe.Offsetof(Entry{}.Run))
+		if triage != nil {
+			triage.take(from, entries[from:to])
 		}
-		b = binary.BigEndian.AppendUint64(b, uint64(e.Stamp))
-		b = binary.BigEndian.AppendUint16(b, uint16(e.Run.Len()))
-		b = append(b, e.Run.Digest[:]...)
-		if entries[i].Number = e.Run.Number(); triage != nil {
-			triage.take(i, e)
-		}
-		txs, calls = txs+e.Run.Len(), calls+h.callsOf(e.Run)
+		digest.Write(buffer[:(to-from)*size])
 	}
-	digest.Write(b)
 	digest.Sum(hash[:0])
 	return hash, txs, calls
 }

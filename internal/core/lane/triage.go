@@ -47,24 +47,29 @@ func newTriage(entries int, open pool.Generation) *Triage {
 	return &Triage{Oldest: ^logaddr.Loc(0), Generation: noGeneration, open: open, logged: make([]byte, 0, usualBytes*entries)}
 }
 
-// take must be given each entry in turn.
-func (t *Triage) take(entry int, e Entry) {
-	if !e.Run.Sated() {
-		t.unsated = append(t.unsated, uint16(entry))
+// take must be given all the entries in turn. from is the number of the first of these.
+func (t *Triage) take(from int, entries []Entry) {
+	logged := t.logged // to store a slice is slow while the collector runs
+	for i := range entries {
+		entry, e := from+i, &entries[i]
+		if !e.Run.Sated() {
+			t.unsated = append(t.unsated, uint16(entry))
+		}
+		loc, generation, routine := e.Run.Routine()
+		if !routine || generation < t.open {
+			continue
+		}
+		t.Oldest, t.Generation = min(t.Oldest, loc), min(t.Generation, generation)
+		at := place{e.Stamp, loc}
+		if last := len(t.spans) - 1; last >= 0 && t.spans[last].to == entry {
+			s := &t.spans[last]
+			logged = at.appendAfter(logged, s.last)
+			s.last, s.to, s.end = at, entry+1, len(logged)
+		} else {
+			t.spans = append(t.spans, span{first: at, last: at, from: entry, to: entry + 1, end: len(logged)})
+		}
 	}
-	loc, generation, routine := e.Run.Routine()
-	if !routine || generation < t.open {
-		return
-	}
-	t.Oldest, t.Generation = min(t.Oldest, loc), min(t.Generation, generation)
-	at := place{e.Stamp, loc}
-	if last := len(t.spans) - 1; last >= 0 && t.spans[last].to == entry {
-		s := &t.spans[last]
-		t.logged = at.appendAfter(t.logged, s.last)
-		s.last, s.to, s.end = at, entry+1, len(t.logged)
-	} else {
-		t.spans = append(t.spans, span{first: at, last: at, from: entry, to: entry + 1, end: len(t.logged)})
-	}
+	t.logged = logged
 }
 
 // Stands reports whether the routine runs are still held, and logged at floor or above.

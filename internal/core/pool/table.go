@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"unsafe"
@@ -74,6 +75,18 @@ func (s shard) seek(tag uint32) (i int, place uint32) {
 	}
 }
 
+// placeOf returns the place in the slot that holds a tag, or zero. The newest values are the likeliest to have
+// been displaced, so a branch for each slot would often be mispredicted. It looks at the first few with none.
+func (s shard) placeOf(tag uint32) (place uint32) {
+	home, mask, tagged := s.home(tag), len(s)-1, uint64(tag)<<32
+	rest := func(step int) uint64 { return s[(home+step)&mask].Load() ^ tagged - 1 } // an empty slot never gives a place
+	if least := min(rest(0), rest(1), rest(2), rest(3)); least < math.MaxUint32 {
+		return uint32(least + 1)
+	}
+	_, place = s.seek(tag)
+	return place
+}
+
 // search is where the search for a key begins. It has no pointer, since to store one is slow while the collector runs.
 type search struct {
 	home uintptr // only to be touched
@@ -105,8 +118,7 @@ func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]*atomic.Pointer[T]) 
 	var searches [warmSpan]search
 	t.warmSlots(keys, &searches)
 	for i, s := range searches[:len(keys)] {
-		_, place := t.shards[s.shard()].Load().seek(s.tag())
-		places[i] = t.at(place)
+		places[i] = t.at(t.shards[s.shard()].Load().placeOf(s.tag()))
 	}
 	simd.TouchPointed(places[:len(keys)], 0, 0)
 	return places
@@ -123,8 +135,7 @@ func (t *table[T]) findEach(keys []Key, values []*T) {
 // place returns where the first value with a key is, or a place that holds nil.
 func (t *table[T]) place(key Key) uint32 {
 	m := t.mix(key)
-	_, place := t.shards[m.shard()].Load().seek(m.tag())
-	return place
+	return t.shards[m.shard()].Load().placeOf(m.tag())
 }
 
 func (t *table[T]) at(place uint32) *atomic.Pointer[T] {

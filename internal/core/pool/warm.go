@@ -90,8 +90,13 @@ func appendKeys(keys []Key, txs []*Tx) []Key {
 
 // WarmRuns starts to load the run that each item points to, from that offset in it.
 func WarmRuns[I any](items []I, offset uintptr) {
-	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Digest))
+	WarmNames(items, offset)
 	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Txs))
+}
+
+// WarmNames is WarmRuns for only what a link reads.
+func WarmNames[I any](items []I, offset uintptr) {
+	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Digest))
 }
 
 // WarmTxs starts to load all of each transaction, which lies in up to three cache lines.
