@@ -8,8 +8,9 @@ const (
 	// faultStep is how much memory is touched at a time: one huge page, since the kernel holds a lock meanwhile.
 	faultStep = 2 << 20
 	roomTick  = 50 * time.Millisecond
-	// A process that uses under calmShare of its cores touches up to mostAhead at once, so that a burst finds it ready.
+	// A process that uses under calmShare of its cores touches all that it wants at once, so that a burst finds it ready.
 	calmShare = 0.6
+	// It wants more than mostAhead only if its present load can use that.
 	mostAhead = 3825 << 20
 	// maxCredit keeps a long calm from saving up time that a burst would then spend.
 	maxCredit = 250 * time.Millisecond
@@ -70,9 +71,7 @@ func (r *room) earn(collected time.Duration) {
 	r.credit, r.collected = min(r.credit+(collected-r.collected)/2, maxCredit), collected
 }
 
-func (r *room) onCredit() bool {
-	return r.touched >= r.least()+r.least()/8 && (!r.calm || r.touched >= mostAhead)
-}
+func (r *room) onCredit() bool { return r.touched >= r.least()+r.least()/8 && !r.calm }
 
 // mayTouch reports whether another faultStep is wanted, and worth its time.
 func (r *room) mayTouch() bool { return r.touched < r.wanted && (!r.onCredit() || r.credit > 0) }

@@ -94,3 +94,13 @@ func TestACalmOperatorTakesABurstsRoomAhead(t *testing.T) {
 		t.Errorf("a burst finds %d MiB touched, and a goal of %d", r.touched/mib, r.goal()/mib)
 	}
 }
+
+func TestACalmOperatorUnderLoadTakesTheRoomThatItsMemoryAllows(t *testing.T) {
+	r := room{most: 6144 * mib, calm: true}
+	for r.look(1600*mib, 0); r.mayTouch(); {
+		r.touch(10 * time.Millisecond)
+	}
+	if r.look(2800*mib, 0); r.goal() != r.most {
+		t.Errorf("a burst finds a goal of %d MiB", r.goal()/mib)
+	}
+}
