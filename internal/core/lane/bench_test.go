@@ -1,11 +1,14 @@
 package lane
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/logaddr"
 	"tidewater/protocol"
 )
 
@@ -36,4 +39,36 @@ func BenchmarkReport(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkGuess is what the links pay for each entry of 20 lanes, at 360,000 runs a second. Each
+// lane lists them in its own order, and the pool is far larger than the processor's cache.
+func BenchmarkGuess(b *testing.B) {
+	const lanes, ticks, entries = 20, 120, 7200
+	w, random := newWorld(b), rand.New(rand.NewPCG(1, 2))
+	var wires [][]byte
+	runs, stamp := make([]*pool.Run, entries), start
+	for tick := range ticks {
+		slab := pool.NewSlab(entries, entries)
+		for i := range runs {
+			var id protocol.ID
+			binary.BigEndian.PutUint64(id[24:], random.Uint64())
+			runs[i] = w.pool.Adopt(slab.Draft([]pool.Item{pool.Stub(id, protocol.Signature{})}))
+			loc := logaddr.Loc(600 * runs[i].Number())
+			runs[i].SetRecord(loc, loc)
+			w.pool.Keep(runs[i])
+		}
+		for lane := 0; lane < lanes && tick >= ticks*3/4; lane++ {
+			for _, i := range random.Perm(entries) {
+				stamp += protocol.Stamp(random.ExpFloat64() * float64(20*protocol.Millisecond) / entries)
+				w.writers[1].List(runs[i], stamp)
+			}
+			wires = append(wires, w.writers[1].Seal(stamp, nothing).Pack(nil, func(int) pool.Form { return pool.Short }))
+		}
+	}
+	random.Shuffle(len(wires), reflect.Swapper(wires))
+	for i := 0; b.Loop(); i++ {
+		ReadPacked(protocol.NewReader(wires[i%len(wires)]), w.g).Guess(w.pool, nil)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entries), "ns/entry")
 }
