@@ -30,7 +30,7 @@ func defaultLimits(config Config) Limits {
 	if config.DeskCopies {
 		memory *= 4 // it shares none with its core
 	}
-	return Limits{Checkers: max(2, tune.Cores()*3/4), Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: tune.TableSize(1<<21, memory)}
+	return Limits{Checkers: max(2, tune.Cores()*3/4), Batch: 2048, SmallBatch: 256, InHand: 8192, Sightings: tune.TableSize(1<<21, memory)}
 }
 
 // socketLimits shares out the memory that the process may use.
@@ -70,7 +70,7 @@ const (
 	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
 	// They wait only for fullBatch transactions, past which a check gets little cheaper.
 	lingerRate = 20_000
-	fullBatch  = 768
+	fullBatch  = 1536
 	// No pulse is worth sending that would move the desk's time by under passedLittle.
 	passedLittle = time.Millisecond
 )
