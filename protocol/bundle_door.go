@@ -31,9 +31,13 @@ func (b Bundle) CountCalls(counts []uint16) {
 	}
 }
 
-// Fingerprint names this copy of a validated bundle, as a Ref does a Tx: it binds the signatures too. id must be the header's.
-func (b Bundle) Fingerprint(id ID) Ref {
-	return name(&tagRef, id, b[len(b)-b.Header().AccountCount()*len(Signature{}):], id[:])
+// AppendFingerprints appends a name for each copy of a bundle, as a Ref is for a Tx: it binds the signatures
+// too. ids must be those of the headers, and the name means nothing unless the bundle is valid.
+func AppendFingerprints(prints []Hash, bundles []Bundle, ids []ID) []Hash {
+	return appendSums(prints, len(bundles), func(input []byte, i int) []byte {
+		b := bundles[i]
+		return append(append(append(input, tagRef[:]...), ids[i][:]...), b[len(b)-b.Header().AccountCount()*len(Signature{}):]...)
+	})
 }
 
 // CutValidated splits the first unit off b, which a door of the same operator has validated. It hashes

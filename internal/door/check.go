@@ -40,6 +40,8 @@ type Batch struct {
 type verifier struct {
 	*protocol.TxVerifier
 	bundles protocol.BundleValidator
+	ids     []protocol.ID // of the bundles
+	prints  []protocol.Hash
 }
 
 // unchecked is the code of an item that follows a forgery. It gets no answer.
@@ -87,17 +89,21 @@ func (b *Batch) seal(kept bool) {
 
 // check names the batch's units, and gives each its code.
 func (d *Door) check(b *Batch) {
+	v := b.verifier
+	v.ids = v.ids[:0]
 	for i := range b.frames {
 		if f := &b.frames[i]; f.bundled {
-			b.bundles = append(b.bundles, f.txs[:f.size:f.size])
+			b.bundles, v.ids = append(b.bundles, f.txs[:f.size:f.size]), append(v.ids, f.id)
 		}
 	}
-	bundles, failures := b.bundles, b.verifier.bundles.Validate(d.config.Genesis, b.bundles)
+	v.prints = protocol.AppendFingerprints(v.prints[:0], b.bundles, v.ids)
+	bundles, prints, failures := b.bundles, v.prints, v.bundles.Validate(d.config.Genesis, b.bundles)
 	for i := range b.frames {
 		f := &b.frames[i]
 		if f.bundled {
-			b.nameBundle(f, bundles[0], failures[0])
-			bundles, failures = bundles[1:], failures[1:]
+			// No verdict rests on the ID, since anyone can put a true header before false calls or signatures.
+			b.name(f, deskapi.Item{Body: protocol.Unit(bundles[0]), ID: f.id, Ref: protocol.Ref(f.id)}, protocol.Ref(prints[0]), failures[0])
+			bundles, prints, failures = bundles[1:], prints[1:], failures[1:]
 			continue
 		}
 		for rest := f.txs; len(rest) > 0; {
@@ -110,12 +116,6 @@ func (d *Door) check(b *Batch) {
 	d.chargeRepeats(b)
 	d.verify(b)
 	d.sightings.noteGood(b.prints, b.codes)
-}
-
-// nameBundle lets no verdict rest on the ID, since anyone can put a true header before false calls or signatures.
-func (b *Batch) nameBundle(f *frame, bundle protocol.Bundle, failure error) {
-	id := f.id
-	b.name(f, deskapi.Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)}, bundle.Fingerprint(id), failure)
 }
 
 func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, failure error) {
