@@ -2,6 +2,8 @@
 // frames would be copied whole each time that it grew, while votes wait.
 package fifo
 
+import "slices"
+
 const (
 	blockSize = 512
 	// spareBlocks that have been emptied are kept, so that a steady flow makes no garbage.
@@ -64,7 +66,12 @@ func (q *Queue[T]) Pop() (value T) {
 	block := q.blocks[0]
 	value, block[q.popped] = block[q.popped], value
 	if q.popped++; q.popped == len(block) {
-		q.blocks[0], q.blocks, q.popped = nil, q.blocks[1:], 0
+		// A short list is moved down, which makes no garbage. A long one would take too long.
+		if q.popped = 0; len(q.blocks) <= spareBlocks {
+			q.blocks = slices.Delete(q.blocks, 0, 1)
+		} else {
+			q.blocks[0], q.blocks = nil, q.blocks[1:]
+		}
 		if len(q.spare) < spareBlocks {
 			q.spare = append(q.spare, block[:0])
 		}
