@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/core/pool"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
@@ -159,9 +158,6 @@ func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
 	var refusals []protocol.Refusal
 	dropped, forged := s.dropped.Load(), false
 	for i := start; i < start+f.count && !dropped; i++ {
-		if ahead := i + 8; ahead < len(b.items) { // the check has pushed the bodies out of the cache
-			pool.WarmUnit(b.items[ahead].Body)
-		}
 		switch code := b.codes[i]; code {
 		case 0:
 			body := b.items[i].Body

@@ -106,7 +106,7 @@ func (p *Pool) Keep(r *Run) Generation {
 	}
 	p.Hold(r)
 	gs.taking.runs = append(gs.taking.runs, r)
-	store32(&r.state, uint32(gs.newest)<<stateBits | state&(1<<stateBits-1))
+	r.state.Store(uint32(gs.newest)<<stateBits | state&(1<<stateBits-1))
 	return gs.newest
 }
 

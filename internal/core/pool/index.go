@@ -6,6 +6,7 @@ type Index struct{ runs table[Run] }
 // NewIndex returns an empty Index.
 func NewIndex() *Index {
 	x := new(Index)
+	x.runs.private = true
 	x.runs.init((*Run).Name)
 	return x
 }

@@ -53,6 +53,7 @@ type aging struct {
 // New returns an empty pool.
 func New() *Pool {
 	p := new(Pool)
+	p.txs.private = true
 	p.txs.init((*Tx).Name)
 	p.runs.init((*Run).Name)
 	p.bare.init((*Run).Name)

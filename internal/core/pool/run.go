@@ -138,7 +138,7 @@ func (r *Run) SetRecord(loc, oldest logaddr.Loc) {
 	if r.oldest = oldest; oldest == loc && loc != 0 {
 		record |= selfContained
 	}
-	store64(&r.record, record)
+	r.record.Store(record)
 }
 
 // Listed reports whether nothing in r is left for this operator's lane to list.
@@ -147,7 +147,7 @@ func (r *Run) Listed() bool { return r.state.Load()&listed != 0 }
 // SetListed sets what Listed reports.
 func (r *Run) SetListed(is bool) {
 	if is != r.Listed() {
-		store32(&r.state, r.state.Load() ^ listed)
+		r.state.Store(r.state.Load() ^ listed)
 	}
 }
 

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"unsafe"
@@ -32,6 +31,10 @@ type table[T any] struct {
 	pages  atomic.Pointer[[]*[pageSize]atomic.Pointer[T]]
 	salt   [2]uint64 // keeps clients from aiming keys at one place; no result depends on it
 	name   func(*T) Name
+
+	// private says that there is no other reader. An atomic store waits for every store
+	// before it, so the cache misses of neighbouring values would not overlap.
+	private bool
 
 	filled [1 << shardBits]int
 	count  int
@@ -75,18 +78,6 @@ func (s shard) seek(tag uint32) (i int, place uint32) {
 	}
 }
 
-// placeOf returns the place in the slot that holds a tag, or zero. The newest values are the likeliest to have
-// been displaced, so a branch for each slot would often be mispredicted. It looks at the first few with none.
-func (s shard) placeOf(tag uint32) (place uint32) {
-	home, mask, tagged := s.home(tag), len(s)-1, uint64(tag)<<32
-	rest := func(step int) uint64 { return s[(home+step)&mask].Load() ^ tagged - 1 } // an empty slot never gives a place
-	if least := min(rest(0), rest(1), rest(2), rest(3)); least < math.MaxUint32 {
-		return uint32(least + 1)
-	}
-	_, place = s.seek(tag)
-	return place
-}
-
 // search is where the search for a key begins. It has no pointer, since to store one is slow while the collector runs.
 type search struct {
 	home uintptr // only to be touched
@@ -118,7 +109,8 @@ func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]*atomic.Pointer[T]) 
 	var searches [warmSpan]search
 	t.warmSlots(keys, &searches)
 	for i, s := range searches[:len(keys)] {
-		places[i] = t.at(t.shards[s.shard()].Load().placeOf(s.tag()))
+		_, place := t.shards[s.shard()].Load().seek(s.tag())
+		places[i] = t.at(place)
 	}
 	simd.TouchPointed(places[:len(keys)], 0, 0)
 	return places
@@ -135,7 +127,8 @@ func (t *table[T]) findEach(keys []Key, values []*T) {
 // place returns where the first value with a key is, or a place that holds nil.
 func (t *table[T]) place(key Key) uint32 {
 	m := t.mix(key)
-	return t.shards[m.shard()].Load().placeOf(m.tag())
+	_, place := t.shards[m.shard()].Load().seek(m.tag())
+	return place
 }
 
 func (t *table[T]) at(place uint32) *atomic.Pointer[T] {
@@ -197,12 +190,28 @@ func (t *table[T]) add(value *T) *T {
 		t.addPage()
 	}
 	place, t.vacant = t.vacant[len(t.vacant)-1], t.vacant[:len(t.vacant)-1]
-	storePointer(t.at(place), value)
-	store64(&s[i], uint64(m.tag())<<32|uint64(place))
+	t.setValue(place, value)
+	t.setSlot(&s[i], uint64(m.tag())<<32|uint64(place))
 	if t.filled[m.shard()]++; 2*t.filled[m.shard()] > len(s) {
 		t.resize(m.shard(), 2*len(s))
 	}
 	return value
+}
+
+func (t *table[T]) setValue(place uint32, value *T) {
+	if t.private {
+		*(**T)(unsafe.Pointer(t.at(place))) = value
+	} else {
+		t.at(place).Store(value)
+	}
+}
+
+func (t *table[T]) setSlot(slot *atomic.Uint64, value uint64) {
+	if t.private {
+		*(*uint64)(unsafe.Pointer(slot)) = value
+	} else {
+		slot.Store(value)
+	}
 }
 
 func (t *table[T]) addPage() {
@@ -220,7 +229,7 @@ func (t *table[T]) remove(value *T) {
 	s := *t.shards[m.shard()].Load()
 	switch i, place := s.seek(m.tag()); value {
 	case t.at(place).Load():
-		storePointer(t.at(place), nil)
+		t.setValue(place, nil)
 		t.vacant = append(t.vacant, place)
 		t.empty(s, i)
 		if t.filled[m.shard()]--; 16*t.filled[m.shard()] < len(s) && len(s) > minimumSlots {
@@ -241,11 +250,11 @@ func (t *table[T]) empty(s shard, hole int) {
 	mask := len(s) - 1
 	for i := (hole + 1) & mask; s[i].Load() != 0; i = (i + 1) & mask {
 		if slot := s[i].Load(); (i-s.home(uint32(slot>>32)))&mask >= (i-hole)&mask {
-			store64(&s[hole], slot)
+			t.setSlot(&s[hole], slot)
 			hole = i
 		}
 	}
-	store64(&s[hole], 0)
+	t.setSlot(&s[hole], 0)
 }
 
 func (t *table[T]) resize(index, size int) {
@@ -253,7 +262,7 @@ func (t *table[T]) resize(index, size int) {
 	for i := range old {
 		if slot := old[i].Load(); slot != 0 {
 			at, _ := s.seek(uint32(slot >> 32))
-			store64(&s[at], slot)
+			t.setSlot(&s[at], slot)
 		}
 	}
 	t.shards[index].Store(&s)

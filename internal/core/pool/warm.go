@@ -152,12 +152,10 @@ func WarmBodyAhead(txs []*Tx, at int) {
 	}
 }
 
-// WarmUnit starts to load a body. The processor fetches the rest of a long one by itself.
-func WarmUnit(unit protocol.Unit) { simd.TouchAll(unit[:min(len(unit), 1<<10)]) }
-
 // WarmUnitAhead starts to load a body that a pass over entries will soon reach.
 func WarmUnitAhead(bodies *protocol.Bodies, at int) {
 	if at += warmSpan / 4; at < len(bodies.Txs) && !bodies.Continues(at) {
-		WarmUnit(bodies.Unit(at))
+		unit := bodies.Unit(at)
+		simd.TouchAll(unit[:min(len(unit), 1<<10)]) // the processor fetches the rest of a long one by itself
 	}
 }
