@@ -42,3 +42,23 @@ func TestBundlesGetTheSameVerdictsTogetherAsAlone(t *testing.T) {
 		t.Error("no bundle had a wrong root")
 	}
 }
+
+func TestAFingerprintBindsEverySignatureWhateverItsBatch(t *testing.T) {
+	good := sampleBundle(sampleGenesis(5), 20, 20, 1)
+	bundles := []Bundle{good}
+	for account := range 20 {
+		forged := slices.Clone(good)
+		forged[len(forged)-1-account*len(Signature{})] ^= 1
+		bundles = append(bundles, forged)
+	}
+	ids := slices.Repeat([]ID{good.Header().ID()}, len(bundles))
+	prints := AppendFingerprints(nil, bundles, ids)
+	for i, together := range prints {
+		if alone := AppendFingerprints(nil, bundles[i:i+1], ids)[0]; alone != together || slices.Index(prints, together) != i {
+			t.Errorf("copy %d has the fingerprint %s, and %s alone", i, together, alone)
+		}
+	}
+	if AppendFingerprints(nil, bundles[:1], []ID{{}})[0] == prints[0] {
+		t.Error("it does not bind the ID")
+	}
+}
