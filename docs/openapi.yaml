@@ -168,7 +168,7 @@ paths:
       description: |
         Each call is proven. NOTHING PROVES THAT NONE IS MISSING. An operator answers not_found.
         A page ends after 64 calls, about 512 KiB or 100 ms of searching, so it may be empty though more calls exist. Go on at `next`.
-        The follower has an index of the last 67 million positions since it started, in 256 MiB of memory. It searches its disk for earlier ones, but not its bucket.
+        The follower has an index of the last 50 million positions since it started, in 250 MB of memory. It searches its disk for earlier ones, but not its bucket.
         A follower that lags answers behind in place of an empty last page. It keeps at most 16,384 HTTP connections.
       parameters:
         - {name: account, in: query, required: true, schema: {$ref: "#/components/schemas/Bytes32"}}

@@ -44,12 +44,9 @@ func (d *Desk) HalfIdle() bool { return d.crowding.halfIdle.Load() }
 // Crowded reports whether work that can wait would take processors from traders.
 func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }
 
-// Permit waits for leave to read the archive, in turn with lookups or else with replays of the feed.
-func (d *Desk) Permit(ctx context.Context, address uint32, replay bool) (end func(), _ error) {
-	if replay {
-		return d.replays.hold(ctx, address)
-	}
-	return d.readers.hold(ctx, address)
+// Permits returns a function that waits for leave to do a new kind of reading, which so many callers may do at once.
+func (d *Desk) Permits(slots int) func(ctx context.Context, address uint32) (end func(), _ error) {
+	return newSparePermits(slots, &d.crowding).hold
 }
 
 // permits shares out one kind of reading. Addresses take turns, and so do the

@@ -11,31 +11,39 @@ import (
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
 const (
-	// IndexSize positions take 256 MiB. Earlier ones are searched on disk.
-	IndexSize = 1 << 26
+	// IndexSize positions take 250 MB. Earlier ones are searched on disk.
+	IndexSize = 50_000_000
 	// searchTime is how long one answer searches. It always finishes one stretch, or proves one call.
 	searchTime = 100 * time.Millisecond
 	// An answer ends once its JSON may have pageBytes. Clients take twice that.
 	pageBytes = 512 << 10
-	// A search of over livePositions takes turns with replays, so that it holds up no reader that is current.
-	livePositions = 1 << 20
 )
 
 // Desk is what a Filter needs of a desk.Desk.
 type Desk interface {
 	Unready() string
-	Permit(ctx context.Context, address uint32, replay bool) (end func(), _ error)
+	Permits(slots int) permits
 }
+
+type permits = func(ctx context.Context, address uint32) (end func(), _ error)
 
 // Filter answers GET /v1/calls. The door's limit on callers bounds how many wait.
 type Filter struct {
-	Index   *Index
-	Archive *archive.Archive
-	Desk    Desk
+	index   *Index
+	archive *archive.Archive
+	desk    Desk
+	// Searches of the disk have their own permits, so that they hold up no reader that is current.
+	ofIndex, ofDisk permits
+}
+
+// New returns a Filter. Its owner adds each page to the archive, and then to the index.
+func New(index *Index, feed *archive.Archive, desk Desk) *Filter {
+	return &Filter{index, feed, desk, desk.Permits(tune.Cores()), desk.Permits(max(tune.Cores()/4, 1))}
 }
 
 // query asks for the calls from a position on, or else for those before it with the latest first.
@@ -66,19 +74,23 @@ func (f *Filter) Answer(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	unready := f.Desk.Unready()
+	unready := f.desk.Unready()
 	if q.wait && !q.backward && unready == "" {
 		ctx, cancel := context.WithTimeout(r.Context(), protocol.AccountWait)
 		defer cancel()
-		q.position = f.Index.await(ctx, f.Index.tagOf(q.account), q.position)
+		q.position = f.index.await(ctx, f.index.tagOf(q.account), q.position)
 	}
-	indexed := f.Index.coverage()
+	indexed := f.index.coverage()
 	s := search{Filter: f, query: q, left: archive.Range{From: q.position, To: indexed.To}, calls: []protocol.Found{}}
 	if q.backward {
 		s.left = archive.Range{To: min(q.position, indexed.To)}
 	}
 	if whole := s.left; !s.done() {
-		end, err := f.Desk.Permit(r.Context(), deskapi.AddressOf(r), whole.From < indexed.From || whole.To-whole.From > livePositions)
+		permit := f.ofIndex
+		if whole.From < indexed.From {
+			permit = f.ofDisk
+		}
+		end, err := permit(r.Context(), deskapi.AddressOf(r))
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +138,7 @@ func (s *search) nextPart() archive.Range {
 		return archive.Range{From: s.left.From, To: min(s.left.To, (s.left.From/stretchSize+1)*stretchSize)}
 	}
 	part := archive.Range{From: (s.left.To - 1) / stretchSize * stretchSize, To: s.left.To}
-	if holes := s.Archive.Holes(part); len(holes) > 0 && holes[len(holes)-1].To < part.To {
+	if holes := s.archive.Holes(part); len(holes) > 0 && holes[len(holes)-1].To < part.To {
 		part.From = holes[len(holes)-1].To // give all that is held before failing
 	}
 	return part
@@ -160,9 +172,9 @@ func (s *search) run(deadline time.Time) error {
 
 // candidates returns the positions of part that may be the account's.
 func (s *search) candidates(part archive.Range) ([]uint64, error) {
-	positions, indexed := s.Index.match(s.Index.tagOf(s.account), part)
+	positions, indexed := s.index.match(s.index.tagOf(s.account), part)
 	for !indexed && part.From < part.To {
-		page, err := s.Archive.Read(part, archive.FeedBytes, true)
+		page, err := s.archive.Read(part, archive.FeedBytes, true)
 		if err != nil {
 			return nil, err
 		}
@@ -179,7 +191,7 @@ func (s *search) candidates(part archive.Range) ([]uint64, error) {
 // prove adds the call at a position, if it is the account's.
 func (s *search) prove(position uint64) error {
 	const voteBytes, otherBytes = 170, 8 << 10 // as JSON, at most
-	page, err := s.Archive.At(position)
+	page, err := s.archive.At(position)
 	if err != nil {
 		return err
 	}

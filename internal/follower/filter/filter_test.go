@@ -20,8 +20,11 @@ var ours, theirs = protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]b
 // idleDesk is the reason why it is not ready, if any.
 type idleDesk string
 
-func (d idleDesk) Unready() string                                    { return string(d) }
-func (idleDesk) Permit(context.Context, uint32, bool) (func(), error) { return func() {}, nil }
+func (d idleDesk) Unready() string { return string(d) }
+
+func (idleDesk) Permits(int) permits {
+	return func(context.Context, uint32) (func(), error) { return func() {}, nil }
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -46,8 +49,8 @@ func feed(t testing.TB, bundles int) (network *doortest.Sequencer, positions []u
 }
 
 func (f *Filter) indexAll() {
-	for next := f.Index.coverage().To; next < f.Archive.Size(); next = f.Index.coverage().To {
-		f.Index.Add(must(f.Archive.Feed(next)))
+	for next := f.index.coverage().To; next < f.archive.Size(); next = f.index.coverage().To {
+		f.index.Add(must(f.archive.Feed(next)))
 	}
 }
 
@@ -61,12 +64,12 @@ func TestEveryCallIsFoundBothWaysWhateverIsIndexed(t *testing.T) {
 	const size = 10_000
 	network, want := feed(t, size/1000)
 	for name, index := range map[string]*Index{"all": NewIndex(0, IndexSize), "the latest": NewIndex(0, stretchSize), "since a restart": NewIndex(5001, IndexSize), "nothing": NewIndex(size, IndexSize)} {
-		f := &Filter{index, network.Archive, idleDesk("")}
+		f := New(index, network.Archive, idleDesk(""))
 		if f.indexAll(); uint64(len(index.stretches)) > index.maxStretches {
 			t.Errorf("%s: it keeps %d stretches", name, len(index.stretches))
 		}
 		if first := index.stretches[0]; first != nil {
-			first[1] = index.tagOf(ours.Public()) // another account with the same tag
+			first.set(1, index.tagOf(ours.Public())) // another account with the same tag
 		}
 		read := func(way string, next, end uint64) (got []uint64) {
 			for next != end {
@@ -118,7 +121,7 @@ func TestAReaderWaitsOnlyForItsOwnAccount(t *testing.T) {
 }
 
 func TestAFollowerThatIsBehindDoesNotPassForAnIdleAccount(t *testing.T) {
-	f := &Filter{Index: NewIndex(5, IndexSize), Desk: idleDesk("cut off")}
+	f := New(NewIndex(5, IndexSize), nil, idleDesk("cut off"))
 	if page, err := f.ask("from", 5); protocol.CodeOf(err) != protocol.CodeBehind {
 		t.Fatalf("got %v, %v", page, err)
 	}
@@ -126,7 +129,7 @@ func TestAFollowerThatIsBehindDoesNotPassForAnIdleAccount(t *testing.T) {
 
 func FuzzQuery(f *testing.F) {
 	network, _ := feed(f, 1)
-	filter := &Filter{NewIndex(500, IndexSize), network.Archive, idleDesk("so that nothing waits")}
+	filter := New(NewIndex(500, IndexSize), network.Archive, idleDesk("so that nothing waits"))
 	filter.indexAll()
 	for _, rest := range []string{"", "0", "&from=990&wait=false", "&from=18446744073709551615", "&before=18446744073709551615", "&before=0", "&from=1&before=2", "&from=-1"} {
 		f.Add("account=" + ours.Public().String() + rest)
@@ -141,7 +144,7 @@ func FuzzQuery(f *testing.F) {
 
 func FuzzAccountPage(f *testing.F) {
 	network, positions := feed(f, 1)
-	page := must((&Filter{NewIndex(1000, IndexSize), network.Archive, idleDesk("")}).ask("from", 990))
+	page := must(New(NewIndex(1000, IndexSize), network.Archive, idleDesk("")).ask("from", 990))
 	own, stranger := page.Calls[0], *must(must(network.Archive.At(991)).Found(0))
 	for _, calls := range [][]protocol.Found{{own}, {own, own}, {stranger}, {{}}, {{Call: own.Call, Receipt: stranger.Receipt}}} {
 		f.Add(must(json.Marshal(protocol.AccountPage{Calls: calls, Next: 1000})))

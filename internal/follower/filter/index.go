@@ -15,6 +15,20 @@ const stretchSize = 4096
 // A tag is a secret hash of an account. Two accounts may share one.
 type tag uint32
 
+type stretch struct {
+	tags [stretchSize]tag
+	// present has a bit for each tag, so that a search passes over most stretches. Otherwise
+	// late readers cost so much more that they never catch up.
+	present [stretchSize]byte
+}
+
+func (s *stretch) set(position uint64, t tag) {
+	s.tags[position%stretchSize] = t
+	s.present[t/8%stretchSize] |= 1 << (t % 8)
+}
+
+func (s *stretch) mayHave(t tag) bool { return s.present[t/8%stretchSize]&(1<<(t%8)) != 0 }
+
 // Index has the tag of each of the latest positions, in memory, and wakes those who wait for one.
 type Index struct {
 	seed         maphash.Seed
@@ -22,7 +36,7 @@ type Index struct {
 
 	mu        sync.Mutex
 	covered   archive.Range
-	stretches map[uint64]*[stretchSize]tag // a tag never changes once it is covered
+	stretches map[uint64]*stretch // a tag never changes once it is covered
 	alarms    map[tag]*alarm
 }
 
@@ -33,10 +47,10 @@ type alarm struct {
 	readers  int
 }
 
-// NewIndex returns an index that begins at from, and keeps about size positions, at 4 bytes each.
+// NewIndex returns an index that begins at from, and keeps about size positions, at 5 bytes each.
 func NewIndex(from, size uint64) *Index {
 	return &Index{seed: maphash.MakeSeed(), maxStretches: max(size/stretchSize, 1), covered: archive.Range{From: from, To: from},
-		stretches: map[uint64]*[stretchSize]tag{}, alarms: map[tag]*alarm{}}
+		stretches: map[uint64]*stretch{}, alarms: map[tag]*alarm{}}
 }
 
 func (x *Index) tagOf(account protocol.PublicKey) tag {
@@ -53,7 +67,7 @@ func (x *Index) Add(page *protocol.Proven) {
 	defer x.mu.Unlock()
 	for _, t := range tags {
 		position := x.covered.To
-		x.open(position / stretchSize)[position%stretchSize] = t
+		x.open(position/stretchSize).set(position, t)
 		x.covered.To++
 		if a := x.alarms[t]; a != nil {
 			a.position = position
@@ -64,17 +78,15 @@ func (x *Index) Add(page *protocol.Proven) {
 }
 
 // open returns the last stretch. A new one takes the place of the oldest.
-func (x *Index) open(number uint64) *[stretchSize]tag {
-	stretch := x.stretches[number]
-	if stretch == nil {
+func (x *Index) open(number uint64) *stretch {
+	if x.stretches[number] == nil {
 		if uint64(len(x.stretches)) == x.maxStretches {
 			delete(x.stretches, number-x.maxStretches)
 			x.covered.From = (number - x.maxStretches + 1) * stretchSize
 		}
-		stretch = new([stretchSize]tag)
-		x.stretches[number] = stretch
+		x.stretches[number] = new(stretch)
 	}
-	return stretch
+	return x.stretches[number]
 }
 
 func (x *Index) coverage() archive.Range {
@@ -86,12 +98,13 @@ func (x *Index) coverage() archive.Range {
 // match returns the positions with a tag in part of one stretch, if the index covers that part.
 func (x *Index) match(wanted tag, part archive.Range) (positions []uint64, covered bool) {
 	x.mu.Lock()
-	stretch, covered := x.stretches[part.From/stretchSize], x.covered.From <= part.From && part.To <= x.covered.To
+	s, covered := x.stretches[part.From/stretchSize], x.covered.From <= part.From && part.To <= x.covered.To
+	possible := covered && s.mayHave(wanted)
 	x.mu.Unlock()
-	if !covered {
-		return nil, false
+	if !possible {
+		return nil, covered
 	}
-	for i, t := range stretch[part.From%stretchSize:][:part.To-part.From] {
+	for i, t := range s.tags[part.From%stretchSize:][:part.To-part.From] {
 		if t == wanted {
 			positions = append(positions, part.From+uint64(i))
 		}
