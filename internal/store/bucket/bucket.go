@@ -81,11 +81,11 @@ type Bucket struct {
 	forgone    cover
 	spare      []volume // The confirmed volumes of which retention has deleted nothing.
 	caughtUpAt time.Time
-	entrusted  entrusted // Only Confirm changes it, and so reads it without the lock.
-	unfilled   cover     // The holes for which the last refill found nothing more.
+	entrusted  entrusted
+	unfilled   cover // The holes for which the last refill found nothing more.
 
-	unsaved   bool              // The file lacks some of entrusted. It belongs to Confirm.
-	patrolled [len(axes)]uint64 // Where Patrol goes on.
+	unsaved             atomic.Bool       // The file lacks some of entrusted.
+	patrolled, recalled [len(axes)]uint64 // Where Patrol goes on.
 
 	sent, failures, falsehoods atomic.Uint64
 	complaints                 rate.Sometimes

@@ -327,3 +327,19 @@ func TestARefillIsHopedForUntilThePlaceHasBeenTried(t *testing.T) {
 		t.Errorf("its hopes were %v", hopes)
 	}
 }
+
+func TestAKillBeforeTheRecordIsSavedHidesNoLaterLoss(t *testing.T) {
+	n := newNode(t)
+	n.order(3 * retain)
+	n.disk.SetCapacity(n.disk.Used())
+	n.start(retain) // That prunes, with no room for the record.
+	n.start(retain)
+	n.check(errors.Join(n.Patrol(t.Context()), n.prune()))
+	n.place.Store(n.place.Names()[0], nil)
+	n.start(retain)
+	n.check(n.Patrol(t.Context()))
+	noticed := n.Status().Falsehoods
+	if _, err := n.Read(t.Context(), archive.Range{To: 1}, 1, false); noticed == 0 || protocol.CodeOf(err) != protocol.CodeNotHeld {
+		t.Errorf("it noticed %d losses, and says %v", noticed, err)
+	}
+}

@@ -103,9 +103,8 @@ func (b *Bucket) confirm(ctx context.Context, hurry bool) (more bool, err error)
 	b.confirmed, b.spare = b.confirmed.with(v), append(b.spare, v)
 	if err == nil {
 		for _, by := range axes {
-			b.entrusted[by.name] = b.entrusted[by.name].With(by.of(v))
+			b.entrust(by, by.of(v))
 		}
-		b.unsaved = true
 	}
 	return true, nil
 }
