@@ -74,7 +74,7 @@ type Reports struct {
 	due      uint64  // Where the window begins. It only rises.
 	damaged  []span  // Holes that were held. They are mended though they be older than the window.
 	forgone  []span  // Holes that peers have pruned.
-	lost     bool    // held has shrunk, or floor risen, since the index was saved.
+	lost     bool    // held has shrunk, floor risen or a backfill ended since the index was saved.
 	starts   []place
 	bundles  []place           // Sorted and disjoint.
 	sparse   map[place]set.Set // The sparse bundles, each with the peers that have answered for it.
@@ -97,6 +97,7 @@ func OpenReports(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLos
 		return nil, fmt.Errorf("read the index of reports: %w", err)
 	}
 	r.loadVolumes(settled)
+	r.damaged = r.mending()
 	if r.surveyed = log.First(); len(r.starts) > 0 {
 		last := r.starts[len(r.starts)-1]
 		r.surveyed, r.weighed = max(r.surveyed, last.loc), last.end

@@ -134,6 +134,9 @@ func (r *Reports) sealIfWhole() error {
 	if len(r.missing()) > 0 || r.undurable() == 0 {
 		return nil
 	}
+	r.mu.Lock()
+	r.lost = true
+	r.mu.Unlock()
 	return r.feed.Seal()
 }
 

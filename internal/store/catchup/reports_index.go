@@ -3,6 +3,7 @@ package catchup
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"tidewater/internal/store/wal"
@@ -14,6 +15,9 @@ const (
 	indexVersion = 2
 	// sparseFlag is in the byte before a place, which earlier releases left 0 and ignore.
 	sparseFlag = 1
+	// expectedMark stands for both blocks of a place that is none. Its addresses are instead a range of blocks that volumes have,
+	// or that are being mended. 5c5849b drops it as a bundle that is not held.
+	expectedMark = math.MaxUint64
 	// indexEvery bounds the log that is surveyed again after a restart, in multiples of startEvery.
 	indexEvery = 8
 	// maxIndexItems is more than a record has room for.
@@ -46,6 +50,9 @@ func (r *Reports) save() {
 		}
 		b = appendFields(b, flags, p.From, p.To, uint64(p.loc), uint64(p.end), uint64(p.bytes))
 	}
+	for _, s := range Union(slices.Concat(r.apart, r.mending())) {
+		b = appendFields(b, 0, expectedMark, expectedMark, s.From, s.To, 0)
+	}
 	*x, r.lost = reportsIndex{last: r.log.Append(wal.KindReportsIndex, b), covered: r.surveyed, spoilt: x.spoilt}, false
 	r.log.SetMark(wal.OwnerReports, x.last)
 }
@@ -55,7 +62,7 @@ func (r *Reports) save() {
 func (r *Reports) load(settled map[wal.Loc]bool) error {
 	var places [][]place
 	var top, floor uint64
-	var held []span
+	var held, expected []span
 	newest := r.log.Mark(wal.OwnerReports)
 	for loc := newest; loc >= r.log.First(); {
 		record, err := r.log.Read(loc)
@@ -78,7 +85,12 @@ func (r *Reports) load(settled map[wal.Loc]bool) error {
 		var added []place
 		for in.Len() > 0 && in.Err() == nil {
 			sparse := in.Uint8()&sparseFlag != 0
-			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64()), 0, sparse})
+			p := place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64()), 0, sparse}
+			if p.From != expectedMark {
+				added = append(added, p)
+			} else if loc == newest {
+				expected = append(expected, span{From: uint64(p.loc), To: uint64(p.end)})
+			}
 		}
 		if err := in.Finish(); err != nil {
 			return errors.Join(wal.ErrDamaged, err)
@@ -89,6 +101,7 @@ func (r *Reports) load(settled map[wal.Loc]bool) error {
 		places, loc = append(places, added), previous
 	}
 	r.top, r.floor, r.held, r.index = top, max(floor, 1), held, reportsIndex{last: newest}
+	r.damaged = Union(expected) // Whatever the volumes prove to have is mended already.
 	slices.Reverse(places)
 	for _, p := range slices.Concat(places...) {
 		switch {

@@ -445,25 +445,42 @@ func TestAFloorOfReportsAloneThatAnEarlierReleaseFetchedPastExcusesNoUpload(t *t
 // They may be waiting for an upload, and the bucket would have a gap.
 func TestDamagedReportsOlderThanTheWindowAreFetchedAgain(t *testing.T) {
 	g, blocks := certifiedChain(t, 60, 100)
-	peer, h := newHolder(t, g, 0, blocks), newHolder(t, g, 0, blocks[59:])
-	for missing := h.missing(); len(missing) > 0; missing = h.missing() {
-		copyReports(t, peer.Reports, h.Reports, lastPart(missing[0], 6))
-	}
-	h.reopen(leastRetain)
-	h.survey()
-	rotten := h.bundles[1]
-	for _, v := range h.log.Volumes() {
-		if v.From < rotten.loc && rotten.loc < v.To {
-			h.disk.(*disk.Memory).Corrupt(fmt.Sprintf("log/%016x.volume", uint64(v.From)), int64(rotten.loc-v.From))
-		}
-	}
-	h.Damaged(rotten.loc, rotten.loc+1)
-	check(t, h.Recheck())
-	if err := h.Lacks(rotten.From, rotten.From); h.wantedFrom() < rotten.To || !slices.Equal(h.missing(), []span{rotten.span}) || protocol.CodeOf(err) != protocol.CodeNotHeld {
-		t.Fatalf("with a window from %d it wants %v, and says %v", h.wantedFrom(), h.missing(), err)
-	}
-	copyReports(t, peer.Reports, h.Reports, rotten.span)
-	if h.holds(blocks); len(h.missing()) > 0 {
-		t.Errorf("it still wants %v", h.missing())
+	for name, damage := range map[string]func(h *holder, file string, volume wal.Span, at wal.Loc){
+		"a record rots": func(h *holder, file string, volume wal.Span, at wal.Loc) {
+			h.disk.(*disk.Memory).Corrupt(file, int64(at-volume.From))
+			h.Damaged(at, at+1)
+			check(h, h.Recheck())
+		},
+		"no start can open the volume": func(h *holder, file string, volume wal.Span, _ wal.Loc) {
+			h.disk.(*disk.Memory).Corrupt(file, int64(volume.To-volume.From-2))
+			for range 2 {
+				h.save()
+				h.survey()
+				h.reopen(leastRetain)
+				h.survey()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peer, h := newHolder(t, g, 0, blocks), newHolder(t, g, 0, blocks[59:])
+			for missing := h.missing(); len(missing) > 0; missing = h.missing() {
+				copyReports(t, peer.Reports, h.Reports, lastPart(missing[0], 6))
+			}
+			h.reopen(leastRetain)
+			h.survey()
+			rotten := h.bundles[1]
+			for _, v := range h.log.Volumes() {
+				if v.From < rotten.loc && rotten.loc < v.To {
+					damage(h, fmt.Sprintf("log/%016x.volume", uint64(v.From)), v, rotten.loc)
+				}
+			}
+			if err := h.Lacks(rotten.From, rotten.From); h.wantedFrom() < rotten.To || !slices.Equal(h.missing(), []span{rotten.span}) || protocol.CodeOf(err) != protocol.CodeNotHeld {
+				t.Fatalf("with a window from %d it wants %v, and says %v", h.wantedFrom(), h.missing(), err)
+			}
+			copyReports(t, peer.Reports, h.Reports, rotten.span)
+			if h.holds(blocks); len(h.missing()) > 0 {
+				t.Errorf("it still wants %v", h.missing())
+			}
+		})
 	}
 }
