@@ -117,8 +117,8 @@ type Archive struct {
 	reports     Reports
 	announced   bool // The log has said what room pruning will take.
 	reserve     reserve
-	lacking     int64   // The free space for want of which retention last stopped, or 0.
-	hollowed    wal.Loc // The files below it may have holes, so they go whatever the size.
+	lacking     int64        // The free space for want of which retention last stopped, or 0.
+	hollowed    wal.Hollowed // Those files go whatever the size.
 
 	// drafting orders the writers of the draft, and is held while they wait for the disk.
 	drafting sync.Mutex

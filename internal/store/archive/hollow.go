@@ -18,7 +18,7 @@ const hollowFiles = 4
 // step frees.
 //
 // It destroys only what deleting those files would. Use it only at a start,
-// because any reader of those files, even after a restart, finds damage.
+// because any reader of those files finds damage.
 type hollower struct {
 	*Archive
 	copied   wal.Loc    // No window needs the log below it.
@@ -94,8 +94,26 @@ func (h *hollower) doomed(files int) wal.Loc {
 		window, floor, err := h.split(cut)
 		claim := h.reports.Claim(h.options.RetainBytes, cut)
 		return err != nil || claim.Growing || int64(cut-ends[0])-h.copyBytes(window, claim) > h.excess() || floor > min(position, uploaded) ||
-			max(min(h.reports.Reach(cut, 0), h.reports.Spared(h.options.RetainBytes)), h.reports.Reach(0, floor)) > height
+			h.reportsTaken(cut, floor) > height
 	})]
+}
+
+// reportsTaken returns the height after the last block that goes with the log below an address, and the feed below a position.
+func (h *hollower) reportsTaken(cut wal.Loc, position uint64) uint64 {
+	return max(min(h.reports.Reach(cut, 0), h.reports.Spared(h.options.RetainBytes)), h.reports.Reach(0, position))
+}
+
+// recallHollowing reports whether the last start has left files with holes for this one to delete.
+// If the setting has risen they stay, and their holes are mended as damage.
+func (a *Archive) recallHollowing() (bool, error) {
+	hollowed := a.log.Hollowed()
+	if hollowed.Below <= a.log.First() {
+		return false, nil
+	} else if a.excess() <= 0 {
+		return false, a.log.RecordHollowed(wal.Hollowed{})
+	}
+	a.hollowed, a.cut = hollowed, max(a.cut, hollowed.Below)
+	return true, nil
 }
 
 // split sorts the positions that need the log below an address. It returns those that are spared, and the end of the others.
@@ -127,15 +145,19 @@ func (h *hollower) hollow(cut wal.Loc) error {
 		}
 	}
 	floor := h.Floor()
-	floor.Position, h.hollowed = max(floor.Position, position), max(h.hollowed, cut)
+	floor.Position = max(floor.Position, position)
+	h.hollowed = wal.Hollowed{Below: max(h.hollowed.Below, cut), Height: max(h.hollowed.Height, h.reportsTaken(cut, position))}
 	return h.log.RecordFloor(floor, func() error {
+		if err := h.log.RecordHollowed(h.hollowed); err != nil {
+			return err
+		}
 		h.writing.Lock()
 		h.cut = max(h.cut, cut)
 		h.writing.Unlock()
 		h.mu.Lock()
 		h.raise(floor)
 		h.mu.Unlock()
-		return h.log.Hollow(cut, keep)
+		return cmp.Or(h.log.Hollow(cut, keep), h.log.RecordHollowed(h.hollowed)) // again, in case that took space
 	})
 }
 

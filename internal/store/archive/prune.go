@@ -85,7 +85,7 @@ func (a *Archive) retain(starting bool) (more bool, err error) {
 	full := false
 	if a.excess() > 0 {
 		free, err := a.log.Free()
-		full = err == nil && free < fullBytes
+		full = err == nil && (free < fullBytes || starting && free <= maxUnreserved)
 	} else if starting {
 		return false, nil
 	}
@@ -123,8 +123,10 @@ func (a *Archive) pruneOne() (deleted bool, written int64, err error) {
 	file, free, keep := a.firstFile()
 	fits := func(file wal.Span) bool { return int64(file.To-file.From) <= a.excess() }
 	var oldest *victim
-	if file.To > a.hollowed {
+	if file.To > a.hollowed.Below {
 		oldest, free = a.oldestVolume(), free && fits(file)
+	} else { // Their upload was confirmed before they were hollowed, perhaps by an earlier start.
+		keep.Height = max(keep.Height, a.hollowed.Height)
 	}
 	if !free && (oldest == nil || !fits(oldest.file)) {
 		return false, 0, nil
@@ -345,9 +347,13 @@ func (a *Archive) recallPruning() error {
 	}
 	a.dropTables()
 	a.weigh()
+	hollowed, err := a.recallHollowing()
+	if err != nil {
+		return err
+	}
 	// The position just below a floor went with its file. If it is here, 5c5849b has fetched
 	// it again, which lowers no floor, or a crash has spared the file.
-	if back, held := a.held.merged.find(floor.Position - 1); held {
+	if back, held := a.held.merged.find(floor.Position - 1); held && !hollowed {
 		floor, a.first = wal.Floor{Position: back.From}, min(a.first, back.From)
 	}
 	a.leaveOut(Range{To: floor.Position})

@@ -74,7 +74,7 @@ func (a *Archive) makeRoom() error {
 		if !more {
 			return err
 		}
-		if free, err := a.log.Free(); (err != nil || free > maxUnreserved) && a.hollowed <= a.log.First() {
+		if free, err := a.log.Free(); (err != nil || free > maxUnreserved) && a.hollowed.Below <= a.log.First() {
 			return nil
 		}
 	}

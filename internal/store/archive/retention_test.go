@@ -335,3 +335,38 @@ func TestABusyLogThatIsInOrderNeedsNoReserve(t *testing.T) {
 		t.Errorf("its reserve is %+v", r.reserve)
 	}
 }
+
+// It would take the holes for damage, and fill the disk with new copies. Nor can it upload that history again.
+func TestAStartDeletesTheFilesThatTheLastOneHollowed(t *testing.T) {
+	r := fillDisk(t, false)
+	fsys, due := r.dropReserve(), r.due
+	if more, err := (&hollower{Archive: r.Archive}).step(); !more || r.log.Pruned() {
+		t.Fatalf("it has not stopped half way: %v", err)
+	}
+	hollowed, floor := r.hollowed.Below, r.Floor().Position
+	fsys.Crash()
+	r.options.Keep = func() (position, height uint64) { return r.First(), 0 } // as if no upload were confirmed
+	check(t, r.start(r.options))
+	_, err := r.At(floor - 1)
+	expectCode(t, err, protocol.CodePruned)
+	if check(t, r.MakeRoom()); r.log.First() < hollowed || r.damages > 0 {
+		t.Errorf("it has the log from %d, holes up to %d, and %d damages", r.log.First(), hollowed, r.damages)
+	}
+	r.expectFeed(due, r.total())
+}
+
+// slowSurvey ends only for one who waits.
+type slowSurvey struct{ noReports }
+
+func (slowSurvey) Surveyed(_, wait bool) (bool, error) { return wait, nil }
+
+// Only a start can punch holes, so it must not leave pruning for later.
+func TestAStartWithLittleRoomWaitsForTheSurvey(t *testing.T) {
+	r := fillDisk(t, false)
+	fsys := r.dropReserve()
+	fsys.SetCapacity(fsys.Used() + 2*fullBytes)
+	r.SetReports(slowSurvey{})
+	if check(t, r.MakeRoom()); !r.log.Pruned() {
+		t.Error("nothing is pruned")
+	}
+}
