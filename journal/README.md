@@ -201,6 +201,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The ninth independent check](independent-check-9.md) | Streams, proofs of never and the settled time, under faults and lies. |
 | [The tenth independent check](independent-check-10.md) | Volumes and the bucket, under kills, damage and full disks. |
 | [The eleventh independent check](independent-check-11.md) | AVX2, stages, early blocks, fetching in bulk and lots for chains, with the tests that they changed. |
+| [The twelfth independent check](independent-check-12.md) | Kills on full disks, damage and bad buckets, with four fixes. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |

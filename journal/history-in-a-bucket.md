@@ -19,7 +19,7 @@ The price is that a new disk trusts none of its predecessor's volumes, and uploa
 
 At first a node could not tell a volume that the bucket had lost from one that it never had, and answered `pruned` for both. Gaps in the listing cannot tell them apart, since an outage leaves one too, and an emptied bucket has none.
 So the node now records the ranges that it has confirmed, which are usually one of positions and one of blocks. Pruning does not wait for that write, because a full disk has no room for it.
-If the node is killed before it can write, a loss of those last volumes goes unnoticed.
+If the node is killed before it can write, its next patrol [records those volumes from the listing](independent-check-12.md).
 
 A patrol compares the record with one page of names each second. That would go through a year at the target load in about a day, and costs a small bucket one request a minute. It reads no contents.
 
