@@ -226,7 +226,7 @@ func (s *Sender) spurned(f *Flight, now time.Time) bool {
 // urgent bundles are resent here: Sender.mend handles the rest.
 func (s *Sender) resendDue(f *Flight, now time.Time) bool {
 	b, waited := f.bundle, now.Sub(f.sent)
-	needed := b.next != nil || b.alone
+	needed := f.holdsUp() || b.alone
 	switch {
 	case b.refusal == protocol.CodeNotEnabled:
 		return false

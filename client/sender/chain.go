@@ -173,6 +173,11 @@ func (f *Flight) leads() bool {
 	return f.bundle != nil && f.bundle.chained && f.bundle.chain.first == f
 }
 
+// holdsUp reports whether a later bundle follows f, or its chain was offered calls since its last copy.
+func (f *Flight) holdsUp() bool {
+	return f.bundle.next != nil || f.inLine() && f.bundle.chain.asked.After(f.sent)
+}
+
 // noteHole notes that nearly all nodes have refused the last copy of one of its bundles for load.
 func (c *Chain) noteHole(f *Flight) {
 	if f.bundle.missing = true; c.hole == nil || f.call < c.hole.call {
@@ -183,13 +188,10 @@ func (c *Chain) noteHole(f *Flight) {
 // mend sends a chain again if f is its hole, once its last bundle has had time to be refused too. Each such try draws a new lot.
 // A chain that goes on growing would be sent many times over, and so would a crowd's.
 func (s *Sender) mend(f *Flight, now time.Time) {
-	if !f.inLine() || f.bundle.chain.hole != f || s.source == nil || !s.queue.busy() || s.config.IgnoreAdvice {
+	if !f.inLine() || f.bundle.chain.hole != f || !f.holdsUp() || s.source == nil || !s.queue.busy() || s.config.IgnoreAdvice {
 		return
 	}
 	c := f.bundle.chain
-	if f == c.last && !c.asked.After(f.sent) { // it holds nothing up
-		return
-	}
 	if !c.last.bundle.missing && now.Sub(c.last.sent) < 2*protocol.Heartbeat || now.Sub(f.sent) < quickRetry<<min(f.bundle.resends, maxDoublings) {
 		return
 	}

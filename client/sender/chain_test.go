@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 const (
@@ -207,6 +208,18 @@ func TestAnOverloadGetsNoCopyOfABundleThatHoldsNothingUp(t *testing.T) {
 	v.run(4*time.Second, 0)
 	if _, never := v.tally(); never != 3 || len(v.copies[0]) != 1 || protocol.CodeOf(v.outcomes[0].Err) != protocol.CodeBusy {
 		t.Errorf("after %d copies, the calls ended as %v", len(v.copies[0]), v.outcomes)
+	}
+}
+
+func TestABundleRefusedAsAnOutageEndsDoesNotHoldItsChainUntilItExpires(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.treat(protocol.CodeBusy, 1)
+	v.place(advice.WindowFloor)
+	v.run(protocol.Heartbeat, 0)
+	v.run(DefaultLifetime, 1)
+	v.run(DefaultLifetime, 0)
+	if _, never := v.tally(); never > 0 || v.notSent > int(quickRetry/step) {
+		t.Errorf("%d calls ended as never, and %d were not sent", never, v.notSent)
 	}
 }
 

@@ -189,6 +189,15 @@ class ProxiedTest(NetworkCase):
         self.heal()
         await self.in_order(tickets)
 
+    async def test_a_lone_refused_bundle_is_needed_once_it_holds_back_a_call(self) -> None:
+        self.refuse_all()
+        ticket = self.stream.send(*[Call(KEY, "x")] * 64)
+        await eventually(lambda: len(ticket._flight.refusals) == 5)
+        self.assertRaisesRegex(NotSentError, "overdue", sent, self.stream)
+        self.assertTrue(ticket._flight.needed)
+        self.heal()
+        await ticket
+
     async def test_a_chain_that_operators_shed_signs_nothing_behind_its_hole_and_is_mended(self) -> None:
         self.refuse_all()
         for proxy in self.proxies:

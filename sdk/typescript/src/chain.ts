@@ -82,9 +82,9 @@ export class Chain {
     return this.#open.values().next().value === parcel;
   }
 
-  /** Others wait behind it, or it is urgent. Only then is another copy worth its cost in an overload. */
-  needs(parcel: Parcel): boolean {
-    return parcel.alone !== undefined || (this.#open.has(parcel) && this.#last !== parcel);
+  /** It is urgent, others follow it, or calls were offered since its last copy. Only then is another copy worth its cost in an overload. */
+  needs(parcel: Parcel, sentAt: number): boolean {
+    return parcel.alone !== undefined || (this.#open.has(parcel) && (this.#last !== parcel || this.#askedAt > sentAt));
   }
 
   /** Notes why more nodes than can lie refuse a bundle. That ends nothing, since another may have taken it. */
@@ -107,7 +107,7 @@ export class Chain {
     const missing = this.#missing, last = this.#last;
     if (!missing.has(parcel) || (parcel.before && missing.has(parcel.before)) || !this.nodes.pace.busy || this.sender.restraint.ignoreAdvice) return [];
     if (last && !missing.has(last) && performance.now() - last.linkedAt < REFUSALS_MS) return [];
-    if (parcel === last && this.#askedAt <= sentAt) return []; // It holds nothing up.
+    if (!this.needs(parcel, sentAt)) return [];
     const again = [...missing];
     missing.clear();
     return again;

@@ -152,8 +152,8 @@ export class Sweep {
    * holds up its chain.
    */
   #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
-    const needed = chain.needs(parcel), rested = age > SWEEP_MS * 2 ** (attempts - 1);
-    if (rested) for (const missing of chain.mend(parcel, performance.now() - age)) this.#mended.add(missing);
+    const sentAt = performance.now() - age, needed = chain.needs(parcel, sentAt), rested = age > SWEEP_MS * 2 ** (attempts - 1);
+    if (rested) for (const missing of chain.mend(parcel, sentAt)) this.#mended.add(missing);
     if (this.#mended.has(parcel)) return true;
     if (parcel.refusal === "not_enabled") return false;
     if (pending && widelyRefused(this.nodes, pending)) return rested && (!parcel.shed || parcel.alone !== undefined || (needed && !this.#shedding));

@@ -298,6 +298,21 @@ test("in an overload a stream sheds before it signs, and a cancel passes and fol
   assert.equal(await client.receipt(waiting), undefined);
 });
 
+test("a lone refused bundle is sent again once it holds back a call", async (t) => {
+  const { client, proxies } = await connect(t), stream = client.stream(LONG);
+  keep(proxies);
+  let now = performance.now();
+  performance.now = () => now;
+  t.after(() => delete performance.now);
+  const [id] = await stream.send(Array(WINDOW_FLOOR).fill(call())).ids();
+  const copies = (count) => () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT_BUNDLE).length === count);
+  await eventually("all were sent it", copies(1));
+  await Promise.all(proxies.map((proxy) => proxy.tell(refusal(id, BUSY))));
+  now += 400;
+  await assert.rejects(stream.submit(call()), { code: "busy", notSent: true });
+  await eventually("all were sent it again", copies(2));
+});
+
 test("through a restart of every operator, the feed has just the calls that have receipts, in their order", async (t) => {
   const client = await Client.connect(Genesis.parse(network.file)), stream = client.stream(), trader = Key.generate(), outcomes = [];
   t.after(() => client.close());

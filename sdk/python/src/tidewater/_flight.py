@@ -53,8 +53,8 @@ class Flight:
 
     @property
     def needed(self) -> bool:
-        """Others wait behind it, or it is a cancel. Only then is another copy worth its cost in an overload."""
-        return self.chain is not None and self is not self.chain.last
+        """It is a cancel, others follow it, or calls were offered since its last copy. Only then is another copy worth its cost in an overload."""
+        return self.chain is not None and (self is not self.chain.last or self.chain.asked_at > self.tried_at)
 
     async def wait(self) -> list[Receipt]:
         await self.ended.wait()

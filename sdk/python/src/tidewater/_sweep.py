@@ -82,8 +82,7 @@ class Sweep:
         if flight not in self._mended:
             missing.add(flight)
             whole = last is None or last in missing or self._now - last.made_at >= _REFUSALS_MS
-            wanted = flight is not last or chain.asked_at > flight.tried_at
-            if rested and whole and wanted and flight.before not in missing and self._nodes.pace.busy:
+            if rested and whole and flight.needed and flight.before not in missing and self._nodes.pace.busy:
                 self._mended |= missing
                 missing.clear()
         return flight in self._mended
