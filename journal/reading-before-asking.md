@@ -102,3 +102,27 @@ In the surge story, reading and refusing 5,000 a second takes about 40% of each 
 
 Once [chains were cut](cutting-chains.md), 14001706 failed again, as did 2 of 71 fresh seeds with a surge. It and 28000902 failed with the cut or the brake left out too. Both pass at 376ca9fa, but the cause is open: of 140 fresh seeds with a surge, 48002370 fails there.
 It, 71006409 and 89003647 all have five operators and a tick of 100 ms.
+
+## The four seeds
+
+A seed moves with any change of timing, so each story was played again with other draws of its randomness. The later figures include the cutback and the changes to joining.
+
+| Seed | Cause | Change | Draws that fail, before and after |
+|---|---|---|---|
+| 48002370 | The leader's requests for a twin's lane had backed off to 800 ms. When its cut came to owe that lane, the watermark waited 1.3 s for two of them. | A block's need ends the backoff. | 1 and 0, of 16 |
+| 71006409 | Operators were paused in the surge. Each spent 2.3 s reading 3,000 old frames from its sockets, and 1 s checking and ordering some. Doors shed until the lag was gone. | None | 7 and 6, of 16 |
+| 89003647 | The same backlog, at one operator that the quorum needed. Its peers' messages got a tenth of its core, so it joined after 3 to 4 s. | None | 9 and 7, of 12 |
+| 21001139 | Four joiners spent about half their cores decoding peers' messages, as above. | None | 1 of 5, and 1 of 8 |
+
+A door could close such sockets unread. That was not built, since every pause would then end in a storm of connections.
+
+Of fresh seeds with five operators, a 100 ms tick and a surge, 2 of 140 failed at first, and 4 of 135 with the first cutback. A quiet client polls no node, so it obeyed a cutback for 3 s after that had ended.
+Ten of the worst stories, with three draws each:
+
+| Who is cut back | Fail, of 30 |
+|---|---|
+| Busy clients, and any with a call in flight | 9 |
+| Only busy clients | 2, but a deep cutback made a heavy client quiet. At 50 times the pace, 10,000 of its calls ended as never. |
+| **Only busy clients, counting the calls that were cut back** | 1 |
+
+With that, and a cutback that ends sooner, 1 of the first 125 fresh seeds fails. It is 97000962. When last traced, a quiet `Stream` there never resent a refused bundle, and waited over 2 s past its expiry for the horizon.

@@ -73,6 +73,8 @@ The excuses above missed it, because they look at the watermark, which can do wi
 Each voter speaks only for its own lanes. The simpler rule, to excuse whatever a quorum's acks lack, was not built: a lane that is Out at two honest operators gets no acks from them, so liars could have bought their leader 2 s.
 A cut owes only what f+1 honest operators hold, and they still depose a leader that stalls, within 1.2 s in that test. Liars that send their lanes only to some can buy their leader the time of one fetch, which an honest leader would lose too.
 
+The next runs on 21 machines, of 525bfab3, changed no view past the peak or with five dead, and three or four under liars. That run ended before the liars' lanes returned, so the cure for that is not confirmed at full size.
+
 **Left.** A leader that lacks a lane which most operators hold is still deposed, and so is any leader once voters are over 2 s late.
 
 ## A slow leader after congestion
