@@ -85,25 +85,39 @@ func (d *demand) heeded(excess float64, elapsed time.Duration) bool {
 	return d.unheeded < heedQueue
 }
 
+// aim returns the rate that a cutback should leave, given the governor's.
+func (d *demand) aim(g *governor, rate float64, elapsed time.Duration) float64 {
+	aim := d.lead(rate, g.capacity, elapsed)
+	if g.lumpy || rate < g.capacity/3 { // the governor then corrects little, or is braking
+		aim = rate
+	}
+	return max(aim, minRate)
+}
+
 // cutBack sets the wish for a cutback that leaves a rate. It returns the rate for the doors, which is no limit while that may be enough.
 func (c *Controller) cutBack(rate float64, elapsed time.Duration) float64 {
 	offered, g := c.gauge.offer(), &c.governor
+	g.patient = false
+	bound := g.bound(c.offer)
+	rate = min(rate, bound)
 	c.demand.add(offered, c.level.Cutback, elapsed)
 	if g.trial > smoothing && offered.all < g.capacity*2/3 { // the surge is over, and those who ignored the cutback would keep it up
-		followOver(&c.demand.most, 0, elapsed, heedTime+smoothing)
+		followOver(&c.demand.most, 0, elapsed, response/2)
 	}
-	aim := c.demand.lead(rate, g.capacity, elapsed)
-	if g.lumpy { // it then corrects little, but for the brake
-		aim = rate
+	var wanted offer
+	if c.gauge.long.chained >= 1 {
+		wanted = c.demand.estimate()
 	}
-	if c.wish.Cutback = (protocol.Cutback{}); c.gauge.long.chained >= 1 {
-		c.wish.Cutback = c.demand.estimate().cutback(max(aim, minRate))
-	}
-	excess := offered.all / max(rate*(1+ripple), g.capacity)
+	c.wish.Cutback, g.demand = wanted.cutback(c.demand.aim(g, rate, elapsed)), wanted.all
+
+	carried := g.samples.last().carried
+	excess := offered.all / max(min(rate*(1+ripple), offered.all), min(g.capacity, max(bound, carried)), minRate)
 	if g.overrun > 0 { // it hides in the sockets
 		excess = max(excess, 2)
 	}
-	if c.demand.heeded(excess, elapsed) && c.gauge.mostlyChains() && c.admitting >= 1 && offered.all < g.limit {
+	safe := min(offered.all, c.gauge.offerOf(&c.gauge.quick).all) < max(g.limit, carried) // or the backlog, at least, is not growing
+	if c.demand.heeded(excess, elapsed) && c.gauge.mostlyChains() && c.admitting >= 1 && safe {
+		g.patient = true
 		return unlimited
 	}
 	return rate

@@ -70,3 +70,28 @@ func TestTrapALongerWayCutsNothingBack(t *testing.T) {
 		n.require(o.lost() == 0, "nothing is lost", o)
 	}
 }
+
+// Operators that are not the slowest needed see no queue, and a feed whose lumps look like pauses.
+func TestACutbackOutlastsTheLumpsOfAQueueThatFewOperatorsSee(t *testing.T) {
+	n := newNetwork(t)
+	n.onChains()
+	n.hidden = true
+	n.run(8*second, 0.8)
+	n.lumpy = true
+	n.run(15*second, 2)
+	held := n.run(15*second, 2)
+	n.require(held.used > 0.9 && held.refused < held.wanted/50, "clients do the shedding", held)
+}
+
+func TestAFeedThatCatchesUpInOneLeapDoesNotEndACutback(t *testing.T) {
+	n := newNetwork(t)
+	n.onChains()
+	n.hidden = true
+	n.run(8*second, 0.8)
+	n.run(4*second, 1.8)
+	n.capacity *= 3
+	n.run(second, 1.8)
+	n.capacity /= 3
+	after := n.run(10*second, 1.8)
+	n.require(after.used > 0.95 && after.refused == 0 && after.worstLag < 2*second, "no second onset follows", after)
+}
