@@ -69,6 +69,7 @@ type outlet struct {
 	refused   []*Stream
 	heldBytes int
 	slow      bool // the last beat was
+	priority
 }
 
 func newOutlet(d *Door) *outlet {
@@ -228,8 +229,12 @@ func (o *outlet) flush() {
 	defer o.writing.Unlock()
 	o.mu.Lock()
 	letters := o.posted
-	o.posted, o.bytes = o.spare, 0
+	o.posted, o.bytes, o.searched = o.spare, 0, 0
 	o.mu.Unlock()
+	if o.yielding = o.slow || len(letters) > manyLetters; o.yielding {
+		letters = o.takeProofs(letters)
+		o.sendProofs()
+	}
 	if len(letters) > manyLetters {
 		slices.SortStableFunc(letters, func(a, b letter) int { return cmp.Compare(a.place(), b.place()) })
 	}
@@ -238,6 +243,7 @@ func (o *outlet) flush() {
 		l := &letters[i]
 		if l.all || s == nil || s.id != l.to {
 			o.write(s)
+			o.yield()
 			if s = nil; l.all && l.beat == 0 {
 				o.tellMoved()
 				continue
@@ -247,9 +253,7 @@ func (o *outlet) flush() {
 				o.beatRefused(func(s *Stream) bool { return !l.slow || slowTurn(s.id, l.beat) })
 				continue
 			}
-			o.mu.Lock()
-			s = o.streams[l.to]
-			o.mu.Unlock()
+			s = o.find(l.to)
 		}
 		if s != nil {
 			o.carryOut(s, l)
@@ -257,6 +261,12 @@ func (o *outlet) flush() {
 	}
 	o.write(s)
 	o.spare = empty(letters)
+}
+
+func (o *outlet) find(id deskapi.Stream) *Stream {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.streams[id]
 }
 
 func (o *outlet) carryOut(s *Stream, l *letter) {
@@ -340,6 +350,7 @@ func (o *outlet) beatRefused(due func(*Stream) bool) {
 			o.release(s)
 			o.write(s)
 			s.told.held = nil
+			o.yield()
 		}
 		return !s.told.refused
 	})
@@ -377,7 +388,7 @@ func (o *outlet) answerProbe(s *Stream) {
 func (o *outlet) explain(s *Stream) {
 	switch state := s.session.state.Load(); {
 	case state.head.Ready != s.told.ready:
-		o.queueHead(s, false)
+		o.queueHead(s, o.slow)
 	case state.advice != 0 || s.told.advice != 0:
 		o.queueAdvice(s, state.advice)
 	}
@@ -400,6 +411,7 @@ func (o *outlet) beatIdlers(beat int64) {
 		}
 		o.queueHead(s, crowded && !s.told.quiet)
 		o.write(s)
+		o.yield()
 	}
 }
 
