@@ -3,6 +3,7 @@ package door
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/protocol"
 )
@@ -19,6 +20,7 @@ type priority struct {
 	written  int
 	searched int // the posted letters that are known not to be proofs
 	proofs   []letter
+	resumed  time.Duration // when the last of those had been sent
 }
 
 // isProof includes an error that may end a Follow, which no later page may pass.
@@ -47,7 +49,7 @@ func (o *outlet) sendProofs() {
 			o.write(s)
 		}
 	}
-	o.proofs = empty(o.proofs)
+	o.proofs, o.resumed = empty(o.proofs), o.door.config.Now()
 }
 
 // yield comes between two writes, and now and then sends the proofs that were posted since the round began.
@@ -56,6 +58,7 @@ func (o *outlet) yield() {
 	if o.written++; !o.yielding || o.written < yieldEvery {
 		return
 	}
+	o.door.sockets.Rest(o.door.config.Now() - o.resumed)
 	o.mu.Lock()
 	o.searched += len(o.takeProofs(o.posted[o.searched:]))
 	o.posted = o.posted[:o.searched]

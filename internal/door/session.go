@@ -60,6 +60,9 @@ func (s *state) headAt(now time.Duration) protocol.Head {
 	return head
 }
 
+// swamped reports whether the feed is so late that next to nothing should be admitted.
+func (s *state) swamped() bool { return !s.head.Ready && s.head.Clock-s.head.Time > protocol.MaxLag }
+
 // cutOff reports whether the desk has fallen silent or does not hear the door, and clients would do better at another of its doors.
 // One that is shedding may be as slow to all of them.
 func (s *state) cutOff(now time.Duration) bool {
@@ -168,6 +171,7 @@ func (s *session) beat(waiting []deskapi.Stream) {
 	d, beat, now := s.door, s.beats.Add(1), s.door.config.Now()
 	// A write costs about as much as an admission, and in an overload a whole crowd waits or is refused.
 	slow := s.state.Load().advice > 0 && d.open.Load() > crowdedStreams
+	d.sockets.SetSwamped(slow && d.served.Load() && s.state.Load().swamped())
 	hearers := d.batches.busyStreams(now)
 	busy := len(hearers)
 	for _, stream := range waiting {

@@ -53,7 +53,7 @@ type pass struct {
 	left   sync.WaitGroup
 }
 
-func (p *poller) start(loops []*loop) (err error) {
+func (p *poller) start(loops []*loop, rest func(worked time.Duration)) (err error) {
 	if p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return os.NewSyscallError("epoll_create1", err)
 	}
@@ -67,7 +67,7 @@ func (p *poller) start(loops []*loop) (err error) {
 		p.shares = append(p.shares, &share{loop: l, room: make([]byte, maxQuantum)})
 	}
 	p.done = make(chan struct{})
-	go p.run()
+	go p.run(rest)
 	return nil
 }
 
@@ -80,7 +80,7 @@ func (p *poller) stop() {
 
 var addProcessor = tune.AddProcessor // a test makes it slow
 
-func (p *poller) run() {
+func (p *poller) run(rest func(worked time.Duration)) {
 	defer close(p.done)
 	room := make([]unix.EpollEvent, 512)
 	events := p.wait(room, 0)
@@ -100,6 +100,7 @@ func (p *poller) run() {
 		began := time.Since(epoch)
 		p.serve(events, len(events) >= manyReady || len(events) > 1 && last > longPass)
 		last = time.Since(epoch) - began
+		rest(last)
 	}
 }
 

@@ -91,6 +91,7 @@ type Server struct {
 	proxies    *proxies
 	loops      []*loop
 	poller     poller
+	swamped    atomic.Bool
 	writers    atomic.Int64 // goroutines that drain a backlog
 	answering  atomic.Int64 // HTTP calls under way
 	nextLoop   atomic.Uint32
@@ -124,7 +125,7 @@ func New(config Config) *Server {
 // has been told. Call it once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Server) error {
 	defer listener.Close()
-	if err := s.poller.start(s.loops); err != nil {
+	if err := s.poller.start(s.loops, s.Rest); err != nil {
 		return fmt.Errorf("serve clients: %w", err)
 	}
 	defer s.poller.stop()
