@@ -1,0 +1,42 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tidewater/internal/door/deskapi"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+func TestAnAccountThatSendsEachOperatorOtherTransactionsGetsOnlyOneLimit(t *testing.T) {
+	const from, to = 8 * time.Second, 14 * time.Second
+	random, tx := rand.New(rand.NewPCG(1, 2)), body(1, 4096)
+	var operators []*Controller
+	for seed := range uint64(5) {
+		operators = append(operators, New(Config{Seed: 1 + seed}))
+	}
+	var ordered float64
+	for now := Interval; now < to; now += Interval {
+		var feed []protocol.Tx
+		for _, o := range operators {
+			for range 3 * AccountLimit / 16 / (time.Second / Interval) {
+				codes := []protocol.Code{0}
+				if o.Judge(now, []deskapi.Item{item(random, now, tx)}, []Frame{{End: 1}}, codes); codes[0] == 0 {
+					feed = append(feed, tx)
+				}
+			}
+		}
+		for _, o := range operators {
+			o.Ordered(feed)
+			o.Observe(now, Load{Lag: Interval})
+		}
+		if now >= from {
+			ordered += float64(len(feed)) * float64(advice.Weigh(tx))
+		}
+	}
+	if times := ordered / (to - from).Seconds() / AccountLimit; times < 1 || times > 1.5 {
+		t.Errorf("it gets %.2f times its limit", times)
+	}
+}
