@@ -70,7 +70,7 @@ const (
 	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
 	// They wait only for fullBatch transactions, past which a check gets little cheaper.
 	lingerRate = 20_000
-	fullBatch  = 1536
+	fullBatch  = 768
 	// No pulse is worth sending that would move the desk's time by under passedLittle.
 	passedLittle = time.Millisecond
 )
