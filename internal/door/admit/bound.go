@@ -8,7 +8,7 @@ import "tidewater/protocol"
 func (g *governor) bound(o offer) float64 {
 	latest := g.samples.last()
 	falling := latest.lag > g.samples.asOf(latest.at-response).lag+smoothing || latest.lag > protocol.MaxLag.Duration()
-	if g.patient || latest.lag < calmLag || !falling || !g.steady(latest) {
+	if latest.lag < calmLag || !falling || !g.steady(latest) {
 		return unlimited
 	}
 	spared := g.spared(o, (o.reserved+o.usual)/usualShare, latest.passed)

@@ -95,10 +95,8 @@ func (d *demand) aim(g *governor, rate float64, elapsed time.Duration) float64 {
 }
 
 // cutBack sets the wish for a cutback that leaves a rate. It returns the rate for the doors, which is no limit while that may be enough.
-func (c *Controller) cutBack(rate float64, elapsed time.Duration) float64 {
+func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64 {
 	offered, g := c.gauge.offer(), &c.governor
-	g.patient = false
-	bound := g.bound(c.offer)
 	rate = min(rate, bound)
 	c.demand.add(offered, c.level.Cutback, elapsed)
 	if g.trial > smoothing && offered.all < g.capacity*2/3 { // the surge is over, and those who ignored the cutback would keep it up
@@ -117,7 +115,6 @@ func (c *Controller) cutBack(rate float64, elapsed time.Duration) float64 {
 	}
 	safe := min(offered.all, c.gauge.offerOf(&c.gauge.quick).all) < max(g.limit, carried) // or the backlog, at least, is not growing
 	if c.demand.heeded(excess, elapsed) && c.gauge.mostlyChains() && c.admitting >= 1 && safe {
-		g.patient = true
 		return unlimited
 	}
 	return rate
