@@ -17,7 +17,7 @@ type hush struct {
 // allows reports whether "Heads" in docs/wire-format.md allows a frame.
 func (h *hush) allows(kind byte, ready bool) bool {
 	if kind != kindHead {
-		return kind == kindDoors || kind == kindAdvice || kind == kindCutback
+		return kind == kindDoors || kind == kindAdvice
 	}
 	// The Head that says "ready again" may or may not be the answer to a probe, so it pays for none.
 	recovered := h.unwell && ready

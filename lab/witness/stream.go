@@ -155,6 +155,7 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 	case kindAdvice:
 		s.advised(math.Float32frombits(big.Uint32(c.take(4))))
 	case kindCutback:
+		s.require(checkAdvice, s.operator, s.inquiring, "a cutback came unasked")
 		usual, rest := math.Float32frombits(big.Uint32(c.take(4))), math.Float32frombits(big.Uint32(c.take(4)))
 		s.require(checkAdvice, s.operator, min(usual, rest) >= 0 && max(usual, rest) <= 1, "it asks for a cutback of %v and %v", usual, rest)
 	case kindDoors:

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater/internal/knownbug"
-	"tidewater/internal/store/disk"
 )
 
 func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testing.T) {
@@ -15,18 +14,6 @@ func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testi
 	}
 	knownbug.Always(t, seen)
 }
-
-// solid is a file system that has no holes.
-type solid struct{ disk.FS }
-
-type solidFile struct{ disk.File }
-
-func (s solid) Open(name string) (disk.File, error) {
-	file, err := s.FS.Open(name)
-	return solidFile{file}, err
-}
-
-func (solidFile) Punch(_, _ int64) error { return nil }
 
 func TestADiskThatFilledWithoutAReserveOrHolesIsPruned(t *testing.T) {
 	r := fillDisk(t, false)
