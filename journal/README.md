@@ -167,6 +167,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Reading first](reading-first.md) | Makers that starved in their sockets, doors that interrupted the core, and why the machines disagreed. |
 | [The crowd on real machines](the-crowd-on-real-machines.md) | Eight runs, and why an operator that trails stays behind. |
 | [Late frames](late-frames.md) | Making a late or missing frame cost once, and not once for each lane. |
+| [The cost of a unit](cost-of-a-unit.md) | Small gains in a flat profile, the room of a large heap, and why the voter was not halved. |
 | [An operator that is behind](trailing.md) | Five ways in which a frame cost more the later it was. |
 | [The figures of release 87afc58](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |

@@ -34,7 +34,7 @@ A collection costs about 0.35 s of processor time for each live GB. On the same 
 So in 95ca626 spare room got only half the time that collections took, and none was taken ahead. Touching ahead fell to 5%, but faults took 11%, and no more was ordered.
 
 **That was wrong for a warm operator.** On 21 machines, touching then took half a core just at the step to a burst, and that run collapsed, for this among other causes.
-Now an operator with time to spare takes 3.7 GiB ahead, as before. Only a busy one, and any room beyond that, goes by the collections' time. The room's ceiling follows `memory`. This last form is **not measured**.
+Now an operator with time to spare takes 3.7 GiB ahead, as before. Only a busy one, and any room beyond that, goes by the collections' time. The room's ceiling follows `memory`. This last form is **not measured**. The 3.7 GiB were [later lifted](cost-of-a-unit.md).
 
 ## Two missed aims
 
