@@ -46,16 +46,17 @@ A cutback shows after about half a second, and what clients drop is unseen. Thes
 
 | Found | Change | Gain by itself |
 |---|---|---|
-| The backlog grows at any step, though nothing waits longer. | Shedding needs a lag 300 ms over the usual, or overrun doors. | In the model, a step from 150,000 to 400,000 was cut to 75,000. Now it loses nothing. |
+| The backlog grows at any step, though nothing waits longer. | Shedding needs a lag 300 ms over the usual, overrun doors, or a vast backlog. | In the model, a step from 150,000 to 400,000 was cut to 75,000. Now it loses nothing. |
 | The dead, and those past `MaxLag`, counted as wishing to admit all. | Up to f count as wishing for least. | Not measured alone. |
 | On 21 machines the first cutback ordered 543,000 of 700,000, but 335,000 of a million. Most operators saw no queue, only lag from the slowest that was needed. | Its lumps no longer end the shedding. A lag that grows lowers the capacity. | In the model, refusals fell from 37% to under 2%. After a leap of the feed, the lag reaches 1.8 s, not 2.3. |
-| Overrun doors refused at once, and holed every chain. | They too wait 0.8 s. | Offered 340,000, five operators of one core ordered 139,000 to 204,000 in four runs, against 94,000 to 122,000 in three. Runs that had not held 170,000 just before are left out. |
+| Overrun doors refused at once, and holed every chain. | They too wait 0.8 s. | Offered 340,000, five operators of one core ordered 108,000 to 204,000 in five runs, against 94,000 to 122,000 in three. Runs that had not held 170,000 just before are left out. |
 | A slow disk's wavering delay was excused only to its lowest. | It is excused to its highest. | In the model, shedding now ends. |
 
 ## What failed
 
-- Sizing the first cutback by the surge that is feared to hide in the sockets. It gained nothing in a true surge, and a step lost a quarter more.
+- Sizing the first cutback by the surge that is feared to hide in the sockets. It gained nothing in a true surge, and a step to 110,000 ordered 76,000 against 94,000 (three runs each).
 - Two ceilings on how fast a cutback eases: by the feed's recent rate, and by 8% a second. Neither lowered the lag after a leap.
+- Waiting for a cutback, and for that lag, whatever the size of the surge. A model reviewer sent pulses of four times the capacity, and steady makers lost 20%. Doors now wait neither for a vast surge nor for a crowd of fresh keys. Makers then lose 7%, against 2% in format 1.
 - Applying the feed's bound to the doors while clients were already cutting back. Twice the peak fell from 102% to 57%.
 
 ## What is left

@@ -80,9 +80,10 @@ func (o offer) cutback(rate float64) protocol.Cutback {
 }
 
 // heeded reports whether clients may yet be cutting back, given how many times too much they offer.
+// A flood would fill the queue before any could.
 func (d *demand) heeded(excess float64, elapsed time.Duration) bool {
 	d.unheeded = min(max(d.unheeded+time.Duration((excess-1)*float64(elapsed)), 0), response)
-	return d.unheeded < heedQueue
+	return max(d.unheeded, time.Duration((excess-1)*float64(heedTime))) < heedQueue
 }
 
 // aim returns the rate that a cutback should leave, given the governor's.
@@ -114,7 +115,8 @@ func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64
 		excess = max(excess, 2)
 	}
 	safe := min(offered.all, c.gauge.offerOf(&c.gauge.quick).all) < max(g.limit, carried) // or the backlog, at least, is not growing
-	if c.demand.heeded(excess, elapsed) && c.gauge.mostlyChains() && c.admitting >= 1 && safe {
+	hopeful := c.gauge.mostlyChains() && offered.unheeding < g.capacity                   // a crowd does not cut back
+	if c.demand.heeded(excess, elapsed) && hopeful && c.admitting >= 1 && safe {
 		return unlimited
 	}
 	return rate

@@ -95,3 +95,20 @@ func TestAFeedThatCatchesUpInOneLeapDoesNotEndACutback(t *testing.T) {
 	after := n.run(10*second, 1.8)
 	n.require(after.used > 0.95 && after.refused == 0 && after.worstLag < 2*second, "no second onset follows", after)
 }
+
+func TestTrapAFloodInPulsesGainsNothingFromTheWaitForACutback(t *testing.T) {
+	n := newNetwork(t)
+	n.onChains()
+	n.run(10*second, 0.4)
+	flood, wanted, admitted := n.freshKeys(0), 0, 0
+	for range 3 {
+		for i, length := range []time.Duration{3 * second / 2, 9 * second / 2} {
+			flood.rate = 3 * capacity * float64(1-i)
+			n.run(length, 0.4)
+			wanted, admitted = wanted+n.makers.wanted, admitted+n.makers.admitted
+		}
+	}
+	if admitted < wanted*97/100 {
+		n.Errorf("steady makers got %d of %d in", admitted, wanted)
+	}
+}

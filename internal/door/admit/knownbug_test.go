@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/knownbug"
 )
 
-// The doors wait for a cutback that the flood ignores, and then shut. A flood of format 1 costs the makers 1%.
+// Too much is admitted before the doors refuse, and they then shut. A flood of format 1 costs the makers 1%.
 func TestPulsesOfBundlesThatIgnoreACutbackCostSteadyMakersLittle(t *testing.T) {
 	n := newNetwork(t)
 	n.onChains()
