@@ -132,6 +132,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Admitting bundles](admitting-bundles.md) | Lots for some and an allowance for chains, and why chains with no window collapsed. |
 | [Cutting chains](cutting-chains.md) | Doors serve some chains whole and refuse the rest, and what still falls short. |
 | [Lots for chains](lots-for-chains.md) | One lot for a chain replaces pacing and the cut, and trouble makes no handshakes. The targets are still missed. |
+| [Keeping promise 4 in a flood of chains](keeping-promise-4.md) | Eight causes of a breach, a purse for each connection, and why Streams with no window still get little. |
 | [Cutting back](cutting-back.md) | Why the level swung, and one agreed signal in place of a window for chains. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |

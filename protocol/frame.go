@@ -182,7 +182,7 @@ const (
 	SlowHeartbeat = time.Second
 )
 
-// MaxLag is how far the feed may trail the clock before operators stop relaying.
+// MaxLag is how far the feed may trail the clock before operators relay only what f+1 lanes list.
 // A bundle that few of them have then holds up the horizon, and every Never with it.
 const MaxLag = 2 * Second
 
