@@ -74,35 +74,50 @@ func (f *Filter) Answer(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	unready := f.desk.Unready()
-	if q.wait && !q.backward && unready == "" {
-		ctx, cancel := context.WithTimeout(r.Context(), protocol.AccountWait)
-		defer cancel()
-		q.position = f.index.await(ctx, f.index.tagOf(q.account), q.position)
-	}
-	indexed := f.index.coverage()
-	s := search{Filter: f, query: q, left: archive.Range{From: q.position, To: indexed.To}, calls: []protocol.Found{}}
-	if q.backward {
-		s.left = archive.Range{To: min(q.position, indexed.To)}
-	}
-	if whole := s.left; !s.done() {
-		permit := f.ofIndex
-		if whole.From < indexed.From {
-			permit = f.ofDisk
-		}
-		end, err := permit(r.Context(), deskapi.AddressOf(r))
+	waiting, cancel := context.WithTimeout(r.Context(), protocol.AccountWait)
+	defer cancel()
+	for {
+		s, err := f.search(r, q)
 		if err != nil {
 			return nil, err
 		}
-		defer end()
-		if err := s.run(time.Now().Add(searchTime)); err != nil && s.left == whole { // otherwise the next request meets it
-			return nil, err
+		if len(s.calls) > 0 || !s.done() {
+			return s.page(), nil
 		}
+		if reason := f.desk.Unready(); reason != "" { // an empty page would pass for an idle account
+			return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+		}
+		if q.backward || !q.wait || waiting.Err() != nil {
+			return s.page(), nil
+		}
+		q.position = f.index.await(waiting, f.index.tagOf(q.account), s.left.From)
 	}
-	if unready != "" && s.done() && len(s.calls) == 0 { // an empty page would pass for an idle account
-		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: unready}
+}
+
+// search looks through the feed as far as it goes now. It fails only if it gets nowhere.
+func (f *Filter) search(r *http.Request, q query) (*search, error) {
+	indexed := f.index.coverage()
+	whole := archive.Range{From: q.position, To: indexed.To}
+	if q.backward {
+		whole = archive.Range{To: min(q.position, indexed.To)}
 	}
-	return s.page(), nil
+	s := &search{Filter: f, query: q, left: whole, calls: []protocol.Found{}}
+	if s.done() {
+		return s, nil
+	}
+	permit := f.ofIndex
+	if whole.From < indexed.From {
+		permit = f.ofDisk
+	}
+	end, err := permit(r.Context(), deskapi.AddressOf(r))
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	if err := s.run(time.Now().Add(searchTime)); err != nil && s.left == whole {
+		return nil, err
+	}
+	return s, nil
 }
 
 // search is the work of one answer.

@@ -120,6 +120,19 @@ func TestAReaderWaitsOnlyForItsOwnAccount(t *testing.T) {
 	})
 }
 
+// The feed moves on while a request travels. An empty page would make every distant reader ask without rest.
+func TestAReaderThatIsALittleBehindStillWaits(t *testing.T) {
+	network, _ := feed(t, 1)
+	page := must(network.Archive.At(1))
+	synctest.Test(t, func(t *testing.T) {
+		f, began := New(NewIndex(1, IndexSize), network.Archive, idleDesk("")), time.Now()
+		f.index.Add(page)
+		if got := must(f.ask("from", 1)); got.Next != 2 || time.Since(began) != protocol.AccountWait {
+			t.Errorf("got %v after %v", got, time.Since(began))
+		}
+	})
+}
+
 func TestAFollowerThatIsBehindDoesNotPassForAnIdleAccount(t *testing.T) {
 	f := New(NewIndex(5, IndexSize), nil, idleDesk("cut off"))
 	if page, err := f.ask("from", 5); protocol.CodeOf(err) != protocol.CodeBehind {
