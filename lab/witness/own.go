@@ -20,6 +20,7 @@ type request struct {
 	*sent
 	outcomes int
 	position uint64
+	marked   bool // as OutOfOrder
 	err      error
 }
 
@@ -54,6 +55,7 @@ func (t *traffic) trade(ctx context.Context, d *rand.Rand) error {
 		if err := c.Send(client.Batch{Txs: []protocol.Tx{r.body}, Done: func(outcomes []client.Outcome) {
 			t.with(func() {
 				r.outcomes, r.position, r.err = r.outcomes+len(outcomes), outcomes[0].Entry.Position, outcomes[0].Err
+				r.marked = outcomes[0].OutOfOrder
 			})
 			if outcomes[0].Err == nil {
 				t.claimOutcome(outcomes[0])
@@ -101,7 +103,7 @@ func (e *evidence) judgeBursts(v *verdict, placed map[hash]entry) {
 
 // judgeRequests checks the outcomes that the Go client reported. Near an
 // outage, some operators may refuse an earlier transaction and admit a later
-// one without the client knowing, so swaps there are only counted.
+// one, so swaps there need only be marked.
 func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 	var top *request
 	slips := 0
@@ -116,6 +118,7 @@ func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 			top = r
 			v.count(checkClientOrder, 1)
 		case outage || e.nearOutage(top.at):
+			v.require(checkClientOrder, top.marked || r.marked, "neither is marked: %s", e.slip(top, r))
 			if slips++; slips == 1 {
 				v.note("round an outage, %s", e.slip(top, r))
 			}

@@ -142,10 +142,14 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 			}
 		}},
 		{"the client's calls change places", checkClientOrder, func(e *evidence) { slices.Reverse(e.requests) }},
+		{"they do so unmarked, in an outage", checkClientOrder, func(e *evidence) {
+			slices.Reverse(e.requests)
+			e.outages = []interval{e.load}
+		}},
 		{"the client never answers", checkOutcomes, func(e *evidence) { e.requests[0] = &request{sent: plain} }},
-		{"the client answers twice", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 2, plain.entry.Position, nil} }},
-		{"the client gives a wrong position", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 1, plain.entry.Position + 1, nil} }},
-		{"the client gives up on a well network", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 1, 0, io.EOF} }},
+		{"the client answers twice", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 2, plain.entry.Position, false, nil} }},
+		{"the client gives a wrong position", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 1, plain.entry.Position + 1, false, nil} }},
+		{"the client gives up on a well network", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 1, 0, false, io.EOF} }},
 		{"a bundle's calls change places", checkConsecutive, func(e *evidence) { swap(e.feed.entries, second.entry.Position-1, second.entry.Position) }},
 		{"a stranger parts a bundle", checkConsecutive, func(e *evidence) { swap(e.feed.entries, plain.entry.Position, second.entry.Position) }},
 		{"a bundle spans two batches", checkConsecutive, func(e *evidence) { e.feed.entries[second.entry.Position].Batch++ }},
