@@ -73,7 +73,9 @@ func (s *Sender) chase(f *Flight, now time.Time) {
 	case !f.rewatched && f.lapsed(s.Clock(now)):
 		// Watch anew after the expiry. No more copies will ask for the receipts,
 		// and a node that refused the last copy watches only for a while.
-		f.rewatched = s.askAnother(f, s.source, now)
+		// It is the last chance of an outcome, so the budget does not apply.
+		f.rewatched = true
+		f.ask(s.source, now)
 		return
 	case !f.watchers.has(s.source.number) && !f.watcher.healthy(now, s.view) && s.source.healthy(now, s.view):
 		s.askAnother(f, s.source, now)

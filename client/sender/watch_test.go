@@ -44,3 +44,16 @@ func TestTheProofsOfADeadChainAreSoughtTogether(t *testing.T) {
 		t.Errorf("%d of %d bundles are open, after %d Watch frames", v.Pending(), sent, v.askings)
 	}
 }
+
+// An overload can leave the budget minutes in debt, and the calls would end with no answer meanwhile.
+func TestWhatHasExpiredIsAskedAboutOnceThoughTheBudgetIsSpent(t *testing.T) {
+	const frames, size = 100, 10
+	s := newStage(t, 5, Config{IgnoreAdvice: true})
+	s.watches.Take(0, 1_000_000, 1)
+	s.start(s.calls(frames, size)...)
+	s.pass(stageLifetime - time.Second)
+	s.watched = 0
+	if s.pass(5 * time.Second); s.watched != frames*size {
+		t.Errorf("nodes were asked about %d of %d calls", s.watched, frames*size)
+	}
+}
