@@ -169,6 +169,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The crowd on real machines](the-crowd-on-real-machines.md) | Eight runs, and why an operator that trails stays behind. |
 | [Late frames](late-frames.md) | Making a late or missing frame cost once, and not once for each lane. |
 | [The cost of a unit](cost-of-a-unit.md) | Small gains in a flat profile, the room of a large heap, and why the voter was not halved. |
+| [Doors first](doors-first.md) | How a slow or restarted operator gets back during a burst. |
 | [An operator that is behind](trailing.md) | Five ways in which a frame cost more the later it was. |
 | [The figures of release 87afc58](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
