@@ -36,3 +36,10 @@ One unchecked run each of 525bfab, beside [the last runs](bundles-at-full-size.m
 - One operator's host took 57% of its time. It was behind when the five died, and nothing was final for 6 s.
 - When the liars began to reverse, the lag rose to 2.4 s and three leaders fell before their lanes were put out.
 - At 460,000 tx/s the median voter was 47% busy and the order 33%. So the voter now fills first.
+
+## The third question: what do steady machines hold?
+
+A joiner's lane now keeps time, and admission has a bound on its backlog. The last runs could not tell the product's limit from that of a host that took half of an operator's time.
+So I start 40 machines of 8 cores, play 10 s of load, and make operators of the 21 whose hosts took least. The rest generate the load.
+
+Do those hold the burst with five dead or lying? And with each operator's doors on two more machines of 4 cores, what stops them short of a million?
