@@ -43,3 +43,15 @@ A joiner's lane now keeps time, and admission has a bound on its backlog. The la
 So I start 40 machines of 8 cores, play 10 s of load, and make operators of the 21 whose hosts took least. The rest generate the load.
 
 Do those hold the burst with five dead or lying? And with each operator's doors on two more machines of 4 cores, what stops them short of a million?
+
+One unchecked run each of 4b3e8a1. Choosing machines helped little: minutes later, the hosts took up to half of the time of some that had been steady.
+
+| Case | Offered, tx/s | Ordered |
+|---|---|---|
+| Five plant cycles; five reverse | 400,000 | All, at a p99 of 1,167 and 1,035 ms, with a sixth operator out |
+| Five dead, with that sixth out; then back | 400,000 | 260,000; 329,000, and all from 11 s after the restart |
+| Healthy, with doors apart | 400,000; 700,000; 1,000,000 | All; 397,000; 304,000 |
+
+**Doors apart made it worse,** with the median voter only 30% busy. Four operators on idle hosts fell behind, each with over 25,000 bundles a second out of turn, and one's voter stayed in a single pass for 15 s.
+Their doors had missed parts of long chains, so relays filled the gate's table. An evicted bundle lost the mark that ends a walk along its chain. Each later relay then held and evicted the whole chain again.
+The mark now stays. In a test, 200 bundles took 34,070 steps before, and take under 1,000.

@@ -72,15 +72,8 @@ func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 		if b.arrival != nil {
 			ls.turnAway(b.arrival, b.run, protocol.CodeBusy)
 		}
-		ls.unhold(b)
+		ls.pool.Release(b.run) // it stays gated, or each later walk would hold and evict it again
 	}
-}
-
-func (ls *listing) unhold(b *heldBundle) {
-	if b.arrival == nil {
-		b.run.Relay &^= gated
-	}
-	ls.pool.Release(b.run)
 }
 
 // noteDecided takes each block as it is published.
@@ -115,7 +108,9 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 		if b == nil {
 			return
 		}
-		if ls.unhold(b); b.arrival == nil {
+		ls.pool.Release(b.run)
+		if b.arrival == nil {
+			b.run.Relay &^= gated
 			ls.bringIn(b.run, stamp, b.source)
 		} else {
 			b.arrival.Stamp = stamp

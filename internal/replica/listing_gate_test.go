@@ -473,3 +473,25 @@ func TestALongChainWithNoHeadIsWalkedOnce(t *testing.T) {
 	c.send(chain[len(chain)-1])
 	c.expectLane(strings.Repeat("A", len(chain)))
 }
+
+func TestAChainThatOverflowsTheGateIsWalkedOnce(t *testing.T) {
+	c := newBench(t).onChain()
+	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.execution}
+	c.listing.execution = counter
+	c.listing.gate.held.bytes = maxHeldBytes - 20*heldOverhead
+	c.peerLists(1, chain[1:]...)
+	if c.expectLane(""); counter.asked > 5*len(chain) {
+		t.Errorf("%d bundles took %d steps", len(chain), counter.asked)
+	}
+	c.send(chain...)
+	c.expectLane(strings.Repeat("A", len(chain)))
+}
+
+func TestWhatOverflowedTheGateIsRelayedInItsTurn(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("ABCDEFGH")
+	c.listing.gate.held.bytes = maxHeldBytes - 4*heldOverhead
+	c.peerLists(1, chain[1:]...)
+	c.peerLists(2, chain...)
+	c.expectLane("ABCDEFGH")
+}

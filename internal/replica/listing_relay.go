@@ -30,7 +30,7 @@ const (
 	paid                // a lane has been charged for it, and its check has begun
 	sought              // a try has found it without its bodies
 	renewed             // it has gained a lister since its last try
-	gated               // it is a bundle that is held on a peer's word
+	gated               // it is a bundle that was held on a peer's word, and the gate has not woken it
 )
 
 // relayRate bounds the transactions that one lane's word alone can bring
