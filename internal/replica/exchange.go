@@ -25,6 +25,7 @@ type exchange struct {
 	outlets [protocol.MaxOperators]outlet
 	// namedUntil is how long each peer gets whole names, since short ones have misled it.
 	namedUntil [protocol.MaxOperators]time.Duration
+	lateUntil  time.Duration // see doorsLate
 }
 
 func (xc *exchange) open(c *common, listing listingForExchange, execution executionForExchange) {

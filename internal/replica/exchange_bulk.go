@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
 // sampled is how many of the runs that a segment lacks stand for the rest.
 const sampled = 32
 
+var exp = os.Getenv("EXP")
+
 func (w *wants) mayState(from int, now time.Duration, runs int) bool {
 	return runs <= statedRate.Burst && w.suppliers[from].stated.Take(statedRate, now, runs)
 }
@@ -36,6 +39,9 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 	delay := xc.wants.Delay(from)
 	c.soonest = min(c.soonest, delay)
 	// The doors may have read the runs already, and a nearer peer is likely to name them soon.
+	if exp == "3" && xc.doorsLate() && xc.now.Since < w.since+maxLag.Duration() {
+		return false
+	}
 	return xc.now.Since >= w.since+grace+min(xc.now.Trail.Duration(), nearHead/2)+(delay-c.soonest)/2
 }
 

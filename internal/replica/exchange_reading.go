@@ -60,3 +60,16 @@ func (xc *exchange) unread() time.Duration {
 	slices.Sort(waits)
 	return min(max(waits[xc.Genesis.F()], 0), fetch.Patience)
 }
+
+// doorsLate reports whether the doors have just been late. Frames may then wait in their sockets, for longer than the doors can tell.
+func (xc *exchange) doorsLate() bool { return xc.now.Since < xc.lateUntil }
+
+// doorBacklog returns how long that is, to judge by how long most lanes wait for their frames.
+func (xc *exchange) doorBacklog() time.Duration {
+	if !xc.doorsLate() || exp != "2" {
+		return 0
+	}
+	waited := xc.waitedFor()
+	slices.Sort(waited[:xc.Genesis.N()])
+	return waited[xc.Genesis.N()/2]
+}

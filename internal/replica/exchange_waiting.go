@@ -64,7 +64,11 @@ func (xc *exchange) lacksMuch() bool {
 }
 
 // beginPass allows another maxResumed entries.
-func (xc *exchange) beginPass() { xc.inbox.resumed = 0 }
+func (xc *exchange) beginPass() {
+	if xc.inbox.resumed = 0; xc.now.Trail.Duration() > lateDoors {
+		xc.lateUntil = xc.now.Since + nearHead/2
+	}
+}
 
 func (xc *exchange) retryWaiting() {
 	in := &xc.inbox

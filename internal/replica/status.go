@@ -121,4 +121,4 @@ type Trace struct {
 // Backlog returns how long ago the oldest block that is now being ordered or
 // sealed was certified, or zero if there is none. A block that waits for a peer
 // does not count. Call it from an Event.
-func (r *Replica) Backlog() time.Duration { return r.execution.backlog() }
+func (r *Replica) Backlog() time.Duration { return max(r.execution.backlog(), r.exchange.doorBacklog()) }

@@ -82,7 +82,7 @@ func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
 		}
 	}
 	slices.Sort(parts)
-	return parts[len(parts)/2-min(absent, len(parts)/4)]
+	return parts[len(parts)/2-2*min(absent, len(parts)/4)]
 }
 
 // salt returns the commonest salt if n-f operators have it. Otherwise it
