@@ -112,3 +112,15 @@ func TestTrapAFloodInPulsesGainsNothingFromTheWaitForACutback(t *testing.T) {
 		n.Errorf("steady makers got %d of %d in", admitted, wanted)
 	}
 }
+
+func TestTrapAStepUnderPlantedCyclesCutsNothingBack(t *testing.T) {
+	n := newNetwork(t)
+	n.onChains()
+	n.delay = second
+	n.run(12*second, 0.27)
+	n.delay, n.floor = 1150*time.Millisecond, 200*time.Millisecond
+	first := n.run(second, 0.72)
+	n.floor = 0
+	o := n.run(5*second, 0.72)
+	n.require(first.lost()+o.lost() == 0, "nothing is lost", o)
+}
