@@ -52,6 +52,25 @@ A cutback shows after about half a second, and what clients drop is unseen. Thes
 | Overrun doors refused at once, and holed every chain. | They too wait 0.8 s. | Offered 340,000, five operators of one core ordered 108,000 to 204,000 in five runs, against 94,000 to 122,000 in three. Runs that had not held 170,000 just before are left out. |
 | A slow disk's wavering delay was excused only to its lowest. | It is excused to its highest. | In the model, shedding now ends. |
 
+## On real operators
+
+These are checked runs of `workloads/collapse-*.json`, with `--cores 1 --tick 8ms --sessions 2` and `--liars-lead` for lies. Two or three networks ran side by side on an idle machine with no IFMA.
+Rates are thousands of calls a second, without the first 4 s of a surge or a death. "Before" is 2ef7bf0, and "now" includes the day's other gains. Every run passed the checker, and every call had an outcome.
+
+| Trouble | Five: before | Now (two runs) | Nine: before | Now |
+|---|---|---|---|---|
+| None, at 80 for five and 60 for nine | 46, 48, 80 | All | All | All |
+| Twice that | 44 | 103, 102 | 61 | 71 |
+| The same, with no window | 20 | 35 (one run) | Not run | Not run |
+| Five times, with no window | Not run | Not run | Not run | Not run |
+| f die, and clients retry | 32 | 99.7%, all | Not run | All |
+| f lie and lead, at 40% | All | All | Not run | All |
+| The same, at the full rate | 32 | 98%, all | Not run | All |
+| Refused from 3 s after any of these | Up to 41% | At most 3 calls | None | None |
+
+No peak was searched for, and the surge shows that it is now over 80 and 60. So the surge is nearer 1.5 times the peak, and the deaths are below it. The first runs of "before" were also the machine's first.
+With IFMA, on a shared machine, five held 150 and ordered 158 of 300. With no window they ordered 13, and were not back 3 s later (unchecked). **The rows with no window miss their targets.**
+
 ## What failed
 
 - Sizing the first cutback by the surge that is feared to hide in the sockets. It gained nothing in a true surge, and a step to 110,000 ordered 76,000 against 94,000 (three runs each).

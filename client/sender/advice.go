@@ -22,6 +22,12 @@ func (s *Sender) cutback(now time.Time) protocol.Cutback {
 	return protocol.Cutback{Usual: float32(max(-usual, 0)), Rest: float32(max(-rest, 0))}
 }
 
+// evenLot returns lots that step by the golden ratio. So a deep cutback leaves no long gaps by chance.
+func (s *Sender) evenLot() uint32 {
+	s.lastLot += 0x9e3779b9
+	return s.lastLot
+}
+
 // advised returns the lowest limit that enough nodes advise, or infinity. It
 // takes f+1 operators, so that liars cannot hold the client back. Any number of
 // relays may lie, so they must all agree.

@@ -69,7 +69,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	}
 	// A quiet client is left to the doors, since it does not hear when a cutback ends.
 	lots := s.lots.Uint64()
-	if s.queue.busy() && s.throttle.CutsBack(at, s.cutback(now), uint32(lots>>32), shares...) {
+	if s.queue.busy() && s.throttle.CutsBack(at, s.cutback(now), s.evenLot(), shares...) {
 		s.queue.notePace(now) // so that it stays busy
 		return ErrNotSent
 	}

@@ -100,6 +100,7 @@ type Sender struct {
 	polled   time.Time // when nodes were last asked for their advice
 	throttle advice.Throttle
 	lots     rand.PCG // for calls that have no ID yet
+	lastLot  uint32   // of evenLot
 	window   advice.Window
 	// resends pays for further copies, and watches for asking further nodes for receipts.
 	resends, watches advice.Budget
