@@ -41,6 +41,9 @@ Among 21 a quorum is 15 votes, but the watermark needs 16 lanes. Five or nine op
 
 The lane now goes on through a join, empty and with its old acknowledgements. And an operator waits for neither doors nor a later checkpoint unless it hears a quorum of others.
 
+A later run, on other machines, had no such silence. It ordered 260,000 of 400,000 tx/s with five dead, and 329,000 as they returned, where the first had 228,000 and 163,000.
+Other changes share in that. The five took 3.1 to 4.7 s to open their logs, and were first in step 3 to 15 s later.
+
 ## The start
 
 A log of 21 lanes from `tidelab solo`, cut off after 8 s at 400,000 tx/s, was opened on eight cores, three times in turn. That took 3.1 to 3.6 s, and now takes 1.3 to 1.7 s. `BenchmarkStart` has the first two rows.
