@@ -8,7 +8,7 @@ import (
 )
 
 // The horizon is the least of the watermark, and the expiry of each pending bundle that is viable or in its grace.
-// Bundles that expire below it are dead. docs/protocol.md says why that keeps the promises.
+// Bundles that expire below it are dead. ../order/README.md says why that keeps the promises.
 
 const (
 	// A bundle that too few list in time has one or two gracePeriods of counted time in which to be relayed.

@@ -2,7 +2,7 @@
 //
 // It is a pure state machine: the output is a function of the references, stamps and frontiers
 // that it is given, and never of slot numbers or the processor.
-// docs/protocol.md states the rule and why it keeps the promises. In short, A blocks B when at most
+// docs/protocol.md states the rule, and README.md why the promises hold. In short, A blocks B when at most
 // f lanes list B without A ahead of it; blockers go first; a cycle is broken at the edge with the
 // least lead for the weight of its dissenters; and a batch stays open until every blocker that was passed is out.
 //
