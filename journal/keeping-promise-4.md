@@ -42,12 +42,23 @@ These are checked runs of the recipe.
 | The bound | 0; 4,866 | None |
 | Receipts first, and resting | 0; 0; 0 | None |
 
-The starved network still orders only about 4,000 a second, and is not back 5 s after the surge.
-With no busy loops, 2ef7bf0 ordered 5,000 of 32,000 a second in the surge's last 8 s. Today's code ordered 30,000 of 36,000, and all from 3 s after it. Those are single checked runs, and the second includes [the cutback's](cutting-back.md) changes to the governor.
+Another machine then ran 2ef7bf0 and the finished work in turn, with two networks side by side. The latter includes [the cutback](cutting-back.md).
+The host took a quarter or more of the time in each first run, and the generator was then 3 to 12 s late.
+
+| | 2ef7bf0 | Now |
+|---|---|---|
+| The recipe: breaches | 149; 3,432; 2,468 | None |
+| Calls with no outcome | 286,633; 144,303; 0 | 87,748; 0; 0 |
+| Ordered a second, in the surge's last 8 s | 158; 1,447; 2,791 | 1,159; 3,259; 2,782 |
+| With no busy loops: breaches | 85; 0; 0 | None |
+| Calls with no outcome | 274,732; 0; 0 | 80,797; 0; 0 |
+| Ordered a second | 281; 3,534; 5,184 | 5,375; 8,759; 7,397 |
+
+So such a crowd still gets far less than the 18,000 that it had before the surge, and the starved network is not back 5 s after it.
 
 In the governor's model, the bound alone cut the longest wait from 4.9 s to 3.3 when the capacity halved, and from 5.9 s to 4.8 when it fell to a third.
 
-**The bound is no proof.** What was listed before the capacity fell must still be ordered, so a deep enough fall breaks the promise. Before the last two rows, three busy loops did, and so did two with clients that had windows. Neither was run again.
+**The bound is no proof.** What was listed before the capacity fell must still be ordered, so a deep enough fall breaks the promise. Before the last two rows, three busy loops did, and so did two with clients that had windows. The second passed when it was run once more at the end. The first was not run again.
 
 ## A flood that hunts for a winning chain
 
@@ -88,4 +99,5 @@ Gathering a light client's Watches for a second was tried, and dropped. They alr
 ## Large payloads
 
 A door stops reading a flood that is over its account's limit. Each does so at other moments, so each admitted other transactions, and the feed had about twice the limit. An account that has met its limit is now also charged for what the others admit.
+With five operators on one idle core, an honest client's p99 beside such a flood went from 914 ms to 312, in one run each. On a core that other programs also filled, it still lost a tenth of its calls.
 A network that carries less than one account's limit still suffers from that account's first second. Only a lower limit would cure that.
