@@ -62,14 +62,14 @@ Rates are thousands of calls a second, without the first 4 s of a surge or a dea
 | None, at 80 for five and 60 for nine | 46, 48, 80 | All | All | All |
 | Twice that | 44 | 103, 102 | 61 | 71 |
 | The same, with no window | 20 | 35 (one run) | Not run | Not run |
-| Five times, with no window | Not run | Not run | Not run | Not run |
 | f die, and clients retry | 32 | 99.7%, all | Not run | All |
 | f lie and lead, at 40% | All | All | Not run | All |
 | The same, at the full rate | 32 | 98%, all | Not run | All |
 | Refused from 3 s after any of these | Up to 41% | At most 3 calls | None | None |
 
 No peak was searched for, and the surge shows that it is now over 80 and 60. So the surge is nearer 1.5 times the peak, and the deaths are below it. The first runs of "before" were also the machine's first.
-With IFMA, on a shared machine, five held 150 and ordered 158 of 300. With no window they ordered 13, and were not back 3 s later (unchecked). **The rows with no window miss their targets.**
+With IFMA, on a shared machine, five held 150 and ordered 158 of 300. With no window they ordered 13, and were not back 3 s later (unchecked).
+There, with no window, five ordered 18 of 650 after holding 130 (unchecked), and nine ordered 23 of 220 after 69 of 110. In both the generator was seconds late. **The rows with no window miss their targets.**
 
 ## What failed
 
