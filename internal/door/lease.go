@@ -30,6 +30,8 @@ const (
 // lease is what a session knows of the lane's patience.
 type lease struct {
 	lapsed atomic.Bool
+	// staleBefore is when the door was awake again, after last standing still for longer than the lane waits.
+	staleBefore atomic.Int64
 
 	mu sync.Mutex
 	deskapi.Lease
@@ -150,6 +152,9 @@ func (l *lease) tick(now time.Duration) (lost []lostFrame, refused bool) {
 	defer l.mu.Unlock()
 	if now-l.ticked >= ownStall {
 		l.awake = now + deskapi.MaxTrail
+	}
+	if now-l.ticked >= deskapi.MaxHold {
+		l.staleBefore.Store(int64(l.awake))
 	}
 	l.ticked = now
 	if now >= max(l.Heard+deskapi.LeaseTerm, l.awake) {

@@ -158,3 +158,28 @@ func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
 	l.pass(deskapi.MaxTrail)
 	l.expectAdmitted(txs...)
 }
+
+func TestADoorThatStoodStillEndsOnlyStreamsWithALongBacklogFromThen(t *testing.T) {
+	const long, short = deskapi.MaxTrail + time.Millisecond, deskapi.MaxTrail
+	for name, c := range map[string]struct {
+		stall, since, backlog time.Duration
+		ends                  bool
+	}{
+		"a long backlog":  {2 * deskapi.MaxHold, long, long, true},
+		"a short backlog": {2 * deskapi.MaxHold, short, short, false},
+		"a later backlog": {2 * deskapi.MaxHold, 3 * long, long, false},
+		"a short stall":   {deskapi.MaxHold * 3 / 4, long, long, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			w, tx := r.dial(1), r.Sign(1, 8)
+			r.now += c.stall
+			r.door.Tick()
+			r.now, w.unread = r.now+c.since, c.backlog
+			w.submit(tx)
+			if r.run(); w.closed != c.ends || (len(r.drafted) == 0) != c.ends {
+				t.Errorf("closed: %v, and the node got %d frames", w.closed, len(r.drafted))
+			}
+		})
+	}
+}

@@ -274,10 +274,17 @@ func (w *wire) put(frame protocol.Frame) {
 	}
 	data := frame.AppendFrame(nil)
 	w.coming = append(w.coming, w.now)
-	w.work(reader, costOfFrame+costOfByte*time.Duration(len(data)), func() {
+	w.workAt(reader, func() time.Duration { return w.costOf(data) }, func() {
 		w.unread = append(w.unread, data)
 		w.read()
 	})
+}
+
+func (w *wire) costOf(frame []byte) time.Duration {
+	if w.closed {
+		return costOfDiscard * time.Duration(len(frame))
+	}
+	return costOfFrame + costOfByte*time.Duration(len(frame))
 }
 
 func (w *wire) read() {

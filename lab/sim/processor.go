@@ -12,6 +12,7 @@ const (
 	costOfFrame    = 5 * time.Microsecond   // reading a client's frame
 	costOfMessage  = 5 * time.Microsecond   // decoding a peer's message
 	costOfByte     = 4 * time.Nanosecond    // read or written: TLS, copying and hashing
+	costOfDiscard  = 2 * time.Nanosecond    // a byte that comes on a closed stream: socket.BenchmarkDiscard
 	costOfCheck    = 3500 * time.Nanosecond // a signature, and judging its transaction
 	costOfRun      = 4 * time.Microsecond   // the voter's, for a frame that arrives or is wanted
 	costOfListing  = 600 * time.Nanosecond  // the voter's, for each transaction in that
@@ -50,12 +51,17 @@ type processor struct {
 }
 
 type job struct {
-	cost time.Duration
+	cost func() time.Duration // asked as the job begins
 	do   func()
 }
 
 // work has a worker do something, once the processor has spent cost on it.
 func (p *process) work(w worker, cost time.Duration, do func()) {
+	p.workAt(w, func() time.Duration { return cost }, do)
+}
+
+// workAt is work whose cost may change while it waits.
+func (p *process) workAt(w worker, cost func() time.Duration, do func()) {
 	if p.Slowness == 0 {
 		do()
 		return
@@ -82,17 +88,18 @@ func (p *process) nextJob() {
 	if !c.running {
 		return
 	}
-	j := job{do: func() {}}
+	j, cost := job{do: func() {}}, time.Duration(0)
 	if next != workers {
 		j, c.jobs[next], c.least = c.jobs[next][0], c.jobs[next][1:], c.had[next]
+		cost = j.cost()
 	}
-	took := (c.owed + j.cost) * time.Duration(p.Slowness)
+	took := (c.owed + cost) * time.Duration(p.Slowness)
 	c.owed = 0
 	p.after(took, func() {
 		c.used += took
 		j.do()
 		if next != workers {
-			c.had[next] += (j.cost + c.owed) / next.weight()
+			c.had[next] += (cost + c.owed) / next.weight()
 		}
 		p.nextJob()
 	})
