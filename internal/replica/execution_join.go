@@ -69,6 +69,8 @@ func (ex *execution) pause() catchup.Pause {
 		return catchup.PauseJoin
 	case ex.now.Since < startYield && !ex.current():
 		return catchup.PauseAll
+	case ex.now.Since < ex.joining.yieldLimit && !ex.following(): // all receipts may be waiting for this node
+		return catchup.PauseAll
 	case ex.gaining() || ex.trailing():
 		return catchup.PauseMost
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
 
@@ -27,5 +28,20 @@ func TestAJoinArchivesWhatTheNodeHadSealed(t *testing.T) {
 	}
 	if p, err := b.Archive.At(0); err != nil || p.Entries[0].ID != item.ID {
 		t.Errorf("the archive has %v: %v", p, err)
+	}
+}
+
+func TestAJoinerFetchesNoOldDataWhileNothingBecomesFinal(t *testing.T) {
+	ex := &newBench(t).execution
+	ex.now.Since, ex.joining.yieldLimit = startYield, startYield+maxYield
+	ex.now.Clock = ex.lanes.Watermark() + maxLag
+	if ex.pause() == catchup.PauseAll {
+		t.Error("small holes wait, though the network goes on")
+	}
+	if ex.now.Clock++; ex.pause() != catchup.PauseAll {
+		t.Error("it fetches old data while the network stands still")
+	}
+	if ex.now.Since += maxYield; ex.pause() != catchup.PauseNothing {
+		t.Error("old data waits for as long as the network does")
 	}
 }
