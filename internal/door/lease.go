@@ -30,8 +30,8 @@ const (
 // lease is what a session knows of the lane's patience.
 type lease struct {
 	lapsed atomic.Bool
-	// staleBefore is when the door was awake again, after last standing still for longer than the lane waits.
-	staleBefore atomic.Int64
+	// woke is when the door last went on, after standing still for longer than the lane waits.
+	woke atomic.Int64
 
 	mu sync.Mutex
 	deskapi.Lease
@@ -154,7 +154,7 @@ func (l *lease) tick(now time.Duration) (lost []lostFrame, refused bool) {
 		l.awake = now + deskapi.MaxTrail
 	}
 	if now-l.ticked >= deskapi.MaxHold {
-		l.staleBefore.Store(int64(l.awake))
+		l.woke.Store(int64(now))
 	}
 	l.ticked = now
 	if now >= max(l.Heard+deskapi.LeaseTerm, l.awake) {

@@ -180,6 +180,11 @@ func TestADoorThatStoodStillEndsOnlyStreamsWithALongBacklogFromThen(t *testing.T
 			if r.run(); w.closed != c.ends || (len(r.drafted) == 0) != c.ends {
 				t.Errorf("closed: %v, and the node got %d frames", w.closed, len(r.drafted))
 			}
+			later := r.dial(2)
+			later.unread = c.backlog
+			if later.submit(tx); later.closed {
+				t.Error("it ends a stream that began after the stall")
+			}
 		})
 	}
 }
