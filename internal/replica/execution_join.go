@@ -26,6 +26,7 @@ const (
 	maxYield  = 20 * time.Second
 	// After a start, old data waits until the node is current, for up to startYield. After
 	// a blackout its peers need their processors too, and all receipts wait for them.
+	// It waits as long after a join, while nothing becomes final.
 	startYield = 10 * time.Second
 	// catchupTick is how often catch-up is driven.
 	catchupTick = 20 * time.Millisecond
@@ -45,7 +46,7 @@ type joining struct {
 	fetching  bool // one has been found
 	restoring bool // the ledger is being rebuilt from it
 
-	yieldUntil, yieldLimit time.Duration
+	joinedAt, yieldUntil time.Duration
 }
 
 func (ex *execution) isJoining() bool { return ex.joining.fetching || ex.joining.restoring }
@@ -55,7 +56,7 @@ func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
 // gaining reports whether the node has joined and not yet settled at the head.
 func (ex *execution) gaining() bool {
 	j := &ex.joining
-	return ex.isJoining() || ex.now.Since < min(j.yieldUntil, j.yieldLimit)
+	return ex.isJoining() || ex.now.Since < min(j.yieldUntil, j.joinedAt+maxYield)
 }
 
 // trailing reports whether the network goes on without this node.
@@ -69,7 +70,7 @@ func (ex *execution) pause() catchup.Pause {
 		return catchup.PauseJoin
 	case ex.now.Since < startYield && !ex.current():
 		return catchup.PauseAll
-	case ex.now.Since < ex.joining.yieldLimit && !ex.following(): // all receipts may be waiting for this node
+	case ex.now.Since < ex.joining.joinedAt+startYield && !ex.following(): // all receipts may be waiting for this node
 		return catchup.PauseAll
 	case ex.gaining() || ex.trailing():
 		return catchup.PauseMost
@@ -196,7 +197,7 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
 	ex.counts.Joins++
 	ex.markFolder(block)
-	ex.joining.yieldUntil, ex.joining.yieldLimit = ex.now.Since+settleFor, ex.now.Since+maxYield
+	ex.joining.joinedAt, ex.joining.yieldUntil = ex.now.Since, ex.now.Since+settleFor
 	pages, passed := append(ex.unpublished(certificate), archive.Page{Certificate: certificate}), ex.chain.retained
 	ex.chain.retained = nil
 	ex.install(state)

@@ -33,7 +33,7 @@ func TestAJoinArchivesWhatTheNodeHadSealed(t *testing.T) {
 
 func TestAJoinerFetchesNoOldDataWhileNothingBecomesFinal(t *testing.T) {
 	ex := &newBench(t).execution
-	ex.now.Since, ex.joining.yieldLimit = startYield, startYield+maxYield
+	ex.now.Since, ex.joining.joinedAt = startYield, startYield
 	ex.now.Clock = ex.lanes.Watermark() + maxLag
 	if ex.pause() == catchup.PauseAll {
 		t.Error("small holes wait, though the network goes on")
@@ -41,7 +41,7 @@ func TestAJoinerFetchesNoOldDataWhileNothingBecomesFinal(t *testing.T) {
 	if ex.now.Clock++; ex.pause() != catchup.PauseAll {
 		t.Error("it fetches old data while the network stands still")
 	}
-	if ex.now.Since += maxYield; ex.pause() != catchup.PauseNothing {
+	if ex.now.Since += startYield; ex.pause() != catchup.PauseNothing {
 		t.Error("old data waits for as long as the network does")
 	}
 }
