@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/fifo"
@@ -30,7 +31,7 @@ const (
 // lease is what a session knows of the lane's patience.
 type lease struct {
 	lapsed atomic.Bool
-	// woke is when the door last went on, after standing still for longer than the lane waits.
+	// woke is when the door last went on, after standing still for so long that the node admits nothing.
 	woke atomic.Int64
 
 	mu sync.Mutex
@@ -153,7 +154,7 @@ func (l *lease) tick(now time.Duration) (lost []lostFrame, refused bool) {
 	if now-l.ticked >= ownStall {
 		l.awake = now + deskapi.MaxTrail
 	}
-	if now-l.ticked >= deskapi.MaxHold {
+	if now-l.ticked >= admit.MaxLag {
 		l.woke.Store(int64(now))
 	}
 	l.ticked = now

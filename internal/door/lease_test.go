@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
@@ -165,10 +166,10 @@ func TestADoorThatStoodStillEndsOnlyStreamsWithALongBacklogFromThen(t *testing.T
 		stall, since, backlog time.Duration
 		ends                  bool
 	}{
-		"a long backlog":  {2 * deskapi.MaxHold, long, long, true},
-		"a short backlog": {2 * deskapi.MaxHold, short, short, false},
-		"a later backlog": {2 * deskapi.MaxHold, 3 * long, long, false},
-		"a short stall":   {deskapi.MaxHold * 3 / 4, long, long, false},
+		"a long backlog":  {admit.MaxLag, long, long, true},
+		"a short backlog": {admit.MaxLag, short, short, false},
+		"a later backlog": {admit.MaxLag, 3 * long, long, false},
+		"a short stall":   {admit.MaxLag - time.Millisecond, long, long, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, nil)
