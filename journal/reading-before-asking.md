@@ -126,3 +126,34 @@ Ten of the worst stories, with three draws each:
 | **Only busy clients, counting the calls that were cut back** | 1 |
 
 With that, and a cutback that ends sooner, 1 of the first 125 fresh seeds fails. It is 97000962. When last traced, a quiet `Stream` there never resent a refused bundle, and waited over 2 s past its expiry for the horizon.
+
+## Dropping a stale backlog
+
+A door now closes such sockets after all, but only after it stood still for `admit.MaxLag`, and only those whose backlog outlasts `deskapi.MaxTrail`.
+A light client's backlog fits one read, so a crowd keeps its connections. The simulator's sockets have no such reads, so it closes light ones too.
+
+A trace of 89003647 showed a second cause. Its joiner fetched 6 MB of the old feed, as a small hole, while all receipts waited for its vote. That now waits while nothing becomes final, for up to 10 s.
+
+The simulator charged a frame on a closed socket as if the door had judged it: 9 us for 1,000 bytes. The real socket only decrypts it.
+`BenchmarkDiscard` took 1.72, 1.85 and 1.85 ns of processor time a byte, with TLS and the client's side of the kernel, on a busy machine. The simulator now charges 2.
+
+| Draws that fail | 71006409, of 16 | 89003647, of 12 | Its median time to resume, s |
+|---|---|---|---|
+| No change | 6 | 9 | Over 5 |
+| Closing after a stall of 1 s, at the old cost | 1 | 5 | 5.0 |
+| With the measured cost | Not run | 0 | 3.5 |
+| With old data waiting | 0 | 0 | 2.8 |
+| **With closing only after 2.5 s** | 0 | 0 | 2.5 |
+
+**A wrong guess.** A stall of 1 s seemed enough. But bundles are then still alive, and they expire while their client connects again.
+Five real operators at 60,000 tx/s were all paused at once. These are single checked runs on a busy machine, and in the last pair the generator ran up to 1.1 s late.
+
+| Refused or not sent, of 1,015,000 | Reading the backlog | Closing |
+|---|---|---|
+| Format 1, paused for 2 s | 208,000 | 52,000 |
+| Bundles, 2 s | 131,000 | 256,000 |
+| Bundles, 3 s | 367,000 | 358,000 |
+
+So no gain is shown on real processes at the chosen limit. Nor did the rate of fresh surge seeds fall: 2 of 125 fail, against 1. They are 97002397 and 97007320.
+In 97002397, and in 1 of 8 draws of 97000962, a `Stream` holds back one call over 3 s after the surge.
+21001139 still fails 1 of 8 draws. Over half the bytes of segments that two of its joiners read were copies.
