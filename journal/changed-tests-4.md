@@ -29,3 +29,4 @@ Tests that only gained cases, moved, or followed a new name or message are left 
 | TypeScript's test of cancels in an overload | Waits for one cancel before it sends the next. | As strict. Nothing promises an order between them. |
 | Python's tests of the window and of steady accounts | Deleted with their code. | Fair. Only format 1 has a window, and the cutback's scenarios cover steady accounts. |
 | `FuzzHear`, the order's strained tuning, the time for touching memory, a leader's death during a join | Another set-up. | As strict. |
+| The witness, on swaps near an outage | Demands a mark, where it only counted them. | Stricter. |
