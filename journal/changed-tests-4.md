@@ -1,7 +1,7 @@
 # Are the tests changed since 2ef7bf0 as strict as before?
 
 A model that had written none of the changes read each one. A verdict rests on reading unless it names a run.
-Tests that only gained cases, moved, or followed a new name or message are left out. No workload, seed or rule of the simulator or the checker changed.
+Tests that only gained cases, moved, or followed a new name or message are left out. No workload or seed changed, nor any demand of the simulator or the checker.
 
 ## Looser, and restored
 
@@ -17,7 +17,7 @@ Tests that only gained cases, moved, or followed a new name or message are left 
 |---|---|---|
 | `TestAChainInAQueueKeepsMostOfItsPace` | Its nodes send a cutback, which they compute from the true demand. | **Easier, as the client no longer paces itself.** The limits are the same. In a run without the cutback, the chain used 60 to 81% of its pace, where the test demands 90%. A follower does not pass on the operators' cutback. |
 | `TestLiarsAndAsManySlowOperatorsNeitherStartNorStopShedding` | The other operators must now say that they are open. | **Looser, on purpose.** With f operators dead or behind, f+1 wishes start shedding, where it took 2f+1. A new test shows that f still cannot. |
-| `TestAResentBundleOfADeadChainGainsNothing` | As a known bug it wanted none admitted. Its cure allows the share that lots give. | **A smaller cure than it asked for.** |
+| `TestAResentBundleOfADeadChainGainsNothing` | As a known bug it wanted none admitted. Its cure allows the share that lots give. | **A smaller cure than it asked for.** Fair: a door cannot tell it from a chain that it began to read midway, and a new chain would get that share too. |
 | TypeScript's test that a late chain holds back no light one | Deleted with the window. | **No replacement.** Go's twin is unchanged. |
 
 ## As strict
@@ -30,3 +30,4 @@ Tests that only gained cases, moved, or followed a new name or message are left 
 | Python's tests of the window and of steady accounts | Deleted with their code. | Fair. Only format 1 has a window, and the cutback's scenarios cover steady accounts. |
 | `FuzzHear`, the order's strained tuning, the time for touching memory, a leader's death during a join | Another set-up. | As strict. |
 | The witness, on swaps near an outage | Demands a mark, where it only counted them. | Stricter. |
+| The simulator | A byte on a closed stream costs 2 ns, and no frame. | Fair. A run of `BenchmarkDiscard` gave 1.7 ns. |
