@@ -43,3 +43,17 @@ To tell the generator's part from the operators', we gave the tester's crowd 27 
 | Without | 17,000, or 35% | 85% | 62,919, so the run failed | 364 ms |
 
 Neither broke a numbered promise. So the generator explains why nothing at all came back in the tester's runs of that file, but the crowd misses its targets without that.
+
+## The 3,000 a second were the client's own budget
+
+The lookups were a wrong guess too. A call that its carrier refused, and others ordered, gets its receipt from one more Watch after its expiry. The Go client paid for that from its budget, which the surge had spent.
+The budget earns 1,000 a second and a tenth of the receipts, which makes 3,000 at 20,000 tx/s. The old receipts nearly stopped when the load did, and that gave it away. The Watch is now free, as in TypeScript.
+
+These are unchecked runs of the surge to 400,000 above, on a busy machine. Only the last two of each alternated, and differed in nothing else.
+
+| | Before | a05466d |
+|---|---|---|
+| Calls unanswered | 22,025; 122,067; 464,975 | 3,166; 23,082; 0; 9,181 |
+| Seconds until nothing was refused, rounded up to 2 | 10; 10; 16 | 14; 14; 10; 12 |
+
+So far fewer calls go unanswered, but recovery is no faster. The generator was 0.6 to 3 s late in every run. The calls that remain unanswered are not traced, and this has not run at full size.
