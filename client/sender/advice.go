@@ -13,13 +13,23 @@ func (s *Sender) advice(now time.Time) float64 {
 	return s.advised(now, func(l *link) float32 { return l.advice })
 }
 
+// A node that has been silent for cutbackLife sends this client no heartbeats, so its cutback may have ended.
+const cutbackLife = protocol.SlowHeartbeat * 3 / 2
+
 // cutback returns what the nodes ask of the client's chains.
 func (s *Sender) cutback(now time.Time) protocol.Cutback {
 	if !s.shedding(now) {
 		return protocol.Cutback{}
 	}
-	usual, rest := s.advised(now, func(l *link) float32 { return -l.cutback.Usual }), s.advised(now, func(l *link) float32 { return -l.cutback.Rest })
-	return protocol.Cutback{Usual: float32(max(-usual, 0)), Rest: float32(max(-rest, 0))}
+	part := func(of func(*link) float32) float32 {
+		return float32(max(-s.advised(now, func(l *link) float32 {
+			if l.silence(now) >= cutbackLife {
+				return 0
+			}
+			return -of(l)
+		}), 0))
+	}
+	return protocol.Cutback{Usual: part(func(l *link) float32 { return l.cutback.Usual }), Rest: part(func(l *link) float32 { return l.cutback.Rest })}
 }
 
 // evenLot returns lots that step by the golden ratio. So a deep cutback leaves no long gaps by chance.

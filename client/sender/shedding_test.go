@@ -209,3 +209,19 @@ func TestTheEndOfAnOverloadBringsNoStormOfWatches(t *testing.T) {
 		t.Errorf("it asked %d times", v.asked)
 	}
 }
+
+func TestABurstAfterASilenceObeysNoOldCutback(t *testing.T) {
+	for silence, obeys := range map[time.Duration]bool{protocol.SlowHeartbeat: true, 2 * protocol.SlowHeartbeat: false} {
+		v := newVenue(t, 5, near)
+		for node, l := range v.links {
+			v.Hear(node, &protocol.Cutback{Usual: 0.9, Rest: 0.9}, v.now)
+			l.advice, l.spoke = 10_000, v.now.Add(-silence)
+		}
+		for range 30 {
+			v.place(1)
+		}
+		if v.notSent > 0 != obeys {
+			t.Errorf("after %v of silence, %d calls were not sent", silence, v.notSent)
+		}
+	}
+}
