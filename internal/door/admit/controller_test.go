@@ -196,3 +196,34 @@ func BenchmarkOrdered(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(txs)), "ns/tx")
 }
+
+// A door passes a chain with no lot if it has yet to hear of the level, or if the bundle names a key that only begins like a reserved one.
+func TestStrangersGainNothingFromAChainThatDrewNoLot(t *testing.T) {
+	t.Parallel()
+	lookalike, stranger := protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]byte{2})
+	reserved := lookalike.Public()
+	reserved[31]++
+	for name, c := range map[string]struct {
+		level Level
+		keys  []*protocol.PrivateKey
+	}{
+		"a level that admits nothing": {Level{}, []*protocol.PrivateKey{stranger}},
+		"a key like a reserved one":   {Level{Usual: 1}, []*protocol.PrivateKey{lookalike, stranger}},
+	} {
+		controller := New(Config{Reserved: map[protocol.PublicKey]float32{reserved: 1000}})
+		controller.level, controller.known = c.level, newFilter(controller.hasher, nil)
+		var calls []protocol.UnsignedCall
+		for _, key := range c.keys {
+			calls = append(calls, protocol.UnsignedCall{Key: key})
+		}
+		bundle, err := protocol.SignBundle(protocol.Hash{}, protocol.Second, protocol.ID{}, calls)
+		if err != nil {
+			t.Fatal(err)
+		}
+		id, codes := bundle.Header().ID(), make([]protocol.Code, 1)
+		controller.Judge(0, []deskapi.Item{{ID: id, Ref: protocol.Ref(id), Body: protocol.Unit(bundle)}}, []Frame{{End: 1, Drawn: true}}, codes)
+		if codes[0] != protocol.CodeBusy {
+			t.Errorf("with %s, the bundle's code is %v", name, codes[0])
+		}
+	}
+}
