@@ -55,3 +55,13 @@ One unchecked run each of 4b3e8a1. Choosing machines helped little: minutes late
 **Doors apart made it worse,** with the median voter only 30% busy. Four operators on idle hosts fell behind, each with over 25,000 bundles a second out of turn, and one's voter stayed in a single pass for 15 s.
 Their doors had missed parts of long chains, so relays filled the gate's table. An evicted bundle lost the mark that ends a walk along its chain. Each later relay then held and evicted the whole chain again.
 The mark now stays. In a test, 200 bundles took 34,070 steps before, and take under 1,000.
+
+## The fourth question: the final code, with merged sessions
+
+On 32 cores, 21 operators carry a tenth of these loads, and a kill drops nothing from the page cache. So these need one machine for each operator, and the checker:
+
+- Do the whole surge, outage and cartel keep every promise, and recover within 3 s?
+- Does the burst hold with five dead, and what is the most that a healthy network orders?
+- Is any receipt lost or moved when all operators lose power under load?
+
+It needs 21 operators and 16 generators of 8 cores, as the second question did. I choose the operators as before, among those 37.
