@@ -113,6 +113,9 @@ class ProxiedTest(NetworkCase):
             self.assertEqual(calls, [(receipts[1].entry, b"one"), (receipts[3].entry, b"two")])
             with self.assertRaisesRegex(TidewaterError, "^pruned"):
                 await anext(reader.follow_account(key.public, 0))
+        async with Client.connect(self.genesis, via=[operator], timeout_ms=HANG_S * 1000) as reader:
+            with self.assertRaisesRegex(TidewaterError, r"^not_found.*this is an operator, and only followers"):
+                await anext(reader.follow_account(key.public, 0))
         self.assertRaisesRegex(TidewaterError, "only followers", self.client.follow_account, key.public, 0)
 
     async def test_calls_keep_their_order_and_the_feed_and_the_command_agree(self) -> None:

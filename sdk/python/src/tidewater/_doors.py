@@ -42,6 +42,20 @@ def parse_url(text: str, name: str) -> URL:
     raise malformed(f"{name} must be an http or https URL with no query, in which any password is percent-encoded")
 
 
+async def _read(response: aiohttp.ClientResponse) -> bytes:
+    try:
+        return await response.content.readexactly(_MAX_ANSWER + 1)
+    except asyncio.IncompleteReadError as whole:
+        return whole.partial
+
+
+def _cause(body: bytes) -> str:
+    """Returns the end of a sentence that quotes a node's error, or nothing."""
+    with suppress(TidewaterError):
+        return f"; it says {parse(body, 'the answer', _MAX_ANSWER)['error']['message'].text()[:200]!r}"
+    return ""
+
+
 def _reach(url: URL) -> int:
     """Grades a host from 0, which is this machine or its link, to 2, which is public."""
     host = (url.host or "").rstrip(".")
@@ -188,12 +202,9 @@ class Doors:
             if response.status == HTTPStatus.GONE:
                 raise TidewaterError("pruned", "the node no longer keeps that part of the feed")
             if response.status == HTTPStatus.NOT_FOUND:
-                raise TidewaterError("not_found", f"the node does not serve {path}")
+                raise TidewaterError("not_found", f"the node does not serve {path}{_cause(await _read(response))}")
             response.raise_for_status()
-            try:
-                body = await response.content.readexactly(_MAX_ANSWER + 1)
-            except asyncio.IncompleteReadError as whole:
-                body = whole.partial
+            body = await _read(response)
         return parse(body, "the answer", _MAX_ANSWER)
 
     def _ranked(self) -> list[URL]:
