@@ -20,6 +20,8 @@ const BUSY_GAP_MS = 125, IDLE_GAP_MS = 1000;
 const MOVE_MS = 300, DEAD_MS = 3000;
 /** Advice lapses, or one that was lifted unheard could hold a client back for ever. */
 export const ADVICE_LIFE_MS = 3000;
+/** A node that has been silent for so long sends this client no heartbeats, so its cutback may have ended. */
+const CUTBACK_LIFE_MS = 1500;
 const FIRST_PENALTY_MS = 5000, LAST_PENALTY_MS = 300_000;
 /** How long a refusal as `behind` stands, which is the time between two Heads. */
 const REST_MS = 250;
@@ -109,6 +111,11 @@ export class Link {
   /** The advice that is in force, or infinity. */
   get advised(): number {
     return this.speaking && this.advising ? this.advice : Infinity;
+  }
+
+  /** Its cutback is still in force. */
+  get cuttingBack(): boolean {
+    return this.advising && (this.connection?.silenceMs ?? Infinity) < CUTBACK_LIFE_MS;
   }
 
   /**
@@ -316,7 +323,7 @@ export class Nodes {
 
   /** What the nodes ask of the client's chains. */
   cutback(): Cutback {
-    const part = (name: keyof Cutback) => Math.max(-this.#advised((link) => link.advising ? -link.cutback[name] : 0), 0);
+    const part = (name: keyof Cutback) => Math.max(-this.#advised((link) => link.cuttingBack ? -link.cutback[name] : 0), 0);
     return { usual: part("usual"), rest: part("rest") };
   }
 

@@ -6,6 +6,8 @@ import type { Nodes } from "./nodes.js";
 
 /** Nodes are asked no more often than this. */
 const ASK_AGAIN_MS = 1000;
+/** An overloaded network gets so long to sign a statement, and then twice as long. */
+const SIGNING_MS = 4000;
 /** While the feed trails the clock by more than this, operators may be unable to sign a statement. */
 const MAX_LAG_MS = 2000;
 
@@ -18,10 +20,14 @@ export class Quest {
   /** The network has been seen at this time, or further, since `#since`. */
   #reached = 0;
   #since = 0;
+  /** It asked f+1 in an overload, and has no statement yet. */
+  #patient = false;
 
   /** Takes a verified statement of an ID, and returns the proof if that completes one. */
   add(genesis: Genesis, id: string, statement: NeverStatement): NeverProof | undefined {
     const known = this.#statements.get(id) ?? new Map<number, NeverStatement>(), { operator, epoch } = statement;
+    // The others get their time to answer too.
+    if (this.#patient) [this.#patient, this.#askedAt] = [false, performance.now()];
     if ((known.get(operator)?.epoch ?? -1) >= epoch) return undefined;
     this.#statements.set(id, known.set(operator, statement));
     const proof = { id, statements: [...known.values()].filter((other) => other.epoch === epoch) };
@@ -45,16 +51,21 @@ export class Quest {
    * Returns how many nodes to ask now. While the network is stalled nobody can sign a statement, so it asks only f+1,
    * one of which is honest. At the first sign that the network has moved on it asks 2f+1, of which f+1 will answer.
    * After that it asks all nodes, once a second. It starts small because every node that is asked also sends the
-   * receipts.
+   * receipts. In an overload it always asks f+1 first, and backs off. Only the `oldest` flight soon doubts their silence.
    */
-  nodesToAsk(nodes: Nodes, expiry: number): number {
+  nodesToAsk(nodes: Nodes, expiry: number, oldest: boolean): number {
     const now = performance.now(), { faulty, links } = nodes, passed = nodes.time() > expiry, sign = passed || this.#statements.size > 0;
     const again = now - this.#askedAt >= ASK_AGAIN_MS, newcomer = links.some(({ readyAt }) => readyAt > this.#askedAt);
     let count = 0;
     // The answers may be on their way.
-    if (now - this.#askedAt < ASK_AGAIN_MS * (nodes.shedding() ? 2 << Math.min(this.#rounds, 2) : 0.5)) return 0;
-    if (passed && this.#askedAt === -Infinity && nodes.shedding()) count = faulty + 1;
-    else if (sign && this.#rounds === 0) count = 2 * nodes.genesis.faulty + 1; // Relays too, since they may be operators.
+    if (now - this.#askedAt < (nodes.shedding() ? SIGNING_MS << Math.min(this.#rounds, 1) : ASK_AGAIN_MS / 2)) return 0;
+    if (passed && this.#askedAt === -Infinity && nodes.shedding()) {
+      [this.#askedAt, this.#patient] = [now, true];
+      return faulty + 1;
+    }
+    // The horizon has not come, or the honest one would have answered.
+    if (this.#patient && !oldest && now - this.#askedAt < 2 * SIGNING_MS) return 0;
+    if (sign && this.#rounds === 0) count = 2 * nodes.genesis.faulty + 1; // Relays too, since they may be operators.
     else if (sign && again && (passed || newcomer || this.#rounds === 1)) count = links.length; // A statement may be a liar's.
     else if (!sign && again && newcomer && nodes.now() - expiry > ASK_AGAIN_MS) count = faulty + 1;
     if (count > 0) [this.#askedAt, this.#rounds] = [now, this.#rounds + (sign ? 1 : 0)];

@@ -43,11 +43,13 @@ export class Sweep {
   readonly #blocking = new Set<Flight>();
   readonly #mended = new Set<Parcel>();
   readonly #shedding: boolean;
+  readonly #oldest: Flight | undefined;
   #seeking = false;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Swept, private readonly patienceMs: number) {
     this.#clock = nodes.now();
     this.#shedding = nodes.shedding();
+    [this.#oldest] = sender.outbox.flights;
     this.#writable = nodes.writable();
     this.#behind = nodes.links.filter((link) => link.refusing);
     this.#resendMs = nodes.relayed ? RELAY_RESEND_MS : RESEND_MS;
@@ -140,7 +142,7 @@ export class Sweep {
     this.#seeking = true;
     const quest = (flight.quest ??= new Quest()), hopeless = quest.hopelessBefore(nodes, expiry, patienceForProof(nodes, flight, this.patienceMs));
     for (const pending of open) if (pending.expiry < hopeless) sender.fail(pending, unanswered(pending));
-    if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry))) sender.outbox.ask(flight, link, true);
+    if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry, flight === this.#oldest))) sender.outbox.ask(flight, link, true);
   }
 
   #resendDue(flight: Flight, age: number): boolean {

@@ -70,3 +70,27 @@ test("the first round asks enough relays for a proof, since an operator gives on
   const relays = { genesis, faulty: 0, shedding: () => false, links: Array(5).fill({ readyAt: 0 }), now: () => 2, time: () => 2 };
   assert.equal(new Quest().nodesToAsk(relays, 1), 3);
 });
+
+/** Returns how many nodes are asked in which millisecond after an expiry, until all are. */
+function askings(t, { oldest = false, shedsUntil = Infinity, statementAt }) {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const nodes = { genesis, faulty: 1, shedding: () => now < shedsUntil, links: Array(5).fill({ readyAt: 0 }), now: () => now, time: () => now }, quest = new Quest(), asked = {};
+  for (; now < 20_000; now += 50) {
+    if (now === statementAt) quest.add(genesis, proof.id, proof.statements[0]);
+    const count = quest.nodesToAsk(nodes, -1, oldest);
+    if (count > 0) asked[now] = count;
+    if (count === nodes.links.length) break;
+  }
+  return asked;
+}
+
+test("an overloaded network gets time to sign before more nodes are asked", (t) => {
+  assert.deepEqual(askings(t, { oldest: true }), { 0: 2, 4000: 3, 12_000: 5 });
+  assert.deepEqual(askings(t, { statementAt: 1000 }), { 0: 2, 5000: 3, 13_000: 5 });
+});
+
+test("the end of an overload brings no storm of Watches, since the oldest flight asks for the rest", (t) => {
+  assert.deepEqual(askings(t, { shedsUntil: 2000 }), { 0: 2, 8000: 3, 16_000: 5 });
+  assert.deepEqual(askings(t, { shedsUntil: 2000, oldest: true }), { 0: 2, 2000: 3, 3000: 5 });
+});

@@ -64,3 +64,14 @@ test("other nodes are asked only about a chain's first bundle", (t) => {
   new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [], shedding: () => false }, { outbox, releases: { flush: nothing } }, 10_000).run();
   assert.deepEqual(asked, [3, 1]);
 });
+
+test("what has expired is asked about once, though the budget is spent", (t) => {
+  let now = 0, frames = 0;
+  t.mock.method(performance, "now", () => now);
+  const nothing = () => {}, links = Array.from({ length: 5 }, () => ({ send: () => frames++, refresh: nothing, doors: { connectMs: 0 } }));
+  const nodes = { faulty: 1, links, now: () => now, writable: () => links, shedding: () => false };
+  const outbox = Object.assign(new Outbox(nodes), { reroute: nothing, flush: nothing, retry: nothing });
+  outbox.flights.add(Object.assign(flightOf(10), { watchers: new Set([links[0]]) }));
+  for (now = 29_000; now < 35_000; now += 50) new Sweep(nodes, { outbox, releases: { flush: nothing }, restraint: { payWatches: () => false } }, 10_000).run();
+  assert.equal(frames, 1);
+});

@@ -30,6 +30,7 @@ class Flight:
         self.refusal: str | None = None  # the last that more nodes gave than can lie
         self.statements: dict[int, Statement] = {}  # the latest of each operator
         self.sought_at, self.seekings = -inf, 0  # when nodes were last asked for statements, and how often
+        self.patient = False  # f+1 were asked in an overload, and no statement has come yet
         self.passed_at = inf  # since when a running network is known to be past the expiry
         self.outcome: Outcome | None = None
         self.ended = asyncio.Event()

@@ -22,6 +22,7 @@ _MOVE_MS, _DEAD_MS = 300, 3000
 # Silence is counted in beats and not read off a clock, so that a program that blocks its loop does not blame the node.
 BEAT_MS = 50
 ADVICE_LIFE_MS = 3000
+_CUTBACK_LIFE_MS = 1500
 _FIRST_PENALTY_MS, _LAST_PENALTY_MS = 5000, 300_000
 # The client believes that a node's clock went back by over _SET_BACK_MS only after _CLOCK_DOUBT_MS. The Heads may just
 # have been queued while this program paused.
@@ -64,8 +65,8 @@ class Link:
         self.problem = "no answer"  # why the last connection ended
         self.asks: dict[bytes, None] = {}  # the IDs of the next Watch
         self.wake = asyncio.Event()  # there may be something to write
-        self._advice, self.cutback = inf, Cutback()
-        self._heard_at = self._probed_at = self._paused_at = 0.0
+        self._advice, self._cutback = inf, Cutback()
+        self._heard_at = self._spoke_at = self._probed_at = self._paused_at = 0.0
         self._doubted_at: float | None = None
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
@@ -89,6 +90,10 @@ class Link:
     def advice(self, now: float) -> float:
         """Advice lapses, or one that was lifted unheard could hold a client back for ever."""
         return self._advice if self._advice < inf and self.speaking and now - self._heard_at < ADVICE_LIFE_MS else inf
+
+    def cutback(self, now: float) -> Cutback:
+        """A node that has gone silent sends this client no heartbeats, so its cutback may have ended."""
+        return self._cutback if self.advice(now) < inf and now - self._spoke_at < _CUTBACK_LIFE_MS else Cutback()
 
     @property
     def strained(self) -> bool:
@@ -171,7 +176,7 @@ class Link:
         finally:
             lived_ms, patience_ms = stopwatch() - began, self._patience_ms
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
-            self.head, self._cut, self._advice, self.cutback = None, None, inf, Cutback()
+            self.head, self._cut, self._advice, self._cutback = None, None, inf, Cutback()
             self.asks.clear()
             self._end_silence()
             self.doors.fail()
@@ -182,7 +187,7 @@ class Link:
 
     def _hear(self, frame: Frame) -> None:
         self._end_silence()
-        now = stopwatch()
+        now = self._spoke_at = stopwatch()
         match frame:
             case Head():
                 lead_ms = frame.clock_ms - now
@@ -195,7 +200,7 @@ class Link:
             case Advice(rate):
                 self._advice, self._heard_at = rate, now
             case Cutback():
-                self.cutback = frame
+                self._cutback = frame
             case DoorList(urls):
                 self.doors.learn(urls)
 

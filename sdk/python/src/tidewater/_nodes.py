@@ -72,7 +72,7 @@ class Nodes:
     def cutback(self) -> Cutback:
         """Returns what f+1 ask of the client's chains."""
         now = stopwatch()
-        asked = [link.cutback if link.advice(now) < inf else Cutback() for link in self.links]
+        asked = [link.cutback(now) for link in self.links]
         return Cutback(sorted(it.usual for it in asked)[-1 - self.faulty], sorted(it.rest for it in asked)[-1 - self.faulty])
 
     def clock_ms(self) -> float:

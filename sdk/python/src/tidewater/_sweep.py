@@ -14,6 +14,7 @@ _OVERDUE_MS = 300  # a node that was asked owes a Head after so long, and the re
 _DOUBT_MS = 1000  # after so long, enough more are asked that one must be honest
 _RESEND_MS = 3000  # TCP loses nothing silently, and resending sooner would only load a slow network
 _REFUSALS_MS = 500  # a bundle's refusals have come by then
+_SIGNING_MS = 4000  # an overloaded network gets so long to sign a statement, and then twice as long
 _PATIENCE_MS = 10_000
 _LANE_PATIENCE_MS = 120_000  # how long a dead lane can hold up the horizon
 
@@ -26,6 +27,7 @@ class Sweep:
         self._now, self._clock, self._final = stopwatch(), nodes.clock_ms(), nodes.final_ms()
         self._connected = [link for link in nodes.ranked() if link.head]
         self._shedding = nodes.advice() < inf
+        self._oldest = next(iter(outbox.flights.values()), None)
         self._mended: set[Flight] = set()
         self.wants_heads = False
 
@@ -105,7 +107,18 @@ class Sweep:
                 why = f"; they say {flight.refusal}" if flight.refusal else ""
                 return UnknownOutcomeError("timeout", f"its expiry is past, but the nodes give neither a receipt nor a proof that it has none{why}")
         # A statement may be a liar's, so it is worth two rounds.
-        if (passed or (flight.statements and flight.seekings < 2)) and self._now - flight.sought_at >= _DOUBT_MS:
-            self._outbox.ask(flight, self._connected if flight.seekings else self._connected[: 2 * nodes.faulty + 1])
-            flight.sought_at, flight.seekings = self._now, flight.seekings + 1
+        if (passed or (flight.statements and flight.seekings < 2)) and self._now - flight.sought_at >= self._pause_ms(flight):
+            if passed and self._shedding and flight.sought_at == -inf:  # in an overload, f+1 are asked first
+                self._outbox.ask(flight, self._connected[: nodes.faulty + 1])
+                flight.patient = True
+            else:
+                self._outbox.ask(flight, self._connected if flight.seekings else self._connected[: 2 * nodes.faulty + 1])
+                flight.seekings += 1
+            flight.sought_at = self._now
         return None
+
+    def _pause_ms(self, flight: Flight) -> int:
+        """Returns how long nodes get to send their statements, before more are asked."""
+        if flight.patient and flight is not self._oldest:  # the horizon has not come, or the honest one would have answered
+            return 2 * _SIGNING_MS
+        return _SIGNING_MS << min(flight.seekings, 1) if self._shedding else _DOUBT_MS

@@ -1,0 +1,69 @@
+"""What a client does while operators shed load. Nothing is connected, and time moves only when a test says so."""
+
+import json
+from math import inf
+from unittest import TestCase
+from unittest.mock import Mock, patch
+
+from tidewater import Genesis
+from tidewater._flight import Flight
+from tidewater._frames import Advice, Cutback, Frame, Head
+from tidewater._link import BEAT_MS
+from tidewater._never import Statement
+from tidewater._nodes import Nodes
+from tidewater._sender import Sender
+from tidewater._sweep import Sweep
+
+from .support import shared
+
+
+class SheddingTest(TestCase):
+    def setUp(self) -> None:
+        self.now = 0
+        self.enterContext(patch("tidewater._clock.time", monotonic=lambda: self.now / 1000, clock_gettime=lambda _: self.now / 1000))
+        self.nodes = Nodes(Genesis(json.dumps(shared("testdata/vectors.json")["genesis"])), Mock(), [])
+        self.sender = Sender(self.nodes)
+
+    def hear(self, *frames: Frame) -> None:
+        for link in self.nodes.links:
+            for frame in (Head(0, 0, self.now, self.now, True), *frames):
+                link._hear(frame)
+
+    def test_a_cutback_lapses_once_its_nodes_are_silent(self) -> None:
+        self.hear(Advice(10_000), Cutback(0.9, 0.9))
+        self.now = 1000
+        self.assertEqual(self.nodes.cutback(), Cutback(0.9, 0.9))
+        self.now = 2000
+        self.assertEqual((self.nodes.cutback(), self.nodes.advice()), (Cutback(), 10_000))
+
+    def askings(self, sheds_until: float = inf, statement_at: float = inf) -> list[dict[int, int]]:
+        """Returns how many nodes are asked about two expired IDs in which millisecond, until all are. The budget is spent."""
+        sender, flights = self.sender, [Flight(), Flight()]
+        sender.restraint.pay_watches(1_000_000)
+        for number, flight in enumerate(flights):
+            flight.id, flight.expiry = bytes([number]) * 32, -1
+            with patch.object(sender, "_sweep_later"):
+                sender.launch(flight)
+        asked: list[dict[int, int]] = [{}, {}]
+        while self.now < 10_000:
+            self.hear(Advice(10_000 if self.now < sheds_until else inf))
+            if self.now == statement_at:
+                sender._take_statement(self.nodes.links[0], Statement(1, 0, b"", [flights[1].id], 0, 1, []))
+            sweep = Sweep(self.nodes, sender.outbox, sender.restraint)
+            for flight, counts in zip(flights, asked, strict=True):
+                self.assertIsNone(sweep.visit(flight))
+                if (count := sum(flight.id in link.asks for link in self.nodes.links)) and len(self.nodes.links) not in counts.values():
+                    counts[self.now] = count
+            for link in self.nodes.links:
+                link.asks.clear()
+            self.now += BEAT_MS
+        return asked
+
+    def test_an_overloaded_network_gets_time_to_sign_before_more_nodes_are_asked(self) -> None:
+        self.assertEqual(self.askings(statement_at=1000), [{0: 2, 4000: 3}, {0: 2, 5000: 3}])
+
+    def test_the_end_of_an_overload_brings_no_storm_of_watches(self) -> None:
+        self.assertEqual(self.askings(sheds_until=2000), [{0: 2, 2000: 3, 3000: 5}, {0: 2, 8000: 3}])
+
+    def test_what_has_expired_is_asked_about_though_the_budget_is_spent(self) -> None:
+        self.assertEqual(self.askings(sheds_until=0), [{0: 3, 1000: 5}] * 2)
