@@ -10,6 +10,7 @@ Tests that only gained cases, moved, or followed a new name or message are left 
 | The witness | Took a `Cutback` on any stream, even a quiet one. | Doors send it only with `never=1`. The witness now demands that, and its rule for quiet streams is the old one. A door's test checks it too. |
 | Four tests of a full disk | Get no extra room, since a start now punches holes. | Stricter where there are holes. But no test was left of a start without them, of the room that it asks for, or of a power cut then. `TestADiskWithoutHolesIsPrunedWithTheRoomThatItAsksForDespiteAPowerCut` has the old limits, on two of the six layouts. |
 | Eleven tests of a chain's window, in three clients | Deleted with that window (1d490f2). | The governor's tests of the cutback demand the same of a burst, a step and a queue that has gone. None played an outage, which `TestTrapAnOutageLeavesNoCutback` now does. |
+| TypeScript's test that a late chain holds back no light one | Deleted with the window. | It is back, as a test of two Streams like Go's twin. It fails if a chain is judged by the client's oldest call. Nobody else has read it. |
 
 ## Still looser
 
@@ -18,7 +19,6 @@ Tests that only gained cases, moved, or followed a new name or message are left 
 | `TestAChainInAQueueKeepsMostOfItsPace` | Its nodes send a cutback, which they compute from the true demand. | **Easier, as the client no longer paces itself.** The limits are the same. In a run without the cutback, the chain used 60 to 81% of its pace, where the test demands 90%. A follower does not pass on the operators' cutback. |
 | `TestLiarsAndAsManySlowOperatorsNeitherStartNorStopShedding` | The other operators must now say that they are open. | **Looser, on purpose.** With f operators dead or behind, f+1 wishes start shedding, where it took 2f+1. A new test shows that f still cannot. |
 | `TestAResentBundleOfADeadChainGainsNothing` | As a known bug it wanted none admitted. Its cure allows the share that lots give. | **A smaller cure than it asked for.** Fair: a door cannot tell it from a chain that it began to read midway, and a new chain would get that share too. |
-| TypeScript's test that a late chain holds back no light one | Deleted with the window. | **No replacement.** Go's twin is unchanged. |
 
 ## As strict
 

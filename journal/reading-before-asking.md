@@ -156,6 +156,6 @@ Five real operators at 60,000 tx/s were all paused at once. These are single che
 
 So no gain is shown on real processes at the chosen limit. Nor did the rate of fresh surge seeds fall: 2 of 125 failed, against 1. They were 97002397 and 97007320.
 In 97002397, and in 1 of 8 draws of 97000962, a `Stream` held back one call over 3 s after the surge.
-In the first, a quiet client had become busy for a moment, and obeyed a cutback from nodes that had been silent for 2 s. The Go client now lets a cutback lapse after 1.5 s of silence.
+In the first, a quiet client had become busy for a moment, and obeyed a cutback from nodes that had been silent for 2 s. All three clients now let a cutback lapse after 1.5 s of silence.
 With that, and that hour's even lots, 12 draws of those two stories pass, and 1 of the same 125 seeds fails. It is 97007320, where doors refuse five frames of format 1 up to 3.9 s after the surge. That was not traced.
 21001139 still fails 1 of 8 draws. Over half the bytes of segments that two of its joiners read were copies.
