@@ -1,12 +1,13 @@
 """What a client does while operators shed load. Nothing is connected, and time moves only when a test says so."""
 
 import json
+from functools import partial
 from math import inf
 from unittest import TestCase
 from unittest.mock import Mock, patch
 
 from tidewater import Genesis
-from tidewater._flight import Flight
+from tidewater._flight import Chain, Flight
 from tidewater._frames import Advice, Cutback, Frame, Head
 from tidewater._link import BEAT_MS
 from tidewater._never import Statement
@@ -24,9 +25,9 @@ class SheddingTest(TestCase):
         self.nodes = Nodes(Genesis(json.dumps(shared("testdata/vectors.json")["genesis"])), Mock(), [])
         self.sender = Sender(self.nodes)
 
-    def hear(self, *frames: Frame) -> None:
+    def hear(self, *frames: Frame, ready: bool = True, lag_ms: int = 0) -> None:
         for link in self.nodes.links:
-            for frame in (Head(0, 0, self.now, self.now, True), *frames):
+            for frame in (Head(0, 0, self.now, self.now - lag_ms, ready), *frames):
                 link._hear(frame)
 
     def test_a_cutback_lapses_once_its_nodes_are_silent(self) -> None:
@@ -35,6 +36,29 @@ class SheddingTest(TestCase):
         self.assertEqual(self.nodes.cutback(), Cutback(0.9, 0.9))
         self.now = 2000
         self.assertEqual((self.nodes.cutback(), self.nodes.advice()), (Cutback(), 10_000))
+
+    def test_only_a_cancel_goes_to_nodes_that_are_behind_and_it_goes_again_in_its_turn(self) -> None:
+        outbox, chain = self.sender.outbox, Chain(2000)
+        self.enterContext(patch("tidewater._nodes.time", lambda: 0))
+        self.hear(ready=False)
+        order, cancel = Flight(chain), Flight(chain)
+        chain.add(order)
+        for flight, data in (order, b"o"), (cancel, b"c"):
+            flight.data, flight.expiry = data, 2000
+            outbox.add(flight)
+        for wanted in [b"c"], [b"o", b"c"]:
+            self.assertEqual([[frame[-1:] for frame in iter(partial(outbox.next_frame, link), None)] for link in self.nodes.links], [wanted] * 5)
+            self.hear()
+            outbox.flush()
+
+    def test_the_old_clocks_of_waking_nodes_neither_blame_nor_excuse_this_machines(self) -> None:
+        self.hear()
+        self.now = 3000
+        for _ in range(2):
+            self.hear(ready=False, lag_ms=3000)
+        for skew_ms in 0, -3000, 20_000:
+            with patch("tidewater._nodes.time", return_value=(self.now + skew_ms) / 1000):
+                self.assertEqual(self.nodes.skew_ms(), skew_ms)
 
     def askings(self, sheds_until: float = inf, statement_at: float = inf) -> list[dict[int, int]]:
         """Returns how many nodes are asked about two expired IDs in which millisecond, until all are. The budget is spent."""

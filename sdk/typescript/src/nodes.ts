@@ -71,6 +71,7 @@ export class Link {
   /** The node's clock less the stopwatch, and since when its Heads have seemed old. */
   #leadMs = 0;
   #doubtedAt: number | undefined;
+  #wasReady = false;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
@@ -120,7 +121,8 @@ export class Link {
 
   /**
    * Notes a Head. One that waited out a pause of this program has an old clock in it, and may be the
-   * last that an idle client gets: by it, the client would sign what has expired.
+   * last that an idle client gets: by it, the client would sign what has expired. A node that is not ready may
+   * have just woken, with an old clock too, so that counts only until there is a better one.
    */
   hear(head: Head): void {
     const now = (this.heardAt = performance.now()), leadMs = Number(head.clock) / STAMPS_PER_MS - now;
@@ -128,7 +130,8 @@ export class Link {
     this.#doubtedAt = this.head?.ready && leadMs < this.#leadMs - SET_BACK_MS ? (this.#doubtedAt ?? now) : undefined;
     if (this.#doubtedAt === undefined || now - this.#doubtedAt >= CLOCK_DOUBT_MS) this.#leadMs = leadMs;
     this.head = head;
-    this.clockOffsetMs = Math.floor(this.#leadMs + now) - Date.now();
+    if (head.ready || !this.#wasReady) this.clockOffsetMs = Math.floor(this.#leadMs + now) - Date.now();
+    this.#wasReady ||= head.ready;
   }
 
   /** Has a Head come soon, or a connection be tried soon. */

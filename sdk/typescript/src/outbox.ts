@@ -127,6 +127,19 @@ export class Outbox {
   }
 
   /**
+   * Sends a new cancel to the nodes that `flush` passes over, since they may no longer be behind. It stays in their
+   * backlogs. If all that are connected could be liars, it waits like any call.
+   */
+  rush(flight: Flight): void {
+    const { faulty, relayed } = this.nodes, open = this.#open(), writable = this.nodes.writable(), frames = new Map<Flight, Frames>();
+    if (relayed ? open.length > 0 : writable.length <= faulty) return;
+    for (const link of relayed ? writable.slice(0, 1) : writable.filter((other) => !open.includes(other))) {
+      if (flight.attempts === 0) this.#attempt(flight, writable);
+      this.#copy(flight, link, frames, relayed || flight.watchers.has(link));
+    }
+  }
+
+  /**
    * Asks more of `links` for the receipts, until `count` nodes are watching. The first watcher is free, and `pay` must
    * allow the others.
    */

@@ -74,6 +74,7 @@ export class Sender implements Listener, Swept {
     flight.add(pending);
     this.#pending.set(id, pending);
     this.#launch(flight);
+    if (parcel.alone && expiry >= this.nodes.now()) this.outbox.rush(flight);
   }
 
   close(): void {

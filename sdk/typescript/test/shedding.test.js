@@ -18,16 +18,17 @@ function stage(t) {
   t.mock.method(Date, "now", () => began + clock.now);
   t.mock.timers.enable({ apis: ["setInterval"] });
   const nodes = new Nodes(Genesis.parse(vectors.genesis)), sender = new Sender(nodes, { maxPending: 100_000, patienceMs: 10_000, ignoreAdvice: false });
-  const hear = () => {
-    const spokeAt = clock.now, stamp = BigInt(Date.now()) * BigInt(STAMPS_PER_MS);
-    for (const link of nodes.links) {
-      link.connection = { overdueMs: 0, writable: true, send() {}, probe() {}, get silenceMs() { return clock.now - spokeAt; } };
+  const written = nodes.links.map(() => []);
+  const hear = (ready = true, lagMs = 0) => {
+    const spokeAt = clock.now, stamp = BigInt(Date.now() - lagMs) * BigInt(STAMPS_PER_MS);
+    for (const [node, link] of nodes.links.entries()) {
+      link.connection = { overdueMs: 0, writable: true, send: (frame) => written[node].push(frame), probe() {}, get silenceMs() { return clock.now - spokeAt; } };
       link.doors.connectMs = 0;
-      link.hear({ ready: true, clock: stamp, time: stamp });
+      link.hear({ ready, clock: stamp, time: stamp });
     }
   };
   hear();
-  return { clock, nodes, hear, newStream: () => new Stream(nodes.genesis, new Chain(nodes, sender, { settling() {} }, 2000), 0) };
+  return { clock, nodes, sender, written, hear, newStream: () => new Stream(nodes.genesis, new Chain(nodes, sender, { settling() {} }, 2000), 0) };
 }
 
 test("only a busy client leaves a silent door at once, and not one that sheds", (t) => {
@@ -62,4 +63,27 @@ test("a chain that is behind holds back no light chain of its client", async (t)
   hear();
   for (let sent = 0; sent < 10; sent++) await leave(send(light, 1));
   assert.throws(() => send(heavy, 1), { code: "busy", notSent: true, message: /overdue/ });
+});
+
+test("only a cancel goes to nodes that are behind, and it goes again in its turn", async (t) => {
+  const { sender, written, hear, newStream } = stage(t), stream = newStream();
+  hear(false);
+  const cancel = stream.send(call, { after: stream.send(call) }).seal();
+  await cancel.linked.then(() => cancel.left);
+  assert.deepEqual(written.map(({ length }) => length), Array(5).fill(1));
+  hear();
+  sender.outbox.flush();
+  for (const [early, order, again] of written) {
+    assert.notDeepEqual(order, early);
+    assert.deepEqual(again, early);
+  }
+});
+
+test("the old clocks of waking nodes neither blame nor excuse this machine's", (t) => {
+  const { hear, newStream } = stage(t), admit = () => newStream().chain.admit([], 0, true);
+  for (let head = 0; head < 2; head++) hear(false, 3000);
+  assert.doesNotThrow(admit);
+  hear(true, 20_000);
+  hear(false);
+  assert.throws(admit, /clock is off by 20 s/);
 });

@@ -48,6 +48,11 @@ class Flight:
         return self.refusal in ("busy", "rate_limited")
 
     @property
+    def urgent(self) -> bool:
+        """It is a cancel, outside its chain's order."""
+        return self.chain is not None and self not in self.chain.open
+
+    @property
     def follows(self) -> bool:
         """It cannot be ordered before its chain's first."""
         return self.chain is not None and self in self.chain.open and self is not self.chain.first

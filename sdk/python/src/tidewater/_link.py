@@ -70,7 +70,7 @@ class Link:
         self._doubted_at: float | None = None
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
-        self._probe_due = False
+        self._probe_due = self._was_ready = False
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
@@ -194,8 +194,9 @@ class Link:
                 if not self.ready:
                     self.ready_at = now
                 self._doubted_at = (self._doubted_at or now) if self.ready and lead_ms < self.lead_ms - _SET_BACK_MS else None
-                if self._doubted_at is None or now - self._doubted_at >= _CLOCK_DOUBT_MS:
-                    self.lead_ms = lead_ms
+                # One that is not ready may have just woken, with an old clock. That counts only until there is a better one.
+                if (frame.ready or not self._was_ready) and (self._doubted_at is None or now - self._doubted_at >= _CLOCK_DOUBT_MS):
+                    self.lead_ms, self._was_ready = lead_ms, frame.ready
                 self.head, self._heard_at = frame, now
             case Advice(rate):
                 self._advice, self._heard_at = rate, now

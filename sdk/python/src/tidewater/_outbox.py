@@ -24,6 +24,8 @@ class Outbox:
         self._open: list[Link] = []
         self._lead_ms = 0.0
         self._backlogs: dict[Link, list[int]] = {}  # a heap of turns for each connection that has been open
+        # Cancels go at once to nodes that are not open too, since those may no longer be behind. They stay in the backlogs.
+        self._cancels: dict[Link, list[int]] = {}
         self._allowances = {link: Budget(_WATCH_RATE) for link in nodes.links}
 
     def add(self, flight: Flight) -> None:
@@ -32,6 +34,10 @@ class Outbox:
         self.queue(flight, self._backlogs)
         if not flight.data:
             self.ask(flight, self._nodes.ranked()[:WATCHERS])
+        elif flight.urgent:
+            connected = [link for link in self._nodes.links if link.head]
+            for link in connected if len(connected) > self._nodes.faulty else ():
+                self._cancels.setdefault(link, []).append(flight.turn)
         self.flush()
 
     def queue(self, flight: Flight, links: Iterable[Link]) -> None:
@@ -44,25 +50,28 @@ class Outbox:
     def flush(self) -> None:
         self._open, self._lead_ms = self._nodes.open(), self._nodes.clock_ms() - stopwatch()
         for link in self._open:
+            self._cancels.pop(link, None)
             if link not in self._backlogs:
                 self._backlogs[link] = []
                 for flight in self.flights.values():
                     self.queue(flight, [link])
-        for link, backlog in self._backlogs.items():
+        for link, backlog in (*self._backlogs.items(), *self._cancels.items()):
             while backlog and backlog[0] not in self.flights:
                 heappop(backlog)
             if backlog or link.asks:
                 link.wake.set()
 
     def next_frame(self, link: Link) -> bytes | None:
-        backlog = self._backlogs.get(link)
-        while backlog and link in self._open:
+        is_open = link in self._open
+        backlog = (self._backlogs if is_open else self._cancels).get(link)
+        while backlog:
             flight = self.flights.get(heappop(backlog))
             if flight and flight.expiry >= stopwatch() + self._lead_ms:
                 if flight.tries == 0:
-                    flight.tries, flight.tried_at, flight.first_asked = 1, stopwatch(), self._open[:WATCHERS]
+                    flight.tries, flight.tried_at, flight.first_asked = 1, stopwatch(), (self._open or self._nodes.ranked())[:WATCHERS]
                     flight.watchers.update(flight.first_asked)
-                flight.queued.remove(link)
+                if is_open:
+                    flight.queued.remove(link)
                 flight.wrote.add(link)
                 flight.refusals.pop(link, None)
                 return submit_frame(flight.data, link in flight.watchers)
@@ -82,6 +91,7 @@ class Outbox:
 
     def lost(self, link: Link) -> None:
         self._backlogs.pop(link, None)
+        self._cancels.pop(link, None)
         for flight in self.flights.values():
             flight.queued.discard(link)
             flight.watchers.discard(link)

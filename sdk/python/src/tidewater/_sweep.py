@@ -67,7 +67,7 @@ class Sweep:
 
     def _resend(self, flight: Flight, chain: Chain, age: float) -> None:
         """A bundle that some operator has admitted is relayed, and one that none has holds up its chain."""
-        rested, cancel = age > BEAT_MS << flight.tries - 1, flight not in chain.open
+        rested, cancel = age > BEAT_MS << flight.tries - 1, flight.urgent
         if not self._nodes.nearly_all(len(flight.refusals)):
             due = (cancel or (flight.needed and not flight.follows and not self._shedding)) and age > chain.lifetime_ms / 2
         elif flight.shed and self._shedding and not cancel:
