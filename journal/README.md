@@ -207,6 +207,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The tenth independent check](independent-check-10.md) | Volumes and the bucket, under kills, damage and full disks. |
 | [The eleventh independent check](independent-check-11.md) | AVX2, stages, early blocks, fetching in bulk and lots for chains, with the tests that they changed. |
 | [The twelfth independent check](independent-check-12.md) | Kills on full disks, damage and bad buckets, with four fixes. |
+| [The thirteenth independent check](independent-check-13.md) | Three clients under overloads, stalls and joins, and the witness on saturated cores. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
