@@ -40,7 +40,9 @@ The checker extends an earlier tester's. It uses the Go client to verify proofs.
 | Once an overload made operators say `behind`, TypeScript and Python held a cancel for 2 s, and ended it as not sent. | They wrote only to ready nodes. | Fixed in cee783a. One run since showed none. |
 | For half a second after all operators woke from a pause, those clients refused calls with "this machine's clock is off by 3 s". | They counted the clocks of nodes that were not ready. | The same. |
 | TypeScript gave that message for 1 s through two followers, after one operator's pause. | Not known. | Seen once, before that fix. |
-| After all operators were killed, three format 1 transactions had their proofs of never 10.5 s after expiry. That failed run 7108. | Probably the checker: it calls `Await` only when `Send` ends, which can be 10 s after expiry. | Not confirmed or repeated. |
+| After all operators were killed, three format 1 transactions had their proofs of never 10.5 s after expiry. That failed run 7108. | The checker calls `Await` only when `Send` ends, which can be 10 s after expiry. | No promise broke. It recurred in one of three more runs, where a second client's `Await` had every proof within 3 s. |
+
+Another of those three runs failed because it ended before the checker's late readers of accounts began.
 
 ## The witness
 
