@@ -77,3 +77,13 @@ Besides the two open bugs and `ts-follow-held-by-one-liar`, these did not hold. 
 | `handover` | Broke `answered` twice, and c31c116 did beside the second: what one operator had read just before it was paused was never ordered. That run also had 6.5 s with no receipt, against 4.7 s. |
 | `restart-swaps-own-order` | 208 calls were placed behind a later one, and the client marked the receipts. Later runs showed [a cause that c31c116 has too](own-order-through-a-restart.md#a-seventh-cause), which is fixed. |
 | `leaderless-halt` | Broke `answered` for 61 transactions. Those shown were received by one restarting operator, and refused by most others. Not traced, and not compared with c31c116. |
+
+## After the cutback (7f2ad47)
+
+All 133 ran unchanged, three at a time on 12 shared cores, at load averages of 40 to 165. 130 held at the first pass. These did not.
+
+| Check | First pass | Later runs |
+|---|---|---|
+| `byte-flood` | The honest client lost 13 of 1,000, with a p99 of 1.7 s. | **An open bug.** On cores of its own it failed 6 of 6, losing 0 to 20 with a p99 of 1.1 to 1.9 s. Beside it, 2ef7bf0 failed 5 of 6, losing up to 70. |
+| `ts-follow-held-by-one-liar` | Failed in set-up. | So did two more runs. A copy that prints the exception shows `rate_limited`, at 2ef7bf0 too: the set-up passes its one account's limit. A copy with eight keys held once. Nobody else has read it. |
+| `ts-bulk-resend-says-expired` | Failed in set-up, with an exception that was not kept. | It held on cores of its own, and four times in a copy that would print the exception. Its set-up catches no refusal, so busy cores are the likely cause. |
