@@ -65,3 +65,8 @@ On 32 cores, 21 operators carry a tenth of these loads, and a kill drops nothing
 - Is any receipt lost or moved when all operators lose power under load?
 
 It needs 21 operators and 16 generators of 8 cores, as the second question did. I choose the operators as before, among those 37.
+
+The first machines were Zen 3, without IFMA, so their peak is below the burst. I played only the surge on them, which makes it a test of twice the peak.
+They ordered 336,000 of 400,000, then 337,000 of 700,000, and all of 150,000 from 2 s after. Clients held back 99.9% of what was not ordered, and every promise held.
+
+The other questions go to a second set of the same size. Its first 21 machines are the operators, with no choosing, so that they can lose power together.
