@@ -70,3 +70,14 @@ The first machines were Zen 3, without IFMA, so their peak is below the burst. I
 They ordered 336,000 of 400,000, then 337,000 of 700,000, and all of 150,000 from 2 s after. Clients held back 99.9% of what was not ordered, and every promise held.
 
 The other questions go to a second set of the same size. Its first 21 machines are the operators, with no choosing, so that they can lose power together.
+
+Those had IFMA. [The manual](../docs/performance.md) has their figures, of 7f2ad47. Every run passed the checker.
+
+- **The voter is what stops the million.** At about 530,000 tx/s it was 31 to 65% busy on most machines, and 77 to 95% on the six that fell behind. Once six are behind, the network waits for them. The median operator used 4.2 of its 8 cores.
+- **Past the peak the cutback still swings,** about every 8 s. It lifts wholly when the slow operators have caught up, and they then fall behind again.
+- **Five dead cost nothing in one run, and 3% in the other.** That one had a slow sixth operator, and the valve opened. After the five returned, it put 151,000 calls ahead of one that led them, within their batch, with no liar.
+
+## The fifth question: the crowd again
+
+What do 21 operators order from 100,000 clients on 2.1 million TLS connections, healthy and with five faulty, once the doors' machines have room?
+No smaller set-up has those connections. By the first answer, each operator needs eight door machines of 4 cores. There are 140 generators of 4 cores, since a process may open 20,000 files, and one of 8 that also runs the checker.
