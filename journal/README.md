@@ -138,6 +138,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
 | [Bundles at full size](bundles-at-full-size.md) | What 21 real operators did with bundles, and each collapse that they showed. |
 | [The proof at full size](proof-at-full-size.md) | Each question that needed many machines after that, and its answer. |
+| [Getting past holes](getting-past-holes.md) | Why most of what doors admit from Streams with no window dies at the gate, and a trial that is not used. |
+| [Figures of earlier commits](figures-of-earlier-commits.md) | The runs that other entries cite, with their methods. |
 | [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window recovers slowly, and a cure that failed. |
 | [Outages with bundles](outages-with-bundles.md) | What held Streams back after a split or a blackout, and how long recovery takes. |
 | [The Go client's Stream](the-go-stream.md) | Signing a chain in parallel, keeping it from expiring, and gathering proofs. |

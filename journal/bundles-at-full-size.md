@@ -101,7 +101,7 @@ So the first question is asked again, on its set-up and with the checker: is the
 
 ### The answer: the peak is back, and faults still cost half
 
-[The manual](../docs/performance.md#bundles-at-full-size) has the figures. One run ordered all of 700,000 tx/s, with the order 61% busy and the voter 54%. Another on the same machines tipped over at that rate, and then ordered about 200,000.
+[The page of earlier figures](figures-of-earlier-commits.md#bundles-at-full-size) has the figures. One run ordered all of 700,000 tx/s, with the order 61% busy and the voter 54%. Another on the same machines tipped over at that rate, and then ordered about 200,000.
 
 - **The looser window probably costs goodput once something has gone wrong.** Offered a million, 3291253 ordered 393,000, and with five dead 385,000. Those were other machines, so this is no clean comparison.
 - **Past the peak the order is what fills.** The level swung every 2 s, up to 117,000 units were pending, and the order was 65% busy at a third of the peak's rate. Four of eight cores were idle.

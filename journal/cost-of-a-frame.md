@@ -34,10 +34,10 @@ Of those 20 µs, reading and writing sockets take 4.2, sleeping in epoll 2.9, si
 The [lanes](vector-verifier.md) got a second machine, for AVX2 (24b7a1f). It keeps the same five limbs, and splits each in two only inside a product. So the curve's formulas, their bounds and all the Go are shared, and the same tests run on both.
 By count a product takes about 230 instructions with Karatsuba's method and 250 without. Fused multiplies of doubles would take about 180, but need the rounding mode changed, so I did not build that.
 
-The chain of 250 doublings costs about 125 µs there, so batches of under 24 stay with the library. [The manual](../docs/performance.md#signatures) has the times. I had guessed a gain of three, and got 1.3 to 2.
+The chain of 250 doublings costs about 125 µs there, so batches of under 24 stay with the library. [The page of earlier figures](figures-of-earlier-commits.md#signatures) has the times. I had guessed a gain of three, and got 1.3 to 2.
 
 - **A comb for operators' keys did not pay.** In AVX2 lanes it took 31 µs against 34, since seven lanes idle through the square root. On the library's points (5047113) it took 30 to 36 against 32 to 47, for 82 kB a key that a real operator would not have in its cache. Removed.
-- **Format 1 had cost 0.3 cores more than on 5c5849b.** I did not trace that. It now [costs less](../docs/performance.md#with-bundles), and signatures explain 0.7 cores of the difference.
+- **Format 1 had cost 0.3 cores more than on 5c5849b.** I did not trace that. It now [costs less](figures-of-earlier-commits.md#with-bundles), and signatures explain 0.7 cores of the difference.
 
 ## A door's link
 

@@ -1,6 +1,6 @@
 # Fixed costs: syncs, wake-ups and the heap's room
 
-[Aligned ticks](aligned-ticks.md) left the wait at a short tick, an idle network and a cold start short of their aims. [The manual](../docs/performance.md#whole-networks-on-one-machine) has the figures that came of this.
+[Aligned ticks](aligned-ticks.md) left the wait at a short tick, an idle network and a cold start short of their aims. [The page of earlier figures](figures-of-earlier-commits.md#whole-networks-on-one-machine) has the figures that came of this.
 Each step below is **one run** on a shared and busy Zen 5, so read the steps, not the digits.
 
 ## The wait at a 5 ms tick

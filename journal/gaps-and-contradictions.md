@@ -30,7 +30,7 @@ A model listed where the manual of release 87afc58 promised less than the brief,
 | X2 | Whether a bad signature spoils its frame | It may, and closes the stream. The manual now says only that. |
 | X3 | Final refusals of what is later ordered | A refusal is final for those bytes. Another signature, or a smaller frame, is other bytes. |
 | X4 | 5 s or 10 s to recover | 5 s once the network is healthy. [The promises](../docs/promises.md) now say when the witness allows 10. |
-| X5 | When the door reopens | 3 s is promised for a light load. The longer figure in [performance](../docs/performance.md#faults) is for a heavy one, and is marked as missed. |
+| X5 | When the door reopens | 3 s is promised for a light load. The longer figure in [performance](figures-of-earlier-commits.md#faults) is for a heavy one, and is marked as missed. |
 | X6, X7 | Several figures for tilt | [Fairness](../docs/fairness.md) gives each with its method, and the README the worst. |
 | X8 | "A healthy leader is never replaced" | It was too wide. The sentence now names when an honest one is. |
 | X9 | "Back up once" beside needing copies | Reports now come back from peers. A copy is needed only if no operator holds the data. |

@@ -42,7 +42,7 @@ On Zen 5, in turn, with other tests on the remaining cores. p99 is the generator
 | | 0f227e8 | 4.6, 4.2, 4.4 | 7.1, 7.2, 7.1 | Medians of 946, 922 and 900 | 792; 355; 93 |
 
 So with 12,000 clients the old build holds too when the host is quick, and the gain is a tenth of the cores and a wider margin. With 100,000 the new build also has the cores split.
-One checked run of 0f227e8 held 400,000 for a whole minute: [the manual](../docs/performance.md#one-operator) has it.
+One checked run of 0f227e8 held 400,000 for a whole minute: [the page of earlier figures](figures-of-earlier-commits.md#one-operator) has it.
 
 On Zen 3, in turn, with the checker. Every run failed in its last phase. The first two rows did not record their processor, and their costs match the rest.
 

@@ -2,7 +2,7 @@
 
 **Problem.** `tidelab solo` has stand-ins that never stall, and no operator in it ever restarts. Only real machines could show what 21 rebuilt operators do to each other.
 
-[The manual](../docs/performance.md#on-real-machines) has the method. The hosts were busy: the same work kept one operator's voting goroutine 28% busy and another's 79%, and some lost a third of their time to other guests.
+[The page of earlier figures](figures-of-earlier-commits.md#on-real-machines) has the method. The hosts were busy: the same work kept one operator's voting goroutine 28% busy and another's 79%, and some lost a third of their time to other guests.
 Each run is one run, on machines that changed between runs 4 and 5 and between 6 and 7. So no difference below is a clean measurement of one change.
 
 ## Every run

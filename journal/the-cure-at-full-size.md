@@ -18,7 +18,7 @@ and the replica, the pool and the ledger have been reshaped since. Do the fixes 
 ## The answers
 
 Ordered, in tx/s. The first two columns are earlier runs on machines of the same kind; their deaths and liars were other files of the same kinds.
-[The manual](../docs/performance.md#a-surge-deaths-and-liars-at-full-size) has the method and the waits.
+[The page of earlier figures](figures-of-earlier-commits.md#a-surge-deaths-and-liars-at-full-size) has the method and the waits.
 
 | Case | Offered | 87afc58 | 5c5849b | 86e7707 | 9574fa8 |
 |---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The cure, on one machine
 
 Release 5c5849b collapsed under a surge, deaths or liars. Each cure was measured by itself as it was made. This entry measures them together, at 99d8330, and asks whether they cost any of the peak.
-[The manual](../docs/performance.md#overload) has the method, the targets, and the new commit's refusals and waits. The two commits ran in turn, with the same seeds. Rates are in thousands of tx/s, one figure for each run.
+[The page of earlier figures](figures-of-earlier-commits.md#overload) has the method, the targets, and the new commit's refusals and waits. The two commits ran in turn, with the same seeds. Rates are in thousands of tx/s, one figure for each run.
 
 ## The peak
 

@@ -39,7 +39,7 @@ So **87afc58 holds 100,000 tx/s and not 150,000. 31c939d holds 60,000 and not 80
 
 Single runs cannot resolve the leader's extra cost: repeat them before quoting it.
 
-**A correction.** The failure at 150,000 was partly a cold start. With 22 s of warm-up in place of 3, [87afc58 held it three times out of three](../docs/performance.md#one-operator).
+**A correction.** The failure at 150,000 was partly a cold start. With 22 s of warm-up in place of 3, [87afc58 held it three times out of three](figures-of-earlier-commits.md#one-operator).
 
 ## Is it kinder than real machines?
 
