@@ -81,8 +81,8 @@ func newLink(ctx context.Context, socket *tcp.Corked, secure *tls.Conn, genesis 
 
 func (l *link) stopwatch() time.Duration { return time.Since(l.began) }
 
-// silence is the time since the other end last wrote.
-func (l *link) silence() time.Duration { return l.stopwatch() - time.Duration(l.heard.Load()) }
+// silence is the time since the other end last wrote, which may be just after the stopwatch is read.
+func (l *link) silence() time.Duration { return max(l.stopwatch()-time.Duration(l.heard.Load()), 0) }
 
 func (l *link) Read(b []byte) (int, error) {
 	n, err := l.secure.Read(b)
