@@ -81,3 +81,8 @@ Those had IFMA. [The manual](../docs/performance.md) has their figures, of 7f2ad
 
 What do 21 operators order from 100,000 clients on 2.1 million TLS connections, healthy and with five faulty, once the doors' machines have room?
 No smaller set-up has those connections. By the first answer, each operator needs eight door machines of 4 cores. There are 140 generators of 4 cores, since a process may open 20,000 files, and one of 8 that also runs the checker.
+
+## The sixth question: ordinary packets and real TCP
+
+Every run above had an MTU of 60,000, and the lab's own delays, which have no congestion control. What do 21 operators hold at an MTU of 1,500, with the map's delays, jitter and loss set outside the machines, and what limits them?
+It needs 21 operators of 8 cores. A machine sends only a few hundred Mbit/s of such packets, and each call goes to 21 operators, so there are 44 generators of 3 cores.
