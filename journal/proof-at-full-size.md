@@ -82,7 +82,23 @@ Those had IFMA. [The manual](../docs/performance.md) has their figures, of 7f2ad
 What do 21 operators order from 100,000 clients on 2.1 million TLS connections, healthy and with five faulty, once the doors' machines have room?
 No smaller set-up has those connections. By the first answer, each operator needs eight door machines of 4 cores. There are 140 generators of 4 cores, since a process may open 20,000 files, and one of 8 that also runs the checker.
 
+[The manual](../docs/performance.md#the-crowd) has the figures of the two runs, of 7f2ad47. They took about 390 core-hours, a quarter of it to start the machines.
+
+**Healthy, the crowd holds.** No operator shed anything in two minutes. The median generator's p99 was 752 ms, and one late generator raised the whole run's to 920. Both feed readers fell behind, by 11 and 27 million positions. I did not trace that.
+
+**With faults it does not.** Operator 18 fell behind in every burst, with a full voter, so each fault was a sixth.
+
+- Under planted cycles and then reversed reports, five liars beat 654 of 4,489 raced cancels despite the 200 ms delay, and 720 ms would have saved all. They also won 29 of 103 races against leads of over 100 ms. With merged sessions and nobody behind, they beat none of 21,014, and overturned no lead of 50 ms. The checker found the settled time true. My guess is that 15 timely honest lanes are too few for the watermark, so the liars' lanes set it.
+- The deaths came at the very step from 150,000 to 400,000. Receipts nearly stopped for 2 s at a time, and some bundles took 6 s. Generators then ran up to 1 s late, perhaps because 100,000 clients were dialling the dead operators' doors. So the lab may have a part in this collapse.
+
+Five times, a door ended its link to its core. The one log that I read blamed a time out of range: the core had sent a negative silence, having heard from the door while it measured that. It is fixed, after these runs.
+
+Next: play the deaths alone, in a steady burst, with a spare machine to replace any operator that is behind. Profile the generators and doors in their first seconds.
+
 ## The sixth question: ordinary packets and real TCP
 
 Every run above had an MTU of 60,000, and the lab's own delays, which have no congestion control. What do 21 operators hold at an MTU of 1,500, with the map's delays, jitter and loss set outside the machines, and what limits them?
 It needs 21 operators of 8 cores. A machine sends only a few hundred Mbit/s of such packets, and each call goes to 21 operators, so there are 44 generators of 3 cores.
+
+They held 150,000 tx/s, and no more. At 225,000 the median voter was 21% busy, and the busiest generator sent the same 75 MB/s as at 150,000. So the links were the limit.
+A run without loss would separate the test network's tunnels from TCP, and was not made. Every promise held, and the network was back 2 s after the load fell.
