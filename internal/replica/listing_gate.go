@@ -57,7 +57,7 @@ func (ls *listing) noteDeath(run *pool.Run) {
 func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 	// An operator that trails relays nothing, so every chain waits for as long as it trails. To pass
 	// them all through a full table would cost several times as much as to list them.
-	if arrival != nil && ls.gate.held.bytes > maxHeldBytes/8 && ls.execution.trailing() {
+	if arrival != nil && ls.gate.held.bytes > maxHeldBytes/32 && ls.execution.trailing() {
 		ls.turnAway(arrival, run, protocol.CodeBusy)
 		return
 	}
@@ -116,6 +116,9 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 			b.arrival.Stamp = stamp
 			before := g.window.all.listed
 			ls.place(b.arrival, ls.pool.Revive(b.run), b.source)
+			if b.id.UnitExpiry() < stamp { // or a late chain would spend all its room on the dead, and stay late
+				g.window.all.listed = before
+			}
 			g.window.all.woken += g.window.all.listed - before
 		}
 	}

@@ -14,7 +14,8 @@ import (
 const (
 	// maxHeldBytes bounds the bundles that wait for their turn. Past it, the owner that has the most
 	// loses the newest of its largest source. So each owner can always keep an equal share, whatever connections others open.
-	maxHeldBytes = 64 << 20
+	// After a cut every chain waits at once, for up to 5 s, and each bundle that is put out is a new hole.
+	maxHeldBytes = 256 << 20
 	// heldOverhead is about what one takes besides its body.
 	heldOverhead = 1 << 10
 	// opened is the rank of those whose turn has come. One more that has to wait for the same ID takes that back.

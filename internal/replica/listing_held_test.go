@@ -116,7 +116,7 @@ func TestAnOperatorThatTrailsPassesNoFloodThroughTheGate(t *testing.T) {
 	c.execution.chain.steps = append(c.execution.chain.steps, &step{final: true, finalAt: c.now.Since - 2*nearHead})
 	c.flood(new(pool.Source), told)
 	held := &c.listing.gate.held
-	if held.bytes > maxHeldBytes/4 || int(c.counts.OutOfTurn) != len(held.entries) || len(held.entries) == 0 || len(*told) == 0 {
+	if held.bytes > maxHeldBytes/16 || int(c.counts.OutOfTurn) != len(held.entries) || len(held.entries) == 0 || len(*told) == 0 {
 		t.Errorf("%d bundles went in, %d stayed and %d were refused", c.counts.OutOfTurn, len(held.entries), len(*told))
 	}
 }

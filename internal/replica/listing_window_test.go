@@ -68,3 +68,22 @@ func TestOneChainCatchesUpBeforeTheNextBegins(t *testing.T) {
 	c.listing.endPass()
 	c.expectLane("AXBCYZ")
 }
+
+func TestALateChainSpendsNoRoomOnItsExpiredBundles(t *testing.T) {
+	c := newBench(t).onChain()
+	items := []pool.Item{c.bundle("", protocol.ID{}, 2*time.Second, 1)}
+	for range 40 {
+		items = append(items, c.bundle("", items[len(items)-1].ID, 2*time.Second, leastWindow/8))
+	}
+	items = append(items, c.bundle("", items[len(items)-1].ID, 10*time.Second, 1))
+	c.send(items[1:]...)
+	c.commitFor(1500 * time.Millisecond)
+	c.listing.endPass()
+	c.listing.gate.woken = maxWoken // so that their turn comes only after their expiry
+	c.listing.arrive(c.Draft([]Frame{{Stamp: c.now.Clock, Source: new(pool.Source), Items: items[:1]}}))
+	c.advance(time.Second)
+	c.listing.endPass()
+	if c.listing.endPass(); int(c.counts.Listed) != len(items) {
+		t.Errorf("%d of %d are listed", c.counts.Listed, len(items))
+	}
+}

@@ -11,6 +11,8 @@ func (g *governor) bound(o offer) float64 {
 	if latest.lag < calmLag || !falling || !g.steady(latest) {
 		return unlimited
 	}
+	// What waits behind a hole delays nothing, and to shut the doors for it would put a new hole in every chain.
+	backlog := min(latest.backlog(), latest.taken-g.samples.asOf(latest.at-latest.lag).taken)
 	spared := g.spared(o, (o.reserved+o.usual)/usualShare, latest.passed)
-	return max(latest.passed+(latest.passed*MaxLag.Seconds()-latest.backlog())/smoothing.Seconds(), spared, minRate)
+	return max(latest.passed+(latest.passed*MaxLag.Seconds()-backlog)/smoothing.Seconds(), spared, minRate)
 }

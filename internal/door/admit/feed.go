@@ -14,6 +14,8 @@ type sample struct {
 	// listed is the weight that this node has ever taken, and done the part of it
 	// that the watermark has passed.
 	listed, done float64
+	// taken is like listed, but leaves out what has yet to reach the lane.
+	taken float64
 	// ordered is the weight that the feed has held. The watermark runs a little ahead of it.
 	ordered float64
 	// queue is the recent mean of the queueing delay in seconds, and carried the feed's rate.
