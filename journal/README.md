@@ -134,6 +134,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Lots for chains](lots-for-chains.md) | One lot for a chain replaces pacing and the cut, and trouble makes no handshakes. The targets are still missed. |
 | [Keeping promise 4 in a flood of chains](keeping-promise-4.md) | Eight causes of a breach, a purse for each connection, and why Streams with no window still get little. |
 | [Cutting back](cutting-back.md) | Why the level swung, and one agreed signal in place of a window for chains. |
+| [Getting past holes](getting-past-holes.md) | Why most of what doors admitted from Streams with no window died at the gate. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
 | [Bundles at full size](bundles-at-full-size.md) | What 21 real operators did with bundles, and each collapse that they showed. |
