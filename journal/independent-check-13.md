@@ -64,3 +64,11 @@ The known issues list slow recovery on saturated processors. The network that re
 - TLS, retention, buckets, full disks, power cuts, wrong clocks, upgrades and browsers.
 - The settled time, beyond that it never falls.
 - Bad signatures, final refusals and heartbeats, except by the witness.
+
+## The witness on idle cores
+
+The whole witness was later run once with the same seed, on c7be82e and 32 idle cores. The network of nine and `replace-every-disk` passed. **The network of five failed `bounded-time` in one case of 65,044.**
+
+That transaction was of format 1, and expired 2 ms after it was sent. Three operators refused it as expired at once. The other two answered `expired` only 1.4 s later, so the witness counts them as having admitted it. It was never ordered.
+
+One of the two had been cut off, and was back in step only 15 ms before. Whether both lanes listed it was not checked. So it is not known if the product broke promise 4, or if the witness counted a faulty operator as honest.
