@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/lane"
+)
+
+func (ls *listing) sealLane() {
+	now, joining := ls.sealTime(), ls.execution.isJoining()
+	if ls.sameTick(ls.own.sealed, now) || !joining && (!ls.maySign() || !ls.rekeyLane()) {
+		return
+	}
+	if ls.own.sealed = now; joining && !ls.mayKeepTime() {
+		ls.pulse()
+		return
+	}
+	if stranded := !joining && !ls.own.mustRestart && ls.stranded(); stranded || ls.own.mustRestart {
+		ls.restartLane(ls.execution.dead())
+		if stranded { // after a stale disk, the heights that it skips may be its own
+			ls.own.strandedAt = ls.own.writer.Height()
+		}
+	}
+	if ls.lanes.Full() || ls.own.writer.Unsealed() == 0 && ls.lanes.Resting() {
+		ls.pulse()
+		return
+	}
+	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
+		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.acks()))
+	}
+}
+
+// mayKeepTime says whether the lane can go on through a join, with nothing in it. With f operators dead the watermark
+// waits for it, though the quorum may do without its vote. A restart or a new key must wait for the ledger.
+func (ls *listing) mayKeepTime() bool {
+	return ls.maySign() && !ls.own.mustRestart && !ls.own.rekey && ls.lanes.Latest(ls.Self) != nil
+}
+
+// acks promises nothing new during a join, which may drop what arrives meanwhile.
+func (ls *listing) acks() []uint64 {
+	if ls.execution.isJoining() {
+		return slices.Clone(ls.lanes.Latest(ls.Self).Acks)
+	}
+	return ls.lanes.Acks()
+}
+
+func (ls *listing) publishSegment(s *lane.Segment) {
+	ls.keep(s, true)
+	ls.chargeEntries(&s.Header, len(s.Entries), s.Txs)
+	height := s.Height
+	if after := ls.own.strandedAt; after > 0 {
+		ls.rival.skip(after, height)
+		ls.own.strandedAt = 0
+	}
+	ls.Env.Synced(func() { ls.own.synced.Store(height) })
+	ls.tellKeyNote(s.Header)
+	ls.exchange.broadcast(s)
+}
