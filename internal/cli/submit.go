@@ -23,7 +23,7 @@ type submitCommand struct {
 	NoWait   bool           `help:"Fail at once if operators refuse the transaction, although it may yet be ordered. The default sends it again each second, and waits for its receipt or for the proof that it never will be."`
 	SignOnly bool           `help:"Print the signed transaction in hex and send nothing."`
 	Key      string         `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
-	Nonce    *uint64        `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
+	Nonce    *uint64        `help:"The nonce (default: one that rises with the time, as in the clients)."`
 	Expiry   *time.Duration `help:"How long operators may admit it (default 10s, or half the network's cap if that is less)."`
 }
 
@@ -156,7 +156,7 @@ func (c *submitCommand) transaction(ctx context.Context, g *protocol.Genesis, in
 			return nil, nil, err
 		}
 	}
-	nonce := uint64(time.Now().UnixMicro()) // a rollup may want rising nonces
+	nonce := client.NextNonce()
 	if c.Nonce != nil {
 		nonce = *c.Nonce
 	}
