@@ -37,7 +37,7 @@ type forms struct {
 	refs, probation, push budget.Ration
 	forward               budget.Meter
 	waryUntil             time.Duration
-	askers                map[pool.Key]set.Set // since askersFrom
+	askers                map[uint64]set.Set // by the run's number, since askersFrom
 	askersFrom            time.Duration
 	pushes                fifo.Queue[push]
 	pushed                int // the bytes of pushes
@@ -70,6 +70,14 @@ func (ls *listing) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.
 	return pool.Short
 }
 
+// formAhead returns the form of a run that goes ahead of one in the given form. Only that one has been paid for.
+func (ls *listing) formAhead(run *pool.Run, form pool.Form) pool.Form {
+	if form <= pool.Named {
+		return form
+	}
+	return ls.refsWithin(&ls.forms.refs, run)
+}
+
 // mayPush reports whether the slowest link has room for a run's bodies, after those that went with earlier segments.
 func (ls *listing) mayPush(run *pool.Run) bool {
 	f := &ls.forms
@@ -100,10 +108,10 @@ func (ls *listing) asked(run *pool.Run, by int) {
 		return
 	}
 	if f.askers == nil || len(f.askers) == maxAskedRuns || ls.now.Since > f.askersFrom+suspicion {
-		f.askers, f.askersFrom = map[pool.Key]set.Set{}, ls.now.Since
+		f.askers, f.askersFrom = map[uint64]set.Set{}, ls.now.Since
 	}
-	before := f.askers[run.Key()]
-	if f.askers[run.Key()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != ls.Genesis.F() {
+	before := f.askers[run.Number()]
+	if f.askers[run.Number()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != ls.Genesis.F() {
 		return
 	}
 	if source.Credit -= letDown * len(run.Txs); source.Credit < 0 {

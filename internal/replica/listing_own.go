@@ -66,7 +66,7 @@ func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, ski
 			tx.Listed = true // at once, since the run may have it again
 			for _, ahead := range ls.turns.ahead(tx, ls.own.room-reserve-len(fresh)) {
 				ls.enterPart(run, fresh, stamp, form)
-				ls.enterPart(ls.pool.Revive(ahead.run), ahead.txs, stamp, form)
+				ls.enterPart(ls.pool.Revive(ahead.run), ahead.txs, stamp, ls.formAhead(ahead.run, form))
 				fresh, count = fresh[:0], count+len(fresh)+len(ahead.txs)
 			}
 			fresh = append(fresh, tx)

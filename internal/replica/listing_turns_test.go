@@ -31,3 +31,21 @@ func TestASecondCopyOfAFrameBringsNoLaterCallForward(t *testing.T) {
 		}
 	}
 }
+
+// A forwarded frame pays for its own bodies, and no more.
+func TestWhatGoesAheadOfAForwardedFrameBringsNoBodies(t *testing.T) {
+	b := newBench(t).ready()
+	source, items := new(pool.Source), []pool.Item{signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3), signedItem(t, b.Genesis, 4)}
+	for _, item := range items {
+		b.read(Frame{Source: source, Items: []pool.Item{item}, Refused: []bool{true}, Checked: true,
+			Waiting: []bool{true}, Accounts: 1, Recalled: new(atomic.Bool)})
+	}
+	b.read(Frame{Items: items[2:], Forward: true})
+	var forms []pool.Form
+	for _, e := range b.listing.own.writer.Restart() {
+		forms = append(forms, e.Run.Form)
+	}
+	if !slices.Equal(forms, []pool.Form{pool.Stubs, pool.Stubs, pool.Bodies}) {
+		t.Errorf("the lane mentions its entries in the forms %v", forms)
+	}
+}
