@@ -26,6 +26,7 @@ import (
 
 	"tidewater/evm/gateway"
 	"tidewater/evm/rollup"
+	"tidewater/protocol"
 )
 
 var firstPort = flag.Int("first-port", 0, "the first of the operators' ports, or 0 for any free ones")
@@ -149,7 +150,7 @@ func TestTwoExecutorsReachTheSameHashesThroughAKill(t *testing.T) {
 }
 
 func TestNoWalletIsAnsweredUntilTheExecutorHasCaughtUp(t *testing.T) {
-	n := &node{Gateway: gateway.New(nil, 0, nil), rpc: http.NotFoundHandler(), target: 2}
+	n := &node{Gateway: gateway.New(new(rollup.Chain), func() protocol.Stamp { return 0 }, 0, nil), rpc: http.NotFoundHandler(), target: 2}
 	for cursor, want := range []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusNotFound} {
 		answer := httptest.NewRecorder()
 		n.Saved(uint64(cursor), nil)

@@ -58,11 +58,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer chain.Close()
-	cursor, err := chain.Cursor()
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(os.Stderr, "Connecting to %d operators, to go on from block %v and position %d.\n", genesis.N(), chain.CurrentHeader().Number, cursor)
+	fmt.Fprintf(os.Stderr, "Connecting to %d operators, to go on from block %v and position %d.\n", genesis.N(), chain.CurrentHeader().Number, chain.Cursor())
 	network, err := client.Dial(ctx, client.Config{Genesis: genesis, ForStrangers: true, SkipSignatures: true})
 	if err != nil {
 		return err
@@ -73,7 +69,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	node := &node{
-		Gateway: gateway.New(chain, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
+		Gateway: gateway.New(chain, network.Now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
 		target:  latest.Result.Size,
 		banner:  fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr()),
 	}
@@ -92,7 +88,6 @@ func (c *runCommand) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		node.Saved(cursor, nil)
 		return chain.Follow(ctx, network, node)
 	})
 	return group.Wait()
@@ -109,7 +104,7 @@ func awaitSize(ctx context.Context, network *client.Client, size uint64) error {
 }
 
 // node serves the gateway, but refuses wallets until the executor has caught up
-// with the feed as it was at the start.
+// with the feed as it was at the start. One operator gave that target, and may be behind, so the chain must be current too.
 type node struct {
 	*gateway.Gateway
 	rpc    http.Handler
@@ -120,7 +115,8 @@ type node struct {
 
 func (n *node) Saved(cursor uint64, outcomes []rollup.Outcome) {
 	n.Gateway.Saved(cursor, outcomes)
-	if cursor >= n.target && !n.ready.Swap(true) {
+	if !n.ready.Load() && cursor >= n.target && n.Behind() == nil {
+		n.ready.Store(true)
 		fmt.Println(n.banner)
 	}
 }

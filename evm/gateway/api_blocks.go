@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
-	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -17,37 +15,46 @@ import (
 
 const maxFeeBlocks, maxFeePercentiles = 1024, 100
 
-// isLatest is true of every tag but "earliest", since each block is final.
-func isLatest(number rpc.BlockNumber) bool { return number < 0 && number != rpc.EarliestBlockNumber }
-
-func headerAt(chain *rollup.Chain, number rpc.BlockNumber) *types.Header {
-	if isLatest(number) {
-		return chain.CurrentHeader()
-	}
-	return chain.GetHeaderByNumber(uint64(max(number, 0)))
-}
-
-type blockAPI struct{ chain *rollup.Chain }
+type blockAPI struct{ view }
 
 //revive:disable-next-line:var-naming The name is that of the call.
-func (a blockAPI) ChainId() *hexutil.Big     { return (*hexutil.Big)(a.chain.Config().ChainID) }
-func (a blockAPI) BlockNumber() *hexutil.Big { return (*hexutil.Big)(a.chain.CurrentHeader().Number) }
-func (a blockAPI) GasPrice() *hexutil.Big    { return (*hexutil.Big)(a.chain.CurrentHeader().BaseFee) }
+func (a blockAPI) ChainId() *hexutil.Big  { return (*hexutil.Big)(a.chain.Config().ChainID) }
+func (a blockAPI) GasPrice() *hexutil.Big { return (*hexutil.Big)(a.chain.CurrentHeader().BaseFee) }
+
+func (a blockAPI) BlockNumber() (*hexutil.Big, error) {
+	header, err := a.latest()
+	if err != nil {
+		return nil, err
+	}
+	return (*hexutil.Big)(header.Number), nil
+}
+
+// Syncing is false while the gateway is current. Otherwise it cannot know the highest block, and gives the next.
+func (a blockAPI) Syncing() any {
+	if a.Behind() == nil {
+		return false
+	}
+	number := hexutil.Uint64(a.chain.CurrentHeader().Number.Uint64())
+	return object{"startingBlock": number, "currentBlock": number, "highestBlock": number + 1}
+}
 
 // MaxPriorityFeePerGas is zero, since a tip buys no earlier position.
 func (blockAPI) MaxPriorityFeePerGas() hexutil.Uint { return 0 }
 
 // FeeHistory advises no tip either.
 func (a blockAPI) FeeHistory(count math.HexOrDecimal64, newest rpc.BlockNumber, percentiles *[]float64) (object, error) {
-	header := headerAt(a.chain, newest)
-	if header == nil {
-		return nil, errors.New("header not found")
+	header, err := needed(a.byNumber(newest))
+	if err != nil {
+		return nil, err
 	}
 	end := header.Number.Uint64() + 1
 	used := make([]float64, min(uint64(count), end, maxFeeBlocks))
 	oldest := end - uint64(len(used))
 	for i := range used {
-		used[i] = float64(a.chain.GetHeaderByNumber(oldest+uint64(i)).GasUsed) / rollup.GasLimit
+		if header, err = a.chain.Header(oldest + uint64(i)); err != nil {
+			return nil, err
+		}
+		used[i] = float64(header.GasUsed) / rollup.GasLimit
 	}
 	history := object{"oldestBlock": hexutil.Uint64(oldest), "gasUsedRatio": used, "baseFeePerGas": slices.Repeat([]*hexutil.Big{a.GasPrice()}, len(used)+1)}
 	if percentiles != nil {
@@ -59,26 +66,77 @@ func (a blockAPI) FeeHistory(count math.HexOrDecimal64, newest rpc.BlockNumber, 
 	return history, nil
 }
 
+// ofBlock answers about the block that find gives for key, or with null if there is none.
+func ofBlock[K, T any](a blockAPI, find func(K) (*types.Header, error), key K, answer func(*types.Block) (T, error)) (null T, err error) {
+	header, err := find(key)
+	if header == nil || err != nil {
+		return null, err
+	}
+	block, err := a.chain.Block(header)
+	if err != nil {
+		return null, err
+	}
+	return answer(block)
+}
+
 func (a blockAPI) GetBlockByNumber(number rpc.BlockNumber, full bool) (object, error) {
-	return a.block(headerAt(a.chain, number), full)
+	return ofBlock(a, a.byNumber, number, a.contents(full))
 }
 
 func (a blockAPI) GetBlockByHash(hash common.Hash, full bool) (object, error) {
-	return a.block(a.chain.GetHeaderByHash(hash), full)
+	return ofBlock(a, a.byHash, hash, a.contents(full))
 }
 
-func (a blockAPI) block(header *types.Header, full bool) (_ object, err error) {
-	if header == nil {
-		return nil, nil
-	}
-	block := rawdb.ReadBlock(a.chain.DB, header.Hash(), header.Number.Uint64())
-	txs := make([]any, len(block.Transactions()))
-	for i, tx := range block.Transactions() {
-		if !full {
-			txs[i] = tx.Hash()
-		} else if txs[i], err = describe(a.chain, tx, header, uint64(i)); err != nil {
-			return nil, err
+func (a blockAPI) contents(full bool) func(*types.Block) (object, error) {
+	return func(block *types.Block) (_ object, err error) {
+		header, txs := block.Header(), make([]any, len(block.Transactions()))
+		for i, tx := range block.Transactions() {
+			if !full {
+				txs[i] = tx.Hash()
+			} else if txs[i], err = describe(a.chain, tx, header, uint64(i)); err != nil {
+				return nil, err
+			}
 		}
+		return extend(header, object{"transactions": txs, "size": hexutil.Uint64(block.Size()), "uncles": []any{}, "withdrawals": []any{}})
 	}
-	return extend(header, object{"transactions": txs, "size": hexutil.Uint64(block.Size()), "uncles": []any{}, "withdrawals": []any{}})
+}
+
+func (a blockAPI) GetBlockTransactionCountByNumber(number rpc.BlockNumber) (*hexutil.Uint, error) {
+	return ofBlock(a, a.byNumber, number, countTransactions)
+}
+
+func (a blockAPI) GetBlockTransactionCountByHash(hash common.Hash) (*hexutil.Uint, error) {
+	return ofBlock(a, a.byHash, hash, countTransactions)
+}
+
+func countTransactions(block *types.Block) (*hexutil.Uint, error) {
+	return new(hexutil.Uint(len(block.Transactions()))), nil
+}
+
+func (a blockAPI) GetTransactionByBlockNumberAndIndex(number rpc.BlockNumber, index hexutil.Uint64) (object, error) {
+	return ofBlock(a, a.byNumber, number, a.transactionAt(uint64(index)))
+}
+
+func (a blockAPI) GetTransactionByBlockHashAndIndex(hash common.Hash, index hexutil.Uint64) (object, error) {
+	return ofBlock(a, a.byHash, hash, a.transactionAt(uint64(index)))
+}
+
+func (a blockAPI) transactionAt(index uint64) func(*types.Block) (object, error) {
+	return func(block *types.Block) (object, error) {
+		if index >= uint64(len(block.Transactions())) {
+			return nil, nil
+		}
+		return describe(a.chain, block.Transactions()[index], block.Header(), index)
+	}
+}
+
+func (a blockAPI) GetBlockReceipts(at rpc.BlockNumberOrHash) ([]object, error) {
+	return ofBlock(a, a.byEither, &at, func(block *types.Block) ([]object, error) {
+		receipts, err := a.chain.Receipts(block.Header())
+		all := make([]object, len(receipts))
+		for i := 0; i < len(all) && err == nil; i++ {
+			all[i], err = describeReceipt(a.chain, block.Transactions()[i], receipts[i])
+		}
+		return all, err
+	})
 }

@@ -4,16 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
-
-	"tidewater/evm/rollup"
 )
 
 const (
@@ -22,14 +20,21 @@ const (
 	maxWatches            = 4096    // of up to 40 KiB each
 )
 
+// These have go-ethereum's words, which indexers look for.
+var (
+	errReversedRange = errors.New("invalid block range params")
+	errFutureRange   = errors.New("block range extends beyond current head block")
+	errNoFilter      = errors.New("filter not found")
+)
+
 type logAPI struct {
-	chain *rollup.Chain
+	view
 	// watches have no timeout, since ethers polls only after a block, and an idle chain makes none.
 	watches *lru.Cache[rpc.ID, *watch]
 }
 
-func newLogAPI(chain *rollup.Chain) logAPI {
-	return logAPI{chain, lru.NewCache[rpc.ID, *watch](maxWatches)}
+func newLogAPI(v view) logAPI {
+	return logAPI{v, lru.NewCache[rpc.ID, *watch](maxWatches)}
 }
 
 // watch is an installed filter.
@@ -79,6 +84,12 @@ func (f *logFilter) check() error {
 	if len(f.Topics) > maxTopics || values > maxValues {
 		return fmt.Errorf("a filter may have %d topics, and name %d values", maxTopics, maxValues)
 	}
+	if f.BlockHash != nil && (f.FromBlock != nil || f.ToBlock != nil) {
+		return errors.New("a filter may have a blockHash or a range of blocks, but not both")
+	}
+	if numberOr(f.FromBlock, 0) > numberOr(f.ToBlock, math.MaxUint64) {
+		return errReversedRange
+	}
 	return nil
 }
 
@@ -90,50 +101,78 @@ func numberOr(number *rpc.BlockNumber, latest uint64) uint64 {
 	return uint64(max(*number, 0))
 }
 
-func (a logAPI) head() uint64 { return a.chain.CurrentHeader().Number.Uint64() }
+// head returns the number of the chain's last block. It needs the latest one, unless the filter ends within the chain.
+func (a logAPI) head(filter *logFilter) (uint64, error) {
+	behind := a.Behind()
+	head := a.chain.CurrentHeader().Number.Uint64()
+	if max(numberOr(filter.FromBlock, math.MaxUint64), numberOr(filter.ToBlock, math.MaxUint64)) <= head {
+		return head, nil
+	}
+	return head, behind
+}
 
-// scan returns the matching logs of blocks first to next-1. full reports that
-// the logs passed a limit, at which scan stops.
-func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, next uint64, full bool) {
+// scan returns the matching logs of blocks first to next-1. It stops after the block in which they pass a limit.
+func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, next uint64, err error) {
 	logs, size := []*types.Log{}, 0
-	for next = first; next <= last && !full; next++ {
-		header := a.chain.GetHeaderByNumber(next)
+	for next = first; next <= last && len(logs) <= maxLogs && size <= maxResponseBytes; next++ {
+		header, err := a.chain.Header(next)
+		if err != nil {
+			return nil, first, err
+		}
 		if header.Bloom == (types.Bloom{}) || !filter.Address.mayBeIn(header.Bloom) {
 			continue
 		}
-		for _, receipt := range rawdb.ReadReceipts(a.chain.DB, header.Hash(), next, header.Time, a.chain.Config()) {
+		receipts, err := a.chain.Receipts(header)
+		if err != nil {
+			return nil, first, err
+		}
+		for _, receipt := range receipts {
 			for _, log := range receipt.Logs {
 				if filter.matches(log) {
 					logs, size = append(logs, log), size+2*len(log.Data)
 				}
 			}
 		}
-		full = len(logs) > maxLogs || size > maxResponseBytes
 	}
-	return logs, next, full
+	return logs, next, nil
 }
 
+// blocks returns the range that a filter names, if the chain has all of it.
+func (a logAPI) blocks(filter *logFilter) (first, last uint64, err error) {
+	if filter.BlockHash != nil {
+		header, err := needed(a.byHash(*filter.BlockHash))
+		if err != nil {
+			return 0, 0, err
+		}
+		return header.Number.Uint64(), header.Number.Uint64(), nil
+	}
+	head, err := a.head(filter)
+	switch first, last = numberOr(filter.FromBlock, head), numberOr(filter.ToBlock, head); {
+	case err != nil:
+	case max(first, last) > head:
+		err = errFutureRange
+	case first > last:
+		err = errReversedRange
+	case last >= first+maxLogBlocks:
+		err = fmt.Errorf("ask for at most %d blocks", maxLogBlocks)
+	}
+	return first, last, err
+}
+
+// GetLogs gives all the logs of a range, or an error. One block is always given, since its gas limits its logs.
 func (a logAPI) GetLogs(filter logFilter) ([]*types.Log, error) {
 	if err := filter.check(); err != nil {
 		return nil, err
 	}
-	head := a.head()
-	first, last := numberOr(filter.FromBlock, head), min(numberOr(filter.ToBlock, head), head)
-	if filter.BlockHash != nil {
-		header := a.chain.GetHeaderByHash(*filter.BlockHash)
-		if header == nil {
-			return nil, errors.New("header not found")
-		}
-		first, last = header.Number.Uint64(), header.Number.Uint64()
+	first, last, err := a.blocks(&filter)
+	if err != nil {
+		return nil, err
 	}
-	if last >= first+maxLogBlocks {
-		return nil, fmt.Errorf("ask for at most %d blocks", maxLogBlocks)
-	}
-	logs, _, full := a.scan(&filter, first, last)
-	if full {
+	logs, next, err := a.scan(&filter, first, last)
+	if err == nil && next <= last {
 		return nil, fmt.Errorf("over %d logs or %d bytes match: ask for fewer blocks", maxLogs, maxResponseBytes)
 	}
-	return logs, nil
+	return logs, err
 }
 
 // NewFilter is what contract.on of ethers needs. Without it, ethers repeats an event for each block of one poll.
@@ -145,7 +184,7 @@ func (a logAPI) NewFilter(filter logFilter) (rpc.ID, error) {
 		return "", err
 	}
 	id := rpc.NewID()
-	a.watches.Add(id, &watch{filter: filter, next: numberOr(filter.FromBlock, a.head()+1)})
+	a.watches.Add(id, &watch{filter: filter, next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)})
 	return id, nil
 }
 
@@ -153,13 +192,24 @@ func (a logAPI) NewFilter(filter logFilter) (rpc.ID, error) {
 func (a logAPI) GetFilterChanges(id rpc.ID) (logs []*types.Log, err error) {
 	w, ok := a.watches.Get(id)
 	if !ok {
-		return nil, errors.New("filter not found")
+		return nil, errNoFilter
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	head := a.head()
-	logs, w.next, _ = a.scan(&w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, w.next+maxLogBlocks-1))
-	return logs, nil
+	head, err := a.head(&w.filter)
+	if err != nil {
+		return nil, err
+	}
+	logs, w.next, err = a.scan(&w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, w.next+maxLogBlocks-1))
+	return logs, err
+}
+
+func (a logAPI) GetFilterLogs(id rpc.ID) ([]*types.Log, error) {
+	w, ok := a.watches.Get(id)
+	if !ok {
+		return nil, errNoFilter
+	}
+	return a.GetLogs(w.filter)
 }
 
 func (a logAPI) UninstallFilter(id rpc.ID) bool { return a.watches.Remove(id) }

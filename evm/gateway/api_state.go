@@ -24,24 +24,16 @@ import (
 type stateAPI struct{ g *Gateway }
 
 // read runs get on a private copy of the state after a block, by default the latest.
-func read[T any](a stateAPI, at *rpc.BlockNumberOrHash, get func(*state.StateDB, *types.Header) (T, error)) (none T, err error) {
-	header := a.g.chain.CurrentHeader()
-	if at != nil {
-		if hash, ok := at.Hash(); ok {
-			header = a.g.chain.GetHeaderByHash(hash)
-		} else {
-			header = headerAt(a.g.chain, *at.BlockNumber)
-		}
-	}
-	if header == nil {
-		return none, errors.New("header not found")
-	}
-	db, err := a.g.chain.State(header)
+func read[T any](a stateAPI, at *rpc.BlockNumberOrHash, get func(*state.StateDB, *types.Header) (T, error)) (value T, err error) {
+	header, err := needed(a.g.byEither(at))
 	if err != nil {
-		return none, err
+		return value, err
 	}
-	value, err := get(db, header)
-	return value, cmp.Or(db.Error(), err)
+	err = a.g.chain.WithState(header, func(db *state.StateDB) (err error) {
+		value, err = get(db, header)
+		return err
+	})
+	return value, err
 }
 
 func (a stateAPI) GetBalance(address common.Address, at *rpc.BlockNumberOrHash) (*hexutil.U256, error) {
@@ -62,10 +54,15 @@ func (a stateAPI) GetStorageAt(address common.Address, slot string, at *rpc.Bloc
 	return read(a, at, func(db *state.StateDB, _ *types.Header) (common.Hash, error) { return db.GetState(address, key), nil })
 }
 
+func isPending(at *rpc.BlockNumberOrHash) bool {
+	return at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber
+}
+
 func (a stateAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
-	if at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber {
+	if isPending(at) {
+		behind := a.g.Behind()
 		nonce, err := a.g.pendingNonce(address)
-		return hexutil.Uint64(nonce), err
+		return hexutil.Uint64(nonce), cmp.Or(err, behind)
 	}
 	return read(a, at, func(db *state.StateDB, _ *types.Header) (hexutil.Uint64, error) {
 		return hexutil.Uint64(db.GetNonce(address)), nil
@@ -95,9 +92,14 @@ func (c callArgs) message() *core.Message {
 }
 
 // upcoming returns the header to simulate on. An idle chain makes no blocks, so the latest one's time may be long past.
-func upcoming(header *types.Header, at *rpc.BlockNumberOrHash) *types.Header {
+// With next, it also has the number of the block that a transaction would be in.
+func upcoming(header *types.Header, at *rpc.BlockNumberOrHash, next bool) *types.Header {
 	if at == nil || at.BlockNumber != nil && isLatest(*at.BlockNumber) {
 		header = types.CopyHeader(header)
+		if next {
+			header.ParentHash = header.Hash()
+			header.Number.Add(header.Number, common.Big1)
+		}
 		header.Time = max(header.Time, uint64(time.Now().Unix()))
 	}
 	return header
@@ -116,7 +118,7 @@ func simulate[T any](ctx context.Context, a stateAPI, at *rpc.BlockNumberOrHash,
 
 func (a stateAPI) Call(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {
 	return simulate(ctx, a, at, func(db *state.StateDB, header *types.Header) (hexutil.Bytes, error) {
-		evm := vm.NewEVM(core.NewEVMBlockContext(upcoming(header, at), a.g.chain, nil), db, a.g.chain.Config(), vm.Config{NoBaseFee: true})
+		evm := vm.NewEVM(core.NewEVMBlockContext(upcoming(header, at, isPending(at)), a.g.chain.Ancestors(), nil), db, a.g.chain.Config(), vm.Config{NoBaseFee: true})
 		defer evm.Release()
 		result, err := core.ApplyMessage(evm, args.message(), core.NewGasPool(params.MaxTxGas))
 		if err != nil {
@@ -128,7 +130,7 @@ func (a stateAPI) Call(ctx context.Context, args callArgs, at *rpc.BlockNumberOr
 
 func (a stateAPI) EstimateGas(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
 	return simulate(ctx, a, at, func(db *state.StateDB, header *types.Header) (hexutil.Uint64, error) {
-		options := &gasestimator.Options{Config: a.g.chain.Config(), Chain: a.g.chain, Header: upcoming(header, at), State: db, ErrorRatio: 0.015}
+		options := &gasestimator.Options{Config: a.g.chain.Config(), Chain: a.g.chain.Ancestors(), Header: upcoming(header, at, true), State: db, ErrorRatio: 0.015}
 		gas, revert, err := gasestimator.Estimate(ctx, args.message(), options, params.MaxTxGas)
 		return hexutil.Uint64(gas), explain(err, revert)
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -65,39 +65,68 @@ func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Byte
 		case <-ctx.Done(): // still pending
 		}
 	}
-	if err != nil && !a.g.executed(tx.Hash()) { // another copy may have been executed
-		return common.Hash{}, err
+	if err != nil { // another copy may have been executed
+		if header, unread := a.g.chain.HeaderOfTransaction(tx.Hash()); header == nil || unread != nil {
+			return common.Hash{}, cmp.Or(unread, err)
+		}
 	}
 	time.Sleep(time.Until(soonest))
 	return tx.Hash(), nil
 }
 
+// locate returns the header of a transaction's block, or else the transaction if it is pending here, or neither.
+func (g *Gateway) locate(hash common.Hash) (header *types.Header, pending *types.Transaction, err error) {
+	if pending = g.Known(hash); pending == nil { // first, as it may be executed meanwhile
+		header, err = g.byTransaction(hash)
+	} else if header, err = g.chain.HeaderOfTransaction(hash); header != nil || err != nil {
+		pending = nil
+	}
+	return header, pending, err
+}
+
 func (a transactionAPI) GetTransactionByHash(hash common.Hash) (object, error) {
-	pending := a.g.Known(hash) // first, as it may be executed meanwhile
-	if tx, block, number, index := rawdb.ReadCanonicalTransaction(a.g.chain.DB, hash); tx != nil {
-		return describe(a.g.chain, tx, a.g.chain.GetHeader(block, number), index)
+	header, pending, err := a.g.locate(hash)
+	if pending != nil {
+		return describe(a.g.chain, pending, nil, 0)
+	} else if header == nil || err != nil {
+		return nil, err
 	}
-	if pending == nil {
-		return nil, nil
+	tx, index, err := a.g.chain.Transaction(header, hash)
+	if err != nil {
+		return nil, err
 	}
-	return describe(a.g.chain, pending, nil, 0)
+	return describe(a.g.chain, tx, header, index)
 }
 
 // GetTransactionReceipt fails for a transaction that this gateway took and could not get executed, so that no wallet waits for ever.
 func (a transactionAPI) GetTransactionReceipt(hash common.Hash) (object, error) {
-	chain, pending := a.g.chain, a.g.Known(hash)
-	tx, _, _, _ := rawdb.ReadCanonicalTransaction(chain.DB, hash)
-	if tx == nil {
+	header, pending, err := a.g.locate(hash)
+	if err != nil {
+		return nil, err
+	}
+	if header == nil {
 		if why, ok := a.g.failures.Peek(hash); ok && why.ours && pending == nil {
 			return nil, why
 		}
 		return nil, nil
 	}
+	tx, index, err := a.g.chain.Transaction(header, hash)
+	if err != nil {
+		return nil, err
+	}
+	receipts, err := a.g.chain.Receipts(header)
+	if err != nil {
+		return nil, err
+	}
+	return describeReceipt(a.g.chain, tx, receipts[index])
+}
+
+// describeReceipt gives a receipt as wallets expect it.
+func describeReceipt(chain *rollup.Chain, tx *types.Transaction, receipt *types.Receipt) (object, error) {
 	from, err := types.Sender(chain.Signer, tx)
 	if err != nil {
 		return nil, err
 	}
-	receipt, _, _, _ := rawdb.ReadCanonicalReceipt(chain.DB, hash, chain.Config())
 	more := object{"from": from, "to": tx.To(), "type": hexutil.Uint(tx.Type())}
 	if tx.To() != nil {
 		more["contractAddress"] = nil
@@ -127,16 +156,17 @@ func describe(chain *rollup.Chain, tx *types.Transaction, header *types.Header, 
 type statusAPI struct{ g *Gateway }
 
 // GetTransactionStatus says what became of a transaction, and why.
-func (a statusAPI) GetTransactionStatus(hash common.Hash) any {
-	pending := a.g.Known(hash)
-	if a.g.executed(hash) {
-		return object{"status": "executed"}
-	}
-	if pending != nil {
-		return object{"status": "pending"}
+func (a statusAPI) GetTransactionStatus(hash common.Hash) (any, error) {
+	switch header, pending, err := a.g.locate(hash); {
+	case err != nil:
+		return nil, err
+	case header != nil:
+		return object{"status": "executed"}, nil
+	case pending != nil:
+		return object{"status": "pending"}, nil
 	}
 	if why, ok := a.g.failures.Peek(hash); ok {
-		return why
+		return why, nil
 	}
-	return object{"status": "unknown"}
+	return object{"status": "unknown"}, nil
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core"
-	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/semaphore"
@@ -41,7 +41,7 @@ type Stream interface {
 // Gateway gives each user a Stream and a Tidewater account. So a user's transactions keep their order,
 // and one that is lost, or over an account's limit, holds up nobody else's. It is a rollup.Observer.
 type Gateway struct {
-	chain      *rollup.Chain
+	view
 	newStream  func() (Stream, error)
 	maxPayload int
 	secret     string // makes the users' Tidewater keys, which own nothing
@@ -89,10 +89,10 @@ type failure struct {
 
 func (f *failure) Error() string { return f.Status + ": " + f.Reason }
 
-// New returns a gateway for a network with the given max_payload.
-func New(chain *rollup.Chain, maxPayload int, newStream func() (Stream, error)) *Gateway {
+// New returns a gateway for a network with the given clock and max_payload.
+func New(chain *rollup.Chain, clock func() protocol.Stamp, maxPayload int, newStream func() (Stream, error)) *Gateway {
 	return &Gateway{
-		chain: chain, newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
+		view: view{chain, clock}, newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
@@ -125,24 +125,25 @@ func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submissio
 
 // check refuses what the latest state would skip, so that those who cannot pay take no room and no position.
 func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
-	head := g.chain.CurrentHeader()
+	head, err := g.latest()
+	if err != nil {
+		return fmt.Errorf("not sent: %w", err)
+	}
 	if tx.GasFeeCapIntCmp(head.BaseFee) < 0 {
 		return fmt.Errorf("%w: maxFeePerGas %v, baseFee %v", core.ErrFeeCapTooLow, tx.GasFeeCap(), head.BaseFee)
 	}
 	if err := validate(tx, head, g.chain); err != nil {
 		return err
 	}
-	state, err := g.chain.State(head)
-	if err != nil {
-		return err
-	}
-	if next := state.GetNonce(from); tx.Nonce() < next {
-		return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, next, tx.Nonce())
-	}
-	if balance := state.GetBalance(from).ToBig(); balance.Cmp(tx.Cost()) < 0 {
-		return errors.Join(state.Error(), fmt.Errorf("%w: balance %v, tx cost %v", core.ErrInsufficientFunds, balance, tx.Cost()))
-	}
-	return nil
+	return g.chain.WithState(head, func(db *state.StateDB) error {
+		if next := db.GetNonce(from); tx.Nonce() < next {
+			return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, next, tx.Nonce())
+		}
+		if balance := db.GetBalance(from).ToBig(); balance.Cmp(tx.Cost()) < 0 {
+			return fmt.Errorf("%w: balance %v, tx cost %v", core.ErrInsufficientFunds, balance, tx.Cost())
+		}
+		return nil
+	})
 }
 
 func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submission, fresh bool, err error) {
@@ -262,16 +263,15 @@ func unordered(err error) *failure {
 
 // nextNonce returns the first nonce that is neither used nor on its way. The
 // caller holds the lock of the user that owns sent.
-func (g *Gateway) nextNonce(from common.Address, sent map[uint64]*submission) (uint64, error) {
-	state, err := g.chain.State(g.chain.CurrentHeader())
-	if err != nil {
-		return 0, err
-	}
-	next := state.GetNonce(from)
+func (g *Gateway) nextNonce(from common.Address, sent map[uint64]*submission) (next uint64, err error) {
+	err = g.chain.WithState(g.chain.CurrentHeader(), func(db *state.StateDB) error {
+		next = db.GetNonce(from)
+		return nil
+	})
 	for sent[next] != nil {
 		next++
 	}
-	return next, state.Error()
+	return next, err
 }
 
 func (g *Gateway) pendingNonce(from common.Address) (uint64, error) {
@@ -331,10 +331,6 @@ func (g *Gateway) find(hash common.Hash) *submission {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.open[hash]
-}
-
-func (g *Gateway) executed(hash common.Hash) bool {
-	return rawdb.ReadTxLookupEntry(g.chain.DB, hash) != nil
 }
 
 // Known returns a pending transaction, or nil.

@@ -57,6 +57,7 @@ type rig struct {
 	t       *testing.T
 	sent    chan sent
 	refusal error
+	now     protocol.Stamp
 }
 
 func newRig(t *testing.T) *rig {
@@ -64,7 +65,7 @@ func newRig(t *testing.T) *rig {
 	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 10, Alloc: types.GenesisAlloc{address(alice): funds, address(bob): funds}}, protocol.Hash{}))
 	t.Cleanup(func() { chain.Close() })
 	r := &rig{t: t, sent: make(chan sent, 2*maxOpenOfUser)}
-	r.Gateway = New(chain, 4096, func() (Stream, error) { return &stream{r}, nil })
+	r.Gateway = New(chain, func() protocol.Stamp { return r.now }, 4096, func() (Stream, error) { return &stream{r}, nil })
 	return r
 }
 
@@ -146,7 +147,7 @@ func TestOnlyTheSkipOfItsOwnCopyEndsASubmission(t *testing.T) {
 	r.wantNonce(alice, 1)
 	r.Saved(2, []rollup.Outcome{{Hash: own.tx.Hash(), Position: 1, Account: own.account, Skipped: core.ErrInsufficientFunds}})
 	r.wantError(<-answer, "skipped: insufficient funds")
-	if why := (statusAPI{r.Gateway}).GetTransactionStatus(own.tx.Hash()).(*failure); why.Status != "skipped" || *why.Position != 1 {
+	if why := must(statusAPI{r.Gateway}.GetTransactionStatus(own.tx.Hash())).(*failure); why.Status != "skipped" || *why.Position != 1 {
 		t.Fatalf("its status is %+v", why)
 	}
 	if len(r.users)+len(r.open) != 0 || r.openBytes != 0 {
@@ -269,7 +270,7 @@ func TestChecksAndSimulationsEachHaveACapOfTheirOwn(t *testing.T) {
 
 func TestFiltersHaveLimits(t *testing.T) {
 	r := newRig(t)
-	api, wide := newLogAPI(r.chain), logFilter{Address: make([]common.Address, maxValues+1)}
+	api, wide := newLogAPI(r.view), logFilter{Address: make([]common.Address, maxValues+1)}
 	_, err := api.GetLogs(wide)
 	r.wantError(err, "1000 values")
 	_, err = api.NewFilter(wide)

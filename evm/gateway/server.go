@@ -23,8 +23,9 @@ func (g *Gateway) Handler() (http.Handler, error) {
 	server.SetHTTPBodyLimit(maxRequestBytes)
 	server.SetWebsocketReadLimit(maxRequestBytes)
 	err := errors.Join(
-		server.RegisterName("eth", transactionAPI{g}), server.RegisterName("eth", stateAPI{g}), server.RegisterName("eth", blockAPI{g.chain}),
-		server.RegisterName("eth", newLogAPI(g.chain)), server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}))
+		server.RegisterName("eth", transactionAPI{g}), server.RegisterName("eth", stateAPI{g}), server.RegisterName("eth", blockAPI{g.view}),
+		server.RegisterName("eth", newLogAPI(g.view)), server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}),
+		server.RegisterName("web3", web3API{}))
 	plain, sockets := cors.AllowAll().Handler(server), server.WebsocketHandler([]string{"*"})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
@@ -38,3 +39,8 @@ func (g *Gateway) Handler() (http.Handler, error) {
 type netAPI struct{ chain *rollup.Chain }
 
 func (a netAPI) Version() string { return a.chain.Config().ChainID.String() }
+func (netAPI) Listening() bool   { return true }
+
+type web3API struct{}
+
+func (web3API) ClientVersion() string { return "tidewater-evm" }

@@ -22,13 +22,17 @@ const slotLength = 100 * protocol.Millisecond
 // executor cuts the feed into blocks. The entries alone decide where a block
 // ends. A certificate only lets the executor end it sooner.
 type executor struct {
-	chain    *Chain
-	observer Observer
+	chain  *Chain
+	report func(progress) error
+	progress
 
-	slotEnd  protocol.Stamp // zero if nothing has come since the last cut
-	next     uint64
-	outcomes []Outcome
-	draft    *draft // nil until the slot has a transaction
+	slotEnd protocol.Stamp // zero if nothing has come since the last cut
+	next    uint64
+	draft   *draft // nil until the slot has a transaction
+}
+
+func newExecutor(chain *Chain, report func(progress) error) executor {
+	return executor{chain: chain, report: report, progress: progress{head: chain.CurrentHeader(), cursor: chain.Cursor()}}
 }
 
 // draft is the block that is being filled.
@@ -47,6 +51,7 @@ func (e *executor) apply(items []item) error {
 			return err
 		}
 		e.slotEnd, e.next = (it.entry.Time/slotLength+1)*slotLength, it.entry.Position+1
+		e.time = max(e.time, it.entry.Time)
 		if it.tx == nil {
 			continue
 		}
@@ -77,15 +82,24 @@ func (e *executor) settle(time protocol.Stamp) error {
 	return e.cut()
 }
 
+// caughtUp is told of a certificate that covers exactly the entries so far.
+func (e *executor) caughtUp(result *protocol.Result) error {
+	if err := e.settle(result.Settled()); err != nil {
+		return err
+	}
+	e.time = max(e.time, result.Time)
+	return e.report(progress{head: e.head, cursor: e.cursor, time: e.time}) // the open slot's outcomes wait for its cut
+}
+
 func (e *executor) begin(time protocol.Stamp) error {
-	parent := e.chain.CurrentHeader()
-	db, err := e.chain.State(parent)
+	parent := e.head
+	db, err := e.chain.state(parent)
 	if err != nil {
 		return err
 	}
 	header := types.CopyHeader(parent)
 	header.ParentHash, header.Number, header.Time = parent.Hash(), new(big.Int).Add(parent.Number, common.Big1), uint64(time.Time().Unix())
-	evm := vm.NewEVM(core.NewEVMBlockContext(header, e.chain, nil), db, e.chain.Config(), vm.Config{})
+	evm := vm.NewEVM(core.NewEVMBlockContext(header, e.chain.Ancestors(), nil), db, e.chain.Config(), vm.Config{})
 	e.draft = &draft{header: header, state: db, evm: evm, gas: core.NewGasPool(GasLimit)}
 	return nil
 }
@@ -108,28 +122,29 @@ func (d *draft) execute(tx *types.Transaction, signer types.Signer) error {
 	return nil
 }
 
-// cut saves the cursor, with a block if anything was executed, and tells the
-// observer.
+// cut writes the cursor, with a block if anything was executed, and reports that.
 func (e *executor) cut() (err error) {
 	var block *types.Block
 	var receipts types.Receipts
 	if d := e.draft; d != nil {
 		defer d.evm.Release()
-		if err := d.state.Error(); err != nil { // a failed read must not pass for an empty account
+		if err := e.chain.store.check(d.state.Error()); err != nil { // a failed read must not pass for an empty account
 			return err
 		}
 		if receipts = d.receipts; len(receipts) > 0 {
 			if d.header.Root, err = d.state.Commit(d.evm.GetRules(), d.header.Number.Uint64()); err != nil {
-				return err
+				return e.chain.store.check(err)
 			}
 			d.header.GasUsed, d.header.Extra = d.gas.Used(), binary.BigEndian.AppendUint64(nil, e.next)
 			block = types.NewBlock(d.header, &types.Body{Transactions: d.txs, Withdrawals: types.Withdrawals{}}, receipts, trie.NewStackTrie(nil))
+			e.head = block.Header()
 		}
 	}
-	if err := e.chain.save(e.next, block, receipts); err != nil {
+	if err := e.chain.write(e.next, block, receipts); err != nil {
 		return err
 	}
-	e.observer.Saved(e.next, e.outcomes)
+	e.cursor = e.next
+	err = e.report(e.progress)
 	e.slotEnd, e.outcomes, e.draft = 0, nil, nil
-	return nil
+	return err
 }

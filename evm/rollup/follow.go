@@ -17,6 +17,9 @@ import (
 // pagesAhead is how many decoded pages, of 256 KiB each, may wait for the executor.
 const pagesAhead = 16
 
+// reportsAhead is how many of the executor's reports, each of at most one block, may wait for a sync.
+const reportsAhead = 64
+
 // Outcome is what became of one copy of a transaction in the feed.
 type Outcome struct {
 	Hash     common.Hash
@@ -31,38 +34,28 @@ type Outcome struct {
 type Observer interface {
 	// Known may return a transaction whose sender is recovered already, or else nil. It is called concurrently.
 	Known(hash common.Hash) *types.Transaction
-	// Saved is told the outcomes up to a new cursor, once they can be read from the chain.
+	// Saved is told the outcomes up to a new cursor, once they are durable and can be read from the chain.
 	Saved(cursor uint64, outcomes []Outcome)
 }
 
 // Follow executes the feed from the chain's cursor, until ctx ends or something fails.
 func (c *Chain) Follow(ctx context.Context, feed *client.Client, observer Observer) error {
-	from, err := c.Cursor()
-	if err != nil {
-		return err
-	}
-	e := &executor{chain: c, observer: observer}
-	steps := make(chan func() error, pagesAhead)
 	group, ctx := errgroup.WithContext(ctx)
-	queue := func(step func() error) error {
-		select {
-		case steps <- step:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	steps, written := make(chan func() error, pagesAhead), make(chan progress, reportsAhead)
+	e := newExecutor(c, func(p progress) error { return put(ctx, written, p) })
+	from := c.Cursor()
 	group.Go(func() error {
 		defer close(steps)
 		d := &decoder{signer: c.Signer, observer: observer}
 		return feed.FollowSettled(ctx, from, func(page *protocol.Proven) error {
 			items := d.decode(page.All())
-			return queue(func() error { return e.apply(items) })
+			return put(ctx, steps, func() error { return e.apply(items) })
 		}, func(certificate *protocol.Certificate) error {
-			return queue(func() error { return e.settle(certificate.Result.Settled()) })
+			return put(ctx, steps, func() error { return e.caughtUp(&certificate.Result) })
 		})
 	})
 	group.Go(func() error {
+		defer close(written)
 		for step := range steps {
 			if err := step(); err != nil {
 				return err
@@ -70,7 +63,24 @@ func (c *Chain) Follow(ctx context.Context, feed *client.Client, observer Observ
 		}
 		return nil
 	})
+	group.Go(func() error { return c.showAll(written, observer) })
+	group.Go(func() error { // a reader may be the one that finds the store damaged
+		select {
+		case <-c.store.sound.Done():
+		case <-ctx.Done():
+		}
+		return c.store.err()
+	})
 	return group.Wait()
+}
+
+func put[T any](ctx context.Context, queue chan<- T, value T) error {
+	select {
+	case queue <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // item is one position, made ready for the executor. Its tx is nil unless it completes a transaction for this chain.

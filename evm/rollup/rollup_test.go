@@ -56,9 +56,13 @@ type reader struct {
 }
 
 func open(t *testing.T, dir string) *reader {
+	return readerOf(t, must(Open(dir, config, protocol.Hash{})))
+}
+
+func readerOf(t *testing.T, chain *Chain) *reader {
 	r := &reader{t: t}
-	chain := must(Open(dir, config, protocol.Hash{}))
-	r.executor, r.decoder = executor{chain: chain, observer: r}, decoder{signer: chain.Signer, observer: r}
+	r.executor = newExecutor(chain, func(p progress) error { return chain.show(p, r) })
+	r.decoder = decoder{signer: chain.Signer, observer: r}
 	return r
 }
 
@@ -72,12 +76,14 @@ func (r *reader) check(err error) {
 	}
 }
 
-func (r *reader) read(feed []position, from, end int) {
-	r.check(r.apply(r.decode(func(yield func(protocol.Entry, protocol.Call) bool) {
+func (r *reader) read(feed []position, from, end int) { r.check(r.apply(r.items(feed, from, end))) }
+
+func (r *reader) items(feed []position, from, end int) []item {
+	return r.decode(func(yield func(protocol.Entry, protocol.Call) bool) {
 		for i := from; i < end && yield(protocol.Entry{Position: uint64(i), Time: feed[i].time}, protocol.Call{Payload: feed[i].payload}); i++ {
 			continue
 		}
-	})))
+	})
 }
 
 func (r *reader) finish() *types.Header {
@@ -120,7 +126,7 @@ func TestPagesCertificatesAndRestartsChangeNoHash(t *testing.T) {
 			if from = end; random.IntN(20) == 0 {
 				r.check(r.chain.Close())
 				r = open(t, dir)
-				from = int(must(r.chain.Cursor()))
+				from = int(r.chain.Cursor())
 			} else if end < len(feed) {
 				r.check(r.settle(feed[end].time - protocol.Stamp(random.IntN(3))*slotLength/4))
 			}

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"tidewater/protocol"
+)
+
+func (r *rig) post(body string) *httptest.ResponseRecorder {
+	request, answer := httptest.NewRequestWithContext(r.t.Context(), http.MethodPost, "/", strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Content-Type", "application/json")
+	must(r.Handler()).ServeHTTP(answer, request)
+	return answer
+}
+
+// ask makes a call, which is a method and its parameters. It returns the result in JSON, or the error's message.
+func (r *rig) ask(call string) string {
+	method, params, _ := strings.Cut(call, " ")
+	var answer struct {
+		Result json.RawMessage
+		Error  struct{ Message string }
+	}
+	must(0, json.NewDecoder(r.post(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%s]}`, method, params)).Body).Decode(&answer))
+	return string(answer.Result) + answer.Error.Message
+}
+
+func TestOnlyAGatewayThatIsCurrentAndCanLookSaysNoOrLatest(t *testing.T) {
+	current, behind, stopping := newRig(t), newRig(t), newRig(t)
+	behind.now = protocol.SpanOf(maxLag) + 1
+	must(0, stopping.chain.Close())
+	hash, account := fmt.Sprintf("%q", common.Hash{1}), fmt.Sprintf("%q", address(alice))
+	for call, want := range map[string]string{
+		"eth_getTransactionReceipt " + hash:                      "null",
+		"eth_getTransactionByHash " + hash:                       "null",
+		"tidewater_getTransactionStatus " + hash:                 `{"status":"unknown"}`,
+		"eth_getBlockByHash " + hash + ",false":                  "null",
+		`eth_getBlockByNumber "0x1",false`:                       "null",
+		`eth_getBlockReceipts "0x1"`:                             "null",
+		`eth_getBlockTransactionCountByNumber "latest"`:          `"0x0"`,
+		`eth_getTransactionByBlockNumberAndIndex "0x1","0x0"`:    "null",
+		`eth_getLogs {"fromBlock":"0x0"}`:                        "[]",
+		"eth_getBalance " + account + `,"finalized"`:             `"0xde0b6b3a7640000"`,
+		"eth_getTransactionCount " + account + `,"pending"`:      `"0x0"`,
+		`eth_call {"from":` + account + `,"to":` + account + `}`: `"0x"`,
+	} {
+		if got := current.ask(call); got != want {
+			t.Errorf("%s gives %s, and not %s", call, got, want)
+		}
+		if got := behind.ask(call); got != errBehind.Error() {
+			t.Errorf("behind, %s gives %s", call, got)
+		}
+		if got := stopping.ask(call); !strings.Contains(got, "closed") && (got != want || want == "null") {
+			t.Errorf("stopping, %s gives %s", call, got)
+		}
+	}
+	for _, call := range []string{`eth_getBlockByNumber "0x0",true`, `eth_getLogs {"fromBlock":"0x0","toBlock":"0x0"}`, "eth_getBalance " + account + `,"0x0"`} {
+		if got, want := behind.ask(call), current.ask(call); got != want {
+			t.Errorf("behind, %s gives %s, and not %s", call, got, want)
+		}
+	}
+	if current.ask("eth_syncing") != "false" || !strings.Contains(behind.ask("eth_syncing"), "currentBlock") {
+		t.Error("eth_syncing does not tell them apart")
+	}
+	behind.wantError(<-behind.call(behind.transfer(alice, 0)), "not sent: the gateway is over 8s behind")
+}
+
+func TestARangeOfLogsMustLieWithinTheChain(t *testing.T) {
+	r := newRig(t)
+	for filter, want := range map[string]error{
+		`{"fromBlock":"0x0","toBlock":"0x1"}`: errFutureRange,
+		`{"fromBlock":"0x1"}`:                 errFutureRange,
+		`{"fromBlock":"0x1","toBlock":"0x0"}`: errReversedRange,
+	} {
+		if got := r.ask("eth_getLogs " + filter); got != want.Error() {
+			t.Errorf("%s gives %s", filter, got)
+		}
+	}
+}
