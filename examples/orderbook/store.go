@@ -1,31 +1,15 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/gofrs/flock"
 
 	"tidewater/protocol"
 )
-
-const stateVersion = 2
-
-// state is saved as one file, so the cursor can never be ahead of the book or
-// behind it.
-type state struct {
-	Version int           `json:"version"`
-	Network protocol.Hash `json:"network"`
-	// Next is the cursor: the first position that Book has not executed.
-	Next uint64 `json:"next"`
-	// Logged is the size that the event log had at that point.
-	Logged int64 `json:"logged"`
-	Book   book  `json:"book"`
-}
 
 // store keeps a state and its event log in one folder. After a crash at any
 // point, the log is cut back to the saved state and the feed supplies the rest
@@ -42,8 +26,10 @@ func openStore(dir string, network protocol.Hash) (_ *store, err error) {
 		return nil, err
 	}
 	s := &store{state: state{Version: stateVersion, Network: network, Book: newBook()}, dir: dir, lock: flock.New(filepath.Join(dir, "lock"))}
-	if locked, err := s.lock.TryLock(); !locked {
-		return nil, errors.Join(fmt.Errorf("%s is in use", dir), err)
+	if locked, err := s.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("%s is in use", dir)
 	}
 	defer func() {
 		if err != nil {
@@ -51,26 +37,26 @@ func openStore(dir string, network protocol.Hash) (_ *store, err error) {
 		}
 	}()
 	text, err := os.ReadFile(filepath.Join(dir, "state.json"))
+	fresh := errors.Is(err, os.ErrNotExist)
 	if err == nil {
-		err = json.Unmarshal(text, &s.state)
+		s.state, err = decodeState(text)
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err != nil && !fresh {
 		return nil, fmt.Errorf("the state in %s: %w", dir, err)
 	}
-	if s.Version == 1 { // version 1 saved no spent nonces
-		for _, o := range slices.Concat(s.Book.Bids, s.Book.Asks) {
-			_ = s.Book.Spent.add(o.Account, o.Nonce) // a refused nonce is as good as spent
-		}
-		s.Version = stateVersion
-	}
-	if s.Version != stateVersion || s.Network != network {
-		return nil, fmt.Errorf("%s belongs to another network or version", dir)
+	if s.Network != network {
+		return nil, fmt.Errorf("%s belongs to another network", dir)
 	}
 	if s.log, err = os.OpenFile(filepath.Join(dir, "events.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
 		return nil, err
 	}
 	if info, err := s.log.Stat(); err != nil || info.Size() < s.Logged {
 		return nil, errors.Join(fmt.Errorf("the event log in %s has lost its end", dir), err)
+	} else if fresh && info.Size() > 0 {
+		return nil, fmt.Errorf("%s has an event log but has lost its state: restore the folder, or empty it to replay the feed", dir)
+	}
+	if fresh { // a state before the first event, so that a log without one means damage
+		return s, errors.Join(s.commit(nil), syncDir(filepath.Join(dir, "..")))
 	}
 	return s, s.log.Truncate(s.Logged)
 }
@@ -81,7 +67,7 @@ func (s *store) commit(events []byte) error {
 		return err
 	}
 	s.Logged += int64(len(events))
-	text, err := json.Marshal(s.state)
+	text, err := s.encode()
 	if err != nil {
 		return err
 	}
@@ -95,7 +81,11 @@ func (s *store) commit(events []byte) error {
 	if err := os.Rename(file.Name(), filepath.Join(s.dir, "state.json")); err != nil {
 		return err
 	}
-	dir, err := os.Open(s.dir)
+	return syncDir(s.dir)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

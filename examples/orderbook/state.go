@@ -1,0 +1,66 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+const stateVersion = 3
+
+// state is saved as one file, so the cursor can never be ahead of the book or
+// behind it.
+type state struct {
+	Version int           `json:"version"`
+	Network protocol.Hash `json:"network"`
+	// Next is the cursor: the first position that Book has not executed.
+	Next uint64 `json:"next"`
+	// Logged is the size that the event log had at that point.
+	Logged int64 `json:"logged"`
+	Book   book  `json:"book"`
+}
+
+// summed is a state with its checksum. Before version 3, the file was the bare state.
+type summed struct {
+	// Version repeats the state's, so that earlier programs refuse the file.
+	Version int             `json:"version"`
+	State   json.RawMessage `json:"state"`
+	CRC32   uint32          `json:"crc32"`
+}
+
+func (s *state) encode() ([]byte, error) {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(summed{stateVersion, text, crc32.ChecksumIEEE(text)})
+}
+
+func decodeState(text []byte) (state, error) {
+	s, file := state{Book: newBook()}, summed{}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return s, err
+	}
+	if file.State != nil {
+		if text = file.State; crc32.ChecksumIEEE(text) != file.CRC32 {
+			return s, errors.New("it is damaged: restore the folder, or empty it to replay the feed")
+		}
+	}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return s, err
+	}
+	if s.Version < 1 || s.Version > stateVersion {
+		return s, fmt.Errorf("it has version %d, and this program reads 1 to %d", s.Version, stateVersion)
+	}
+	if s.Version == 1 { // version 1 saved no spent nonces
+		for _, o := range slices.Concat(s.Book.Bids, s.Book.Asks) {
+			_ = s.Book.Spent.add(o.Account, o.Nonce) // a refused nonce is as good as spent
+		}
+	}
+	s.Version = stateVersion
+	return s, nil
+}
