@@ -38,7 +38,7 @@ type pageCache struct {
 func (d *Desk) page(address uint32, at pageStart) *encodedPage {
 	read := func(at pageStart) (*protocol.Proven, error) {
 		if d.isReplay(at.from) {
-			return d.feed(d.life, address, at, replayStride-at.from%replayStride)
+			return d.replayPage(address, at)
 		}
 		return d.feed(d.life, address, at, uint64(protocol.MaxProvenEntries))
 	}
@@ -53,6 +53,18 @@ func (d *Desk) page(address uint32, at pageStart) *encodedPage {
 		}
 	}
 	return d.pages.get(at, read)
+}
+
+// replayPage ends a page with its stride, unless that would cut its first bundle, which the next page would then carry again.
+func (d *Desk) replayPage(address uint32, at pageStart) (*protocol.Proven, error) {
+	page, err := d.feed(d.life, address, at, replayStride-at.from%replayStride)
+	if err != nil {
+		return nil, err
+	}
+	if calls := page.Bodies().Unit(0).Calls() - page.Bodies().Call(0).Index; calls > len(page.Entries) {
+		return d.feed(d.life, address, at, uint64(calls))
+	}
+	return page, nil
 }
 
 func (d *Desk) isReplay(from uint64) bool {

@@ -42,7 +42,7 @@ func TestAnyCallOfABundleIsServedByPositionAndByID(t *testing.T) {
 			p, err := r.Read(Range{from, from + 1 + random.Uint64N(2000)}, limit, true)
 			check(t, err)
 			r.judge(r.carry(p), from)
-			if size := len(p.Entries)*protocol.EntrySize + p.Bodies().Size(); len(p.Entries) > 1 && size > limit {
+			if size := len(p.Entries)*protocol.EntrySize + p.Bodies().Size(); p.Entries[0].Ref != p.Entries[len(p.Entries)-1].Ref && size > limit {
 				t.Fatalf("an answer has %d bytes, over the limit of %d", size, limit)
 			}
 		}
@@ -50,6 +50,37 @@ func TestAnyCallOfABundleIsServedByPositionAndByID(t *testing.T) {
 	}
 	if perCall := uint64(r.log.End()) / r.total(); perCall > 60 || r.damages > 0 {
 		t.Errorf("the log has %d bytes for each call of 22, and %d damages", perCall, r.damages)
+	}
+}
+
+func TestAReadersBytesStayInProportionToTheFeedsWhateverTheBundlesSizes(t *testing.T) {
+	const positions = 3 * protocol.MaxBundleCalls
+	for _, payload := range []int{100, 170, 241} { // the last fills a bundle
+		options := Options{TableEntries: 700}
+		source, scattered := newBundleRig(t, disk.NewMemory(1), options), newBundleRig(t, disk.NewMemory(2), options)
+		source.feed.PayloadBytes, scattered.feed.PayloadBytes = payload, payload
+		source.grow(positions)
+		scattered.next(positions)
+		for from := uint64(0); from < positions; from += 64 { // each part brings its own copy of its bundle
+			p, err := source.Read(Range{from, from + 64}, FeedBytes, true)
+			check(t, err)
+			check(t, scattered.Import(source.carry(p)))
+		}
+		for _, r := range []*rig{source, source, scattered, scattered} {
+			joined := func(wanted Range, limit int) (*protocol.Proven, error) { return r.Read(wanted, limit, true) }
+			for _, read := range []func(Range, int) (*protocol.Proven, error){joined, r.ReadAsStored} {
+				sent := 0
+				for from := uint64(0); from < positions; {
+					p, err := read(Range{from, positions}, protocol.MaxBundleSize)
+					check(t, err)
+					r.judge(r.carry(p), from)
+					if from, sent = p.End(), sent+len(p.BundlePage().Append(nil)); sent > positions*(payload+30) {
+						t.Fatalf("with payloads of %d bytes, %d bytes were sent for the first %d positions", payload, sent, from)
+					}
+				}
+			}
+			r.restart() // so that it reads the disk
+		}
 	}
 }
 

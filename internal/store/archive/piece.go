@@ -125,13 +125,14 @@ func decodePiece(b []byte) (*piece, error) {
 	return p, decodeSlots(p.slots, rest, b[0])
 }
 
-// bodyCost returns the bytes that a position adds to an answer which has the piece from start on.
-func (p *piece) bodyCost(position, start uint64) int {
-	i := position - p.From
-	if position > start && p.slots[i].continues(p.slots[i-1]) {
-		return 0
+// portion returns the first unit's part of r. begun says that the answer has the position before.
+func (p *piece) portion(r Range, begun bool) portion {
+	slots, count := p.slots[r.From-p.From:r.To-p.From], 1
+	for count < len(slots) && slots[count].continues(slots[count-1]) {
+		count++
 	}
-	return int(p.slots[i].length)
+	return portion{positions: count, bodyBytes: int(slots[0].length), resumed: begun && slots[0].call > 0,
+		unfinished: slots[0].bundled && r.From+uint64(count) == p.To}
 }
 
 // proof returns the group that holds position, and its proof.

@@ -22,26 +22,47 @@ const (
 	cachedPieces = 64
 )
 
-// budget is the room left in an answer. The first entry always fits.
+// budget is the room left in an answer. It goes by units, since an answer carries a whole bundle for
+// any of its calls. The first unit always fits.
 type budget struct {
 	bytes  int
 	bodies bool
-	begun  bool
-	// single ends the answer with its first page or piece.
+	units  int // taken so far
+	// single ends the answer with its first page or piece, or with a bundle that goes on past that.
 	single bool
 }
 
-func (b *budget) take(bodyLength int) bool {
-	cost := protocol.EntrySize
-	if b.bodies {
-		cost += bodyLength
+// portion is the wanted positions of one unit in one page or piece.
+type portion struct {
+	positions, bodyBytes int
+	// resumed says that the answer has the bundle already, from the page or piece before.
+	resumed bool
+	// unfinished says that it is of a bundle which may go on in the next.
+	unfinished bool
+}
+
+func (b *budget) take(p portion) bool {
+	cost, units := p.positions*protocol.EntrySize, b.units
+	if !p.resumed {
+		if units++; b.bodies {
+			cost += p.bodyBytes
+		}
 	}
-	if b.begun && cost > b.bytes {
-		b.bytes = 0
+	needed := cost
+	if p.unfinished && !p.resumed {
+		const leastCallBytes = 8 // its nonce
+		needed += (min(p.bodyBytes/leastCallBytes, protocol.MaxBundleCalls) - p.positions) * protocol.EntrySize
+	}
+	if units > 1 && needed > b.bytes {
 		return false
 	}
-	b.bytes, b.begun = b.bytes-cost, true
+	b.bytes, b.units = b.bytes-cost, units
 	return true
+}
+
+// joins reports whether an answer that began under one certificate may take a portion of a later page or piece.
+func (b *budget) joins(p portion, first, later *protocol.Certificate) bool {
+	return !b.single || p.resumed && first.Result == later.Result
 }
 
 // Feed returns the entries from a position on, with their bodies: at least
@@ -52,12 +73,12 @@ func (a *Archive) Feed(from uint64) (*protocol.Proven, error) {
 
 // At returns the entry at a position, with its body.
 func (a *Archive) At(position uint64) (*protocol.Proven, error) {
-	return a.Read(Range{position, math.MaxUint64}, 0, true)
+	return a.Read(Range{position, position + 1}, 0, true)
 }
 
-// Read returns a first part of r under one certificate: at least one entry,
-// and beyond that at most maxBytes, counted as protocol.MaxProvenBytes is. The
-// part may be shorter than both allow.
+// Read returns a first part of r under one certificate: at most maxBytes,
+// counted as protocol.MaxProvenBytes is, or else the entries of one unit. The
+// part may be shorter than both allow, but is never empty.
 func (a *Archive) Read(r Range, maxBytes int, bodies bool) (*protocol.Proven, error) {
 	return a.read(r, budget{bytes: maxBytes, bodies: bodies})
 }
@@ -200,10 +221,12 @@ func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) 
 		}
 		start := end
 		for end < min(r.To, next.To) {
-			if length := next.piece.bodyCost(end, start); !b.take(length) || !reading.take(length) {
-				r.To = end
+			unit := next.piece.portion(Range{end, min(r.To, next.To)}, end > r.From)
+			joins := len(parts) == 0 || b.joins(unit, parts[0].piece.certificate, next.piece.certificate)
+			if joins && b.take(unit) && reading.take(unit) {
+				end += uint64(unit.positions)
 			} else {
-				end++
+				r.To = end
 			}
 		}
 		if end > start {
@@ -211,7 +234,7 @@ func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) 
 			last, _ := next.piece.group(end - 1)
 			parts = append(parts, part{Range{first.From, last.To}, next.piece, next.table})
 		}
-		if b.single {
+		if b.single && !next.piece.slots[next.To-1-next.piece.From].bundled {
 			break
 		}
 	}
@@ -272,6 +295,12 @@ func (a *Archive) rebuild(parts []part, room *[]byte) (*protocol.Proven, error) 
 	slots := make([]slot, 0, last.To-first.From)
 	for _, p := range parts {
 		slots = append(slots, p.piece.slots[p.From-p.piece.From:p.To-p.piece.From]...)
+	}
+	for i := 1; i < len(slots); i++ {
+		// A bundle that came in several pages is stored with each. One copy will do.
+		if s, last := &slots[i], slots[i-1]; s.bundled && last.bundled && s.call == last.call+1 {
+			s.loc, s.checksum = last.loc, last.checksum
+		}
 	}
 	bodies, err := readBodies(a.log, slots, room)
 	if err != nil {

@@ -62,12 +62,14 @@ func (p *Page) detach() {
 	p.Txs, p.Calls = copies.Txs, copies.Calls
 }
 
-// bodyCost returns the bytes that an entry adds to an answer which has the page from start on.
-func (p *Page) bodyCost(entry, start int) int {
-	if entry > start && p.bodies().Continues(entry) {
-		return 0
+// portion returns the first unit's part of the entries [low, high). begun says that the answer has the entry before.
+func (p *Page) portion(low, high int, begun bool) portion {
+	bodies, end := p.bodies(), low+1
+	for end < high && bodies.Continues(end) {
+		end++
 	}
-	return len(p.bodies().Unit(entry))
+	return portion{positions: end - low, bodyBytes: len(bodies.Unit(low)), resumed: begun && bodies.Call(low).Index > 0,
+		unfinished: end == len(p.Entries) && bodies.Call(end-1).Index+1 < bodies.Unit(low).Calls()}
 }
 
 // from returns the pages from the one that holds position on, if one does.
@@ -101,9 +103,13 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 			break
 		}
 		low := int(at - page.Entries[0].Position)
-		high := low
-		for high < len(page.Entries) && page.Entries[high].Position < r.To && b.take(page.bodyCost(high, low)) {
-			high++
+		high, wanted := low, int(min(r.To-page.Entries[0].Position, uint64(len(page.Entries))))
+		for high < wanted {
+			unit := page.portion(high, wanted, p != nil || high > low)
+			if p != nil && !b.joins(unit, p.Certificate, page.Certificate) || !b.take(unit) {
+				break
+			}
+			high += unit.positions
 		}
 		if high == low {
 			break
@@ -116,9 +122,6 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 			bodies.Extend(more)
 		}
 		p.Certificate, last, lastFrom = page.Certificate, page.Span, at
-		if b.single {
-			break
-		}
 	}
 	if p != nil {
 		p.Txs, p.Calls = bodies.Txs, bodies.Calls
