@@ -24,7 +24,6 @@ const (
 // batches is the frames between the trays and the desk. Its lock is taken for a batch, never for a frame.
 type batches struct {
 	limits Limits
-	kept   bool // the desk keeps the bodies that it is handed
 	wake   chan struct{}
 	// hurry is like wake, but ends a linger. What was read by hurried does not linger.
 	hurry   chan struct{}
@@ -241,7 +240,7 @@ func (b *batches) cut(trays []*tray, now time.Duration) {
 				classOf, s.cut = b.classify(s), b.cuts
 			}
 			if filling[classOf] == nil || filling[classOf].full(b.classes[classOf].size) {
-				filling[classOf].seal(b.kept)
+				filling[classOf].seal()
 				filling[classOf] = b.begin(classOf)
 			}
 			filling[classOf].add(f)
@@ -249,7 +248,7 @@ func (b *batches) cut(trays []*tray, now time.Duration) {
 		}
 	}
 	for c := range filling {
-		filling[c].seal(b.kept)
+		filling[c].seal()
 		b.classes[c].noteOldest()
 	}
 	for _, t := range trays {

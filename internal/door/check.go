@@ -20,7 +20,7 @@ type Batch struct {
 
 	frames             []frame
 	checks, bytes, ids int
-	bodies             []byte // used again and again, unless the desk keeps them
+	bodies             []byte // used again and again
 
 	verifier  *verifier
 	bundles   []protocol.Bundle
@@ -68,13 +68,13 @@ func (b *Batch) add(f *frame) {
 	b.checks, b.bytes, b.ids = b.checks+f.checks, b.bytes+f.size, b.ids+len(f.ids)
 }
 
-// seal copies the bodies off the trays, into a new buffer if the desk will keep them. b may be nil.
-func (b *Batch) seal(kept bool) {
+// seal copies the bodies off the trays. b may be nil.
+func (b *Batch) seal() {
 	if b == nil {
 		return
 	}
 	var bodies []byte
-	if kept || b.bytes > keptBytes {
+	if b.bytes > keptBytes {
 		bodies = make([]byte, 0, b.bytes)
 	} else {
 		b.bodies = slices.Grow(b.bodies[:0], b.bytes)
@@ -133,14 +133,14 @@ func (d *Door) chargeRepeats(b *Batch) {
 	d.sightings.warm(b.prints)
 	i := 0
 	for _, f := range b.frames {
-		var own, shared int
+		var own, shared, resent int // the last is bytes that the address has sent before
 		for end := i + f.count; i < end; i++ {
 			ref, cost := &b.prints[i], itemCost*(f.calls/f.count)
 			if b.codes[i] != 0 {
 				own, shared = own+cost, shared+cost
-			} else if d.sightings.note(ref, 0) {
-				if own += cost; d.sightings.note(ref, uint64(f.stream.address)+1) {
-					shared += cost
+			} else if item := &b.items[i]; d.sightings.note(&item.Ref, 0) { // a bundle that is signed anew is a repeat too
+				if own += cost; d.sightings.note(&item.Ref, uint64(f.stream.address)+1) {
+					shared, resent = shared+cost, resent+len(item.Body)
 				}
 				if d.sightings.forged.Contains(*ref) {
 					b.codes[i] = protocol.CodeBadSignature
@@ -152,6 +152,7 @@ func (d *Door) chargeRepeats(b *Batch) {
 		if f.count > 0 && shared == f.calls*itemCost {
 			own, shared = own+frameCost, shared+frameCost
 		}
+		own, shared = own+deskapi.Bulk(f.calls, resent)/wastedBytes, shared+itemCost*(resent/weightBytes)
 		if own > 0 {
 			d.meters.charge(f.stream, b.claimed, own, shared)
 		}

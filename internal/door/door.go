@@ -48,8 +48,8 @@ type Config struct {
 	Reserved []protocol.PublicKey
 	// AlwaysForwards says that the desk has no lane, and passes on even what asks not to be forwarded.
 	AlwaysForwards bool
-	// DeskCopies says that no desk keeps the bodies that it is handed, as a link does not.
-	DeskCopies bool
+	// Separate says that the desk is in another process.
+	Separate bool
 	// URL, if set, gives the door to list if the desk knows of none.
 	URL func() string
 	// Drain is how long it goes on serving the clients that it has, once Serve's context has ended. Its desk must outlast that.
@@ -122,7 +122,6 @@ func New(config Config) *Door {
 		d.outlets = append(d.outlets, newOutlet(d))
 	}
 	d.batches.init(config.Limits)
-	d.batches.kept = !config.DeskCopies
 	d.register(config.Metrics)
 	describeProcess(config)
 	return d

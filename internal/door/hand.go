@@ -131,9 +131,6 @@ func (d *Door) hand(b *Batch) {
 		start += f.count
 	}
 	if session != nil {
-		if len(b.out.Items) < len(b.items) {
-			deskapi.Repack(b.out.Items, b.bytes, func(int) bool { return true })
-		}
 		d.refuseLost(session.lease.note(&b.out))
 		session.desk.Hand(&b.out)
 	}

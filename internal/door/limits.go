@@ -27,7 +27,7 @@ type Limits struct {
 
 func defaultLimits(config Config) Limits {
 	memory := config.Memory
-	if config.DeskCopies {
+	if config.Separate {
 		memory *= 4 // it shares none with its core
 	}
 	return Limits{Checkers: max(2, tune.Cores()*3/4), Batch: 2048, SmallBatch: 256, InHand: 8192, Sightings: tune.TableSize(1<<21, memory)}

@@ -77,7 +77,7 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	}
 	registry, calls := monitor.NewRegistry(), link.Calls()
 	defer calls.Close()
-	d := door.New(door.Config{Genesis: config.Genesis, Calls: calls, DeskCopies: true, TLS: config.TLS, Reserved: config.ReservedFor, Memory: config.Memory,
+	d := door.New(door.Config{Genesis: config.Genesis, Calls: calls, Separate: true, TLS: config.TLS, Reserved: config.ReservedFor, Memory: config.Memory,
 		TrustedProxies: config.TrustedProxies, Logger: config.Logger, Metrics: registry, Outbox: config.Outbox,
 		URL: clientURL(config.Genesis, config.Operator), Drain: drainTime})
 	countTraffic(registry, &link.Traffic)

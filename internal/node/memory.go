@@ -17,6 +17,9 @@ func (c Config) recentBytes() int { return min(c.memory()/16, 256<<20) }
 // lingerBytes bounds what is kept only in case a peer lists it.
 func (c Config) lingerBytes() int { return c.memory() / 8 }
 
+// heldBytes bounds the bundles that wait for their predecessors.
+func (c Config) heldBytes() int { return c.memory() / 16 }
+
 // retainTxs is how many usual transactions, with their records and every lane's entries, fill an eighth of the memory.
 func (c Config) retainTxs() int { return c.memory() / 8 / 512 }
 

@@ -10,7 +10,7 @@ import (
 
 // A run that is logged and held before any segment names it is routine in every
 // lane, so the replica's goroutine loads it only once. The replica logs
-// admitted frames early for that reason. It does the same for frames that it
+// a frame as it lists it for that reason. It does the same for frames that it
 // refuses or fetches, which other lanes will probably list, so that an operator
 // that is behind has no more work than one in step.
 
@@ -59,6 +59,13 @@ func (f *forecast) logSupplied(drafts []*pool.Run) {
 		if f.affords(draft) {
 			recorder.Run(draft)
 		}
+	}
+}
+
+// logAhead logs and holds one of the pool's runs. A body that the log has already is not written again.
+func (c *common) logAhead(run *pool.Run) {
+	if c.recorder.Run(run); c.finalRules.Bundles { // before that, keep may have to mark the folder
+		c.pool.Keep(run)
 	}
 }
 

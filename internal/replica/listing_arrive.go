@@ -16,7 +16,7 @@ type Frame struct {
 	Forward bool
 	// Confirm, on a frame of one transaction, asks for Client.Confirm.
 	Confirm bool
-	// Items have their bodies, which are kept and must not change. A bundle is a frame by
+	// Items have their bodies, which are kept, must not change, and share no memory. A bundle is a frame by
 	// itself, and is well signed even if it is refused. Waiting, Accounts and Recalled do not apply to it.
 	Items []pool.Item
 	// Refused marks the transactions that are only held, in case a peer lists them. It may
@@ -66,18 +66,12 @@ func (a *Arrival) admitted(i int) bool { return a.refused == nil || !a.refused[i
 
 // draft is Replica.Draft, and so must be safe from any goroutine.
 func (ls *listing) draft(frames []Frame) []Arrival {
-	runs, txs := 0, 0
-	for i := range frames {
-		runs, txs = runs+(len(frames[i].Items)+pool.MaxRun-1)/pool.MaxRun, txs+len(frames[i].Items)
-	}
-	slab, arrivals := pool.NewSlab(runs, txs), make([]Arrival, 0, runs)
-	recorder, behind := ls.forecast.borrow(), ls.forecast.behind.Load()
-	defer ls.forecast.giveBack(recorder)
+	arrivals := make([]Arrival, 0, len(frames))
 	for i := range frames {
 		f := &frames[i]
 		for from := 0; from < len(f.Items); from += pool.MaxRun {
 			to := min(from+pool.MaxRun, len(f.Items))
-			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, accounts: f.Accounts, confirm: f.Confirm, recalled: f.Recalled, client: f.Client}
+			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, accounts: f.Accounts, confirm: f.Confirm, recalled: f.Recalled, client: f.Client}
 			if a.run.IsBundle() {
 				a.recalled = nil
 				if after, linked := a.run.Txs[0].After(); linked {
@@ -88,9 +82,6 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
 				a.refused = f.Refused[from:to]
-			}
-			if a.refused == nil || behind && ls.forecast.affords(a.run) {
-				recorder.Run(a.run)
 			}
 			for i, tx := range a.run.Txs {
 				if f.Checked || a.admitted(i) {
@@ -124,7 +115,7 @@ func (ls *listing) arrive(arrivals []Arrival) {
 }
 
 func (ls *listing) admit(a *Arrival) {
-	source, run := a.run.Source, ls.adopt(a.run)
+	source, run := a.run.Source, ls.pool.Adopt(a.run)
 	ordered := a.recalled != nil
 	if ordered {
 		ls.turns.note(a, source, run, ls.now.Since)
@@ -132,21 +123,19 @@ func (ls *listing) admit(a *Arrival) {
 	if run.Source == nil || ordered && !run.Listed() {
 		run.Source = source
 	}
-	if ls.awaited.fits(a) {
-		ls.place(a, run, source)
-	} else {
-		ls.turnAway(a, run, protocol.CodeBusy)
-	}
-	ls.await(a, run)
-	if a.confirm {
-		ls.awaitListers(a, run)
+	ls.place(a, run, source)
+	if run == a.run && run.Loc() == 0 && ls.forecast.behind.Load() && ls.forecast.affords(run) {
+		ls.logAhead(run)
 	}
 }
 
 // place lists what is admitted of a frame, or holds it until its turn, or turns it away.
+// A held bundle is neither logged nor awaited before its turn, so the gate's limit covers all that it costs.
 func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	skip := func(i int) bool { return !a.admitted(i) }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
+	case !ls.awaited.fits(a):
+		ls.turnAway(a, run, protocol.CodeBusy)
 	case run.Listed() && !slices.ContainsFunc(run.Txs, unlisted):
 	case run.IsBundle() && !ls.gate.enabled:
 		ls.turnAway(a, run, protocol.CodeNotEnabled)
@@ -155,10 +144,20 @@ func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
 		ls.turnAway(a, run, protocol.CodeBehind)
 	case a.admitted(0) && ls.outOfTurn(run):
-		ls.hold(run, source, new(*a))
+		kept := *a
+		kept.run = run // a repeat's draft has a second copy of the body
+		ls.hold(run, source, &kept)
+		return
 	default:
 		listed := ls.list(run, a.Stamp, ls.formFor(a, run, source), skip)
 		source.Credit = min(source.Credit+listed, maxCredit)
+		if listed > 0 && a.refused == nil && run.Loc() == 0 {
+			ls.logAhead(run)
+		}
+	}
+	ls.await(a, run)
+	if a.confirm {
+		ls.awaitListers(a, run)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/core/ledger"
@@ -55,20 +56,24 @@ func (ls *listing) noteDeath(run *pool.Run) {
 
 // hold makes a bundle wait for its predecessor. The arrival is nil for one on a peer's word.
 func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
+	limit, bytes := min(cmp.Or(ls.HeldBytes, maxHeldBytes), maxHeldBytes), heldBytes(run)
+	if source == &ls.gate.words[ls.Self] {
+		bytes = 0 // the order needs it, so it is never evicted. The room of the honest lane that lists it bounds it.
+	}
 	// An operator that trails relays nothing, so every chain waits for as long as it trails. To pass
 	// them all through a full table would cost several times as much as to list them.
-	if arrival != nil && ls.gate.held.bytes > maxHeldBytes/8 && ls.execution.trailing() {
+	if arrival != nil && ls.gate.held.bytes > limit/8 && ls.execution.trailing() {
 		ls.turnAway(arrival, run, protocol.CodeBusy)
 		return
 	}
-	if run = ls.pool.Revive(run); !ls.gate.held.add(run, source, arrival) {
+	if run = ls.pool.Revive(run); !ls.gate.held.add(run, source, arrival, bytes) {
 		return
 	}
 	if ls.pool.Hold(run); arrival == nil {
 		run.Relay |= gated
 	}
 	ls.counts.OutOfTurn++
-	for b := ls.gate.held.takeExcess(); b != nil; b = ls.gate.held.takeExcess() {
+	for b := ls.gate.held.takeExcess(limit); b != nil; b = ls.gate.held.takeExcess(limit) {
 		if b.arrival != nil {
 			ls.turnAway(b.arrival, b.run, protocol.CodeBusy)
 		}
@@ -79,7 +84,7 @@ func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 // noteDecided takes each block as it is published.
 func (ls *listing) noteDecided(o *ledger.Ordered) {
 	g := &ls.gate
-	for i := 0; i < len(o.Txs) && g.held.bytes > 0; i++ {
+	for i := 0; i < len(o.Txs) && len(g.held.entries) > 0; i++ {
 		if tx := o.Txs[i]; tx.IsBundle() {
 			g.held.open(tx.ID)
 		}

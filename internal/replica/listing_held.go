@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	// maxHeldBytes bounds the bundles that wait for their turn. Past it, the owner that has the most
+	// maxHeldBytes bounds the bundles that wait for their turn, unless Config.HeldBytes is less. Past it, the owner that has the most
 	// loses the newest of its largest source. So each owner can always keep an equal share, whatever connections others open.
 	maxHeldBytes = 64 << 20
 	// heldOverhead is about what one takes besides its body.
 	heldOverhead = 1 << 10
+	// heldCallBytes is the least that a call counts for. All may come due at once, and each then takes memory and time, however short.
+	heldCallBytes = 128
 	// opened is the rank of those whose turn has come. One more that has to wait for the same ID takes that back.
 	opened = math.MaxInt64
 )
@@ -66,11 +68,14 @@ type heldBundle struct {
 	after   wait
 	run     *pool.Run
 	arrival *Arrival // nil if it is held on a peer's word
+	bytes   int      // that it counts for
 
 	inAfter, inOwner, inSource *list.Element
 }
 
-func (b *heldBundle) bytes() int { return b.run.BodyBytes() + heldOverhead }
+func heldBytes(run *pool.Run) int {
+	return max(run.BodyBytes(), run.Calls()*heldCallBytes) + heldOverhead
+}
 
 func (b *heldBundle) owner() owner {
 	if b.arrival == nil {
@@ -80,7 +85,7 @@ func (b *heldBundle) owner() owner {
 }
 
 // add takes a bundle with its body, and reports whether its source did not have it here already.
-func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
+func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival, bytes int) bool {
 	key := heldKey{run.Txs[0].ID, source}
 	if h.entries[key] {
 		return false
@@ -88,10 +93,10 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 	if h.entries == nil {
 		h.entries, h.bySource = map[heldKey]bool{}, map[owner]*groups[*pool.Source]{}
 	}
-	b := &heldBundle{heldKey: key, after: wait{onWord: arrival == nil}, run: run, arrival: arrival}
+	b := &heldBundle{heldKey: key, after: wait{onWord: arrival == nil}, run: run, arrival: arrival, bytes: bytes}
 	b.after.id, _ = run.Txs[0].After()
 	*h.tallyOf(b.after.id)++
-	h.entries[key], h.bytes = true, h.bytes+b.bytes()
+	h.entries[key], h.bytes = true, h.bytes+b.bytes
 	sources := h.bySource[b.owner()]
 	if sources == nil {
 		sources = new(groups[*pool.Source])
@@ -100,14 +105,14 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(source)
 	b.inAfter, b.inOwner, b.inSource = waiters.PushBack(b), owned.PushBack(b), sent.PushBack(b)
 	h.byAfter.setRank(waiters, int64(b.after.id.UnitExpiry()))
-	h.byOwner.setRank(owned, owned.rank-int64(b.bytes()))
-	sources.setRank(sent, sent.rank-int64(b.bytes()))
+	h.byOwner.setRank(owned, owned.rank-int64(b.bytes))
+	sources.setRank(sent, sent.rank-int64(b.bytes))
 	return true
 }
 
 func (h *held) remove(b *heldBundle) *heldBundle {
 	delete(h.entries, b.heldKey)
-	h.bytes -= b.bytes()
+	h.bytes -= b.bytes
 	*h.tallyOf(b.after.id)--
 	sources := h.bySource[b.owner()]
 	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(b.source)
@@ -115,16 +120,16 @@ func (h *held) remove(b *heldBundle) *heldBundle {
 	owned.Remove(b.inOwner)
 	sent.Remove(b.inSource)
 	h.byAfter.setRank(waiters, waiters.rank)
-	h.byOwner.setRank(owned, owned.rank+int64(b.bytes()))
-	if sources.setRank(sent, sent.rank+int64(b.bytes())); owned.Len() == 0 {
+	h.byOwner.setRank(owned, owned.rank+int64(b.bytes))
+	if sources.setRank(sent, sent.rank+int64(b.bytes)); owned.Len() == 0 {
 		delete(h.bySource, b.owner())
 	}
 	return b
 }
 
 // takeExcess removes the next bundle that must go for want of room, or returns nil.
-func (h *held) takeExcess() *heldBundle {
-	if h.bytes <= maxHeldBytes {
+func (h *held) takeExcess(limit int) *heldBundle {
+	if h.bytes <= limit {
 		return nil
 	}
 	return h.remove(h.bySource[h.byOwner.ranking[0].key].ranking[0].Back().Value.(*heldBundle))

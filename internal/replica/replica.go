@@ -87,6 +87,8 @@ type Config struct {
 	Workers int
 	// LingerBytes is for pool.Pool.MaxLingerBytes.
 	LingerBytes int
+	// HeldBytes, unless zero, lowers the limit on bundles that wait for their predecessors.
+	HeldBytes int
 	// RetainTxs, unless zero, is the pool.Pool.Load past which less is kept for slow peers.
 	RetainTxs int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.

@@ -49,11 +49,10 @@ func BenchmarkGuess(b *testing.B) {
 	var wires [][]byte
 	runs, stamp := make([]*pool.Run, entries), start
 	for tick := range ticks {
-		slab := pool.NewSlab(entries, entries)
 		for i := range runs {
 			var id protocol.ID
 			binary.BigEndian.PutUint64(id[24:], random.Uint64())
-			runs[i] = w.pool.Adopt(slab.Draft([]pool.Item{pool.Stub(id, protocol.Signature{})}))
+			runs[i] = w.pool.Adopt(pool.Draft(pool.Stub(id, protocol.Signature{})))
 			loc := logaddr.Loc(600 * runs[i].Number())
 			runs[i].SetRecord(loc, loc)
 			w.pool.Keep(runs[i])

@@ -119,14 +119,13 @@ func (c crowd) frames(length protocol.Stamp) (frames []crowdFrame) {
 func (c crowd) draftBundles(network protocol.Hash, frames []crowdFrame) (singles [][]pool.Run) {
 	random, last := rand.New(rand.NewPCG(3, 4)), map[int]protocol.ID{}
 	for batch := range slices.Chunk(frames, 128) {
-		slab := pool.NewSlab(len(batch), len(batch))
 		for i := range batch {
 			frame := &batch[i]
 			item := pool.HeaderItem(randomHeader(random, network, frame.sent+2*second, last[frame.maker], frame.size))
 			if frame.maker >= 0 {
 				last[frame.maker] = item.ID
 			}
-			frame.run = slab.Draft([]pool.Item{item})
+			frame.run = pool.Draft(item)
 			frame.run.Txs[0].Check.Settle(pool.Valid)
 			singles = append(singles, unsafe.Slice(frame.run, 1))
 		}

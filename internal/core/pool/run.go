@@ -13,7 +13,6 @@ import (
 
 // Run is a list of transactions that arrived together. Every lane lists every run, so its size counts.
 // Its first cache line has all that a link reads for an entry, and the second is for the pool's goroutine.
-// The runtime puts 8 bytes before a small slab, so the last word of each line is one that is seldom used.
 type Run struct {
 	Digest protocol.Hash
 	number uint64
@@ -197,32 +196,11 @@ func digestOfRefs(refs []byte) (digest protocol.Hash) {
 	return digest
 }
 
-// Slab makes many drafts in three allocations. They then lie in memory in their order of
-// arrival, which is nearly the order in which every lane and the ledger will visit them.
-type Slab struct {
-	runs  []Run
-	txs   []Tx
-	lists []*Tx
-}
-
-// NewSlab returns room for so many drafts, with so many transactions in all.
-func NewSlab(runs, txs int) Slab { return Slab{NewRuns(runs), make([]Tx, txs), make([]*Tx, txs)} }
-
-// Draft returns a draft of 1 to MaxRun items.
-func (s *Slab) Draft(items []Item) *Run {
-	count := len(items)
-	txs := s.lists[:count:count]
-	for i := range items {
-		txs[i] = &s.txs[i]
-		txs[i].fill(&items[i])
-	}
-	run := s.runs[0].fill(txs, digestOf(txs))
-	s.runs, s.txs, s.lists = s.runs[1:], s.txs[count:], s.lists[count:]
-	return run
-}
-
-// Draft returns a draft of 1 to MaxRun items.
+// Draft returns a draft of 1 to MaxRun items. Each Tx has memory of its own, so one that is kept for long keeps no other alive.
 func Draft(items ...Item) *Run {
-	slab := NewSlab(1, len(items))
-	return slab.Draft(items)
+	txs := make([]*Tx, len(items))
+	for i := range items {
+		txs[i] = items[i].Tx()
+	}
+	return NewRun(txs)
 }

@@ -17,7 +17,7 @@ import (
 // Desk is a desk as one door sees it.
 type Desk interface {
 	// Hand passes on a batch. Calls do not overlap, and may block briefly. The
-	// batch is only lent, but the desk may keep its bodies, which nobody changes.
+	// batch is only lent, and so are its bodies.
 	Hand(*Batch)
 }
 
