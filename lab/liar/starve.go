@@ -31,7 +31,7 @@ func (a *author) starve(lanes *lane.Lanes, parent []consensus.Tip, allies []int)
 	})
 }
 
-// withholdAcks acknowledges no honest lane, so that a cut owes one only what 2f+1 honest tips acknowledge.
+// withholdAcks acknowledges no honest lane, so that a cut owes one only what f+1 honest tips acknowledge.
 func withholdAcks(acks []uint64, allies []int) {
 	for operator := range acks {
 		if !slices.Contains(allies, operator) {

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"math"
 	"slices"
 
 	"tidewater/internal/core/consensus"
@@ -39,20 +38,6 @@ func (t *stretch) take(s *Segment) {
 
 func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCutSegments }
 
-// owed returns the height of lane that 2f+1 tips of a cut acknowledge, and
-// whether the cut wrongly falls short of it. f+1 of those tips are honest, so
-// the leader can get the segments. Its only excuses are a full cut and a fork
-// at forkHeight. unknown is how many tips to count as acknowledging everything.
-func (l *Lanes) owed(cut []stretch, lane, unknown int, forkHeight uint64) (height uint64, owed bool) {
-	height = highest(2*l.g.F()+1-unknown, len(cut), func(i int) uint64 {
-		if cut[i].acks == nil {
-			return 0
-		}
-		return cut[i].acks[lane]
-	})
-	return height, height > max(cut[lane].tip.Height, l.chains[lane].least) && !cut[lane].full() && !nearFork(forkHeight, cut[lane].start.Height)
-}
-
 // Propose returns the freshest valid cut after parent whose debts it can meet. It fails
 // while it lacks a segment that even the parent's tips would owe, or awaits a lane after an outage.
 func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
@@ -64,25 +49,22 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, upTo func(lane int) protocol
 	if l.awaiting() {
 		return nil, false
 	}
-	// A lane that comes only by fetching, as when its link is cut, is always owed further
-	// than it is held. So the tips that acknowledge more of it wait for a later block.
-	held := slices.Repeat([]uint64{math.MaxUint64}, len(parent))
+	held := make(restraints, len(parent))
 	for {
 		cut := l.level(parent, upTo, held)
 		lane, met := l.meetDebts(cut)
 		if met {
 			return tipsOf(cut), true
 		}
-		if cut[lane].tip.Height >= held[lane] {
+		if !l.restrain(held, cut, lane) {
 			return nil, false
 		}
-		held[lane] = cut[lane].tip.Height
 	}
 }
 
 // level is like extend, but in a backlog it takes all lanes up to the same
 // time. A lane that trailed the others would distort the order.
-func (l *Lanes) level(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, held []uint64) []stretch {
+func (l *Lanes) level(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, held restraints) []stretch {
 	cut := l.extend(parent, upTo, protocol.MaxStamp, held)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
 		common := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
@@ -96,28 +78,6 @@ func (l *Lanes) level(parent []consensus.Tip, upTo func(lane int) protocol.Stamp
 	return cut
 }
 
-// meetDebts extends a cut to every height that it owes. If this node lacks the
-// segments, meetDebts asks for them and returns the first lane that falls
-// short.
-func (l *Lanes) meetDebts(cut []stretch) (short int, met bool) {
-	for grown := true; grown; {
-		grown = false
-		unknown := l.unknownTips(cut)
-		for lane := range cut {
-			height, owed := l.owed(cut, lane, unknown, l.chains[lane].told()) // voters may know of no other
-			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
-				s := l.proposable(lane, cut[lane].tip, height)
-				if s == nil {
-					l.need(lane, cut[lane].tip.Height, height, protocol.Hash{}, l.self)
-					return lane, false
-				}
-				cut[lane].take(s)
-			}
-		}
-	}
-	return 0, true
-}
-
 func tipsOf(cut []stretch) []consensus.Tip {
 	tips := make([]consensus.Tip, len(cut))
 	for lane := range cut {
@@ -128,28 +88,15 @@ func tipsOf(cut []stretch) []consensus.Tip {
 
 func watermarkOf(cut []consensus.Tip) protocol.Stamp { return (&consensus.Block{Cut: cut}).Watermark() }
 
-// unknownTips counts the tips whose acks this node has pruned, but that other
-// voters may still apply. It returns at most f, so that whatever the cut then
-// owes has an honest holder.
-func (l *Lanes) unknownTips(cut []stretch) (count int) {
-	watermark := watermarkOf(tipsOf(cut))
-	for _, t := range cut {
-		if t.acks == nil && t.tip.Height > 0 && t.tip.Frontier >= watermark {
-			count++
-		}
-	}
-	return min(count, l.g.F())
-}
-
-// extend takes each lane to upTo, as far as it stays within the ceiling and acknowledges no more of any than held.
-func (l *Lanes) extend(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, ceiling protocol.Stamp, held []uint64) []stretch {
+// extend takes each lane to upTo, as far as it stays within the ceiling and its restraints.
+func (l *Lanes) extend(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, ceiling protocol.Stamp, held restraints) []stretch {
 	cut := make([]stretch, len(parent))
 	for lane := range cut {
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
 		for !t.full() && t.tip.Frontier < upTo(lane) {
 			s := l.proposable(lane, t.tip, limit)
-			if s == nil || s.Height > limit || s.Frontier > ceiling || acknowledgesMore(s, held) {
+			if s == nil || s.Height > limit || s.Frontier > ceiling || held.forbid(s) {
 				break
 			}
 			t.take(s)
@@ -178,15 +125,6 @@ func (l *Lanes) proposable(lane int, tip consensus.Tip, height uint64) *Segment 
 	return nil
 }
 
-func acknowledgesMore(s *Segment, held []uint64) bool {
-	for lane, height := range s.Acks {
-		if height > held[lane] {
-			return true
-		}
-	}
-	return false
-}
-
 // Check judges a proposed cut. On Wait, Requests asks for what is missing.
 func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Verdict {
 	segments, verdict := l.Between(parent, proposed, leader)
@@ -210,16 +148,9 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 			return consensus.Wait
 		}
 	}
-	// The leader may have pruned a tip that trails the watermark, so its acks cannot
-	// bind the cut. The n-f other tips still include 2f+1 honest ones.
-	watermark := watermarkOf(proposed)
+	witnesses, _ := witnessesOf(cut)
 	for lane := range cut {
-		if cut[lane].tip.Frontier < watermark {
-			cut[lane].acks = nil
-		}
-	}
-	for lane := range cut {
-		if _, owed := l.owed(cut, lane, 0, l.chains[lane].forkedTo); owed {
+		if _, owed := l.owed(cut, lane, witnesses, 0, l.chains[lane].forkedTo); owed {
 			// Not Invalid: the leader's evidence of a fork may be on its way.
 			return consensus.Wait
 		}

@@ -59,15 +59,12 @@ func TestAnOldTipsAcksDoNotSplitVotersFromTheLeader(t *testing.T) {
 	first := w.round(nothing, 0, 1, 2, 4)
 	parent := tips(first)
 	parent[3] = old.after(consensus.Tip{})
-	// Two honest tips acknowledge a segment of lane 2 that the cut leaves out.
+	// One honest tip acknowledges a segment of lane 2 that the cut leaves out. With the old tip they would be f+1.
 	acks := slices.Clone(nothing)
 	acks[2] = first[2].Height + 1
-	cut := slices.Clone(parent)
-	for _, lane := range []int{0, 1} {
-		s := w.writers[lane].Seal(w.now.Clock+1, acks)
-		w.lanes.Add(s)
-		cut[lane] = s.after(parent[lane])
-	}
+	cut, s := slices.Clone(parent), w.writers[0].Seal(w.now.Clock+1, acks)
+	w.lanes.Add(s)
+	cut[0] = s.after(parent[0])
 	held := w.lanes.Check(parent, cut, 4)
 	w.lanes.Prune(&consensus.Block{Cut: []consensus.Tip{3: parent[3], 4: {}}})
 	if pruned := w.lanes.Check(parent, cut, 4); held != consensus.Valid || pruned != consensus.Valid {

@@ -184,8 +184,8 @@ func TestACutMustExtendItsParentAndStateItsFrontiers(t *testing.T) {
 func TestALeaderFetchesWhatItOwes(t *testing.T) {
 	w := newWorld(t)
 	first := w.round(nothing, 0, 1, 2, 3)
-	w.round(heights(first), 0, 1, 2, 3)
-	older := slices.Concat(tips(first)[:4], genesis[4:])
+	second := w.round(heights(first), 0, 1, 2, 3)
+	older := slices.Concat(tips(first)[:3], tips(second)[3:4], genesis[4:])
 	if cut, ok := w.lanes.Propose(genesis); !ok || !slices.Equal(cut, older) || w.lanes.Check(genesis, cut, 0) != consensus.Valid {
 		t.Fatalf("the leader proposed %v, and not the last tips that owe nothing", cut)
 	}

@@ -333,18 +333,19 @@ func (l *Lanes) Certifiable() protocol.Stamp {
 // Proposable returns the watermark that this node could reach as leader. That is less
 // than Supported while later tips would owe segments that it lacks.
 func (l *Lanes) Proposable() protocol.Stamp {
-	reach, binding := l.Supported(), 2*l.g.F()+1
+	reach, f := l.Supported(), l.g.F()
 	for lane := range l.chains {
 		c := &l.chains[lane]
 		held := max(c.have.Height, c.least)
-		if lane == l.self || c.forked() || l.ackedBy(lane, binding-1) <= held {
+		if lane == l.self || c.forked() || l.ackedBy(lane, f+1) <= held {
 			continue
 		}
-		reach = min(reach, highest(binding, l.g.N(), func(other int) protocol.Stamp {
+		// Of the n-f witnesses, f may acknowledge more than is held.
+		reach = min(reach, highest(l.g.N()-2*f, l.g.N(), func(other int) protocol.Stamp {
 			if other == lane {
 				return c.have.Frontier // what it lacks of the author's acknowledges all before
 			}
-			return l.chains[other].frontierUntil(lane, held)
+			return min(l.Frontier(other), l.chains[other].frontierUntil(lane, held))
 		}))
 	}
 	return reach

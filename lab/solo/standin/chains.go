@@ -193,7 +193,7 @@ func (t *stretch) extend(held chain, height uint64) (grown bool) {
 	return grown
 }
 
-// cut moves the leader's last cut on to all that it holds, and to whatever 2f+1 of the tips acknowledge.
+// cut moves the leader's last cut on to all that it holds, and to whatever f+1 of the tips acknowledge.
 func (c *chains) cut(stretches []stretch, leader int, now protocol.Stamp) []consensus.Tip {
 	heights := c.acks(leader, now)
 	c.mu.RLock()
@@ -212,7 +212,7 @@ func (c *chains) cut(stretches []stretch, leader int, now protocol.Stamp) []cons
 				}
 			}
 			slices.Sort(heights)
-			grown = stretches[number].extend(c.lanes[number], heights[len(heights)-1-2*c.genesis.F()]) || grown
+			grown = stretches[number].extend(c.lanes[number], heights[len(heights)-1-c.genesis.F()]) || grown
 		}
 	}
 	cut := make([]consensus.Tip, len(stretches))
