@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"tidewater/internal/core/pool"
@@ -57,9 +56,7 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 			return
 		}
 		w.GuessAll(xc.pool)
-		for i := range bulk.Claim(round, w.LackingKeys()) {
-			names = append(slices.Grow(names, w.Lacks()-i), w.Lacking(i))
-		}
+		names = bulk.Claim(round, w.LackingNames())
 		txs = xc.sendWants(from, names, need)
 	}, func() {
 		s.looking -= lacks
@@ -73,20 +70,14 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 
 // askAnybody asks for bodies in bulk, of the nearest peers that have budget left. It returns when to ask again.
 func (xc *exchange) askAnybody(names []pool.Name) (again time.Duration) {
-	now, unread, keys := xc.now.Since, xc.unread(), make([]pool.Key, len(names))
-	for i, name := range names {
-		keys[i] = name.Key
-	}
+	now, unread := xc.now.Since, xc.unread()
 	again, xc.wants.outputsUntil = now+grace, now+unread+fetch.Patience
 	for _, to := range xc.wants.Nearest() {
 		if !xc.wants.askable(to, now) {
 			continue
 		}
-		var claimed []pool.Name
 		round := xc.wants.Begin(now, unread, to)
-		for i := range xc.wants.outputs.Claim(round, keys) {
-			claimed = append(claimed, names[i])
-		}
+		claimed := xc.wants.outputs.Claim(round, names)
 		if xc.wants.End(round); len(claimed) > 0 {
 			xc.wants.suppliers[to].bulkUntil = xc.wants.outputsUntil
 		}

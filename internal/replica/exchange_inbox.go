@@ -26,6 +26,7 @@ type inbox struct {
 	ticks   int
 	resumed int // entries, in this pass
 	stalls  [protocol.MaxOperators]stall
+	unclear [protocol.MaxOperators]uint64 // by lane: the highest segment whose short names have failed
 }
 
 // stall is when a lane's next segment first waited, while the lane was held up to frontier.

@@ -45,7 +45,7 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	case tagConfirm:
 		event = func() { xc.confirmed(from) }
 	case tagUnclear:
-		event = func() { xc.namedUntil[from] = xc.now.Since + suspicion }
+		event = func() { xc.stopHints(from) }
 	case tagPulse:
 		pulse, at := lane.Pulse{Height: in.Uint64(), Hash: in.Hash()}, protocol.Stamp(in.Uint64())
 		event = func() { xc.lanes.Hear(from, pulse); xc.noteRead(from, at) }

@@ -80,14 +80,6 @@ func (xc *exchange) superseded(from int, w *waiting) bool {
 	return true
 }
 
-// misled drops a segment, and tells its sender to use whole names for a while.
-// This node's lag is never the cause, so the sender is fined even while it trails.
-func (xc *exchange) misled(from int, w *waiting) {
-	xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, w.Len()+w.wanted)
-	xc.counts.Misled++
-	xc.Env.Send(from, peer.Lane, []byte{tagUnclear})
-}
-
 func (xc *exchange) accept(from int, w *waiting) {
 	s, err := w.Unpack(xc.pool.Adopt)
 	if err != nil {
@@ -140,8 +132,6 @@ func (xc *exchange) chaseSegments() {
 		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
 			continue
 		}
-		request = xc.inbox.beforeWaiting(request)
-		xc.counts.Requested++
-		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
+		xc.sendRequest(xc.inbox.beforeWaiting(request))
 	}
 }

@@ -77,10 +77,7 @@ func (xc *exchange) serveSegments(q lane.Request) {
 		if segments++; segments > maxServedSegments || txs > maxServedTxs || len(a.unread) >= maxUnread {
 			return
 		}
-		form, cost := pool.Short, len(s.Entries)
-		if xc.now.Since < xc.namedUntil[q.Peer] {
-			form = pool.Named
-		}
+		form, cost := pool.Named, len(s.Entries)
 		if txs += s.Txs; txs <= maxSpelledTxs {
 			form, cost = s.Spelling(), s.Txs*pool.StubSize/len(protocol.Ref{})
 		}

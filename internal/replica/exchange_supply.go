@@ -69,6 +69,7 @@ type lot struct {
 // outlet is the answers and supplies to one peer.
 type outlet struct {
 	answers      answers
+	unclear      bool // the peer has asked for a short name that clashes here
 	refs, bodies fifo.Queue[parcel]
 	lots         fifo.Queue[lot]
 	inLots       int // names
@@ -127,7 +128,7 @@ func (xc *exchange) serveRuns(to int, wanted []pool.Name, need need) {
 		}
 		xc.pool.WarmBodies(part)
 		for _, name := range part {
-			run := xc.pool.Find(name)
+			run := xc.findWanted(to, name)
 			if run == nil {
 				continue
 			}
@@ -172,6 +173,7 @@ func (o *outlet) renew(p parcel, now time.Duration) bool {
 
 func (xc *exchange) supplyAll() {
 	for to := range xc.Genesis.N() {
+		xc.clarify(to)
 		xc.supply(to)
 	}
 }
@@ -226,7 +228,7 @@ func (xc *exchange) loadLots(to int, s *shipment, size int) {
 		if step%lookupSpan == 0 {
 			xc.pool.WarmBodies(l.names)
 		}
-		if run := xc.pool.Find(l.names[0]); run != nil {
+		if run := xc.findWanted(to, l.names[0]); run != nil {
 			p := parcel{run, run.Spelling()}
 			if xc.listing.asked(run, to); (s.sent-l.asked < bulkPatience || o.room() == mostRoom) && run.Whole() {
 				p.form = pool.Bodies

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
-	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
 	"tidewater/protocol"
 )
@@ -157,7 +156,9 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 	case xc.execution.fetchingCheckpoint(), xc.execution.yielding():
 		w.dropAt = 0 // the checkpoint will cover most of them, or the doors bring them
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
-		xc.charge(from, w.Len()+w.wanted)
+		if xc.charge(from, w.Len()+w.wanted); w.LacksShort() { // it may mean several runs to the sender
+			xc.refuseHints(from, w)
+		}
 		return true
 	case !w.bulk && xc.wants.mayState(from, xc.now.Since, w.Lacks()):
 		return !xc.wantRuns(from, w)
@@ -170,15 +171,6 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		xc.askInBulk(from, w, c.unread)
 	}
 	return false
-}
-
-// unclear drops a segment if one of its short names may mean several runs, and reports whether it did.
-func (xc *exchange) unclear(from int, w *waiting, name pool.Name) bool {
-	clashes := name.Short() && xc.pool.Clashes(name.Key)
-	if clashes {
-		xc.misled(from, w)
-	}
-	return clashes
 }
 
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.

@@ -177,7 +177,7 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 		keys := p.keys[from:min(from+len(runs), len(p.keys))]
 		in.Guess(keys, runs[:])
 		for i, run := range runs[:len(keys)] {
-			if !p.offer(from+i, run) {
+			if !p.offer(in, from+i, run) {
 				p.missing = append(p.missing, from+i)
 			}
 		}
@@ -192,9 +192,12 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 	p.Check()
 }
 
-// offer gives an entry a run that has its key, or nil, and reports whether the entry now has one.
-func (p *Packed) offer(entry int, run *pool.Run) bool {
-	if run != nil && (p.namedAt == nil || p.namedAt[entry] == 0 || p.named[p.namedAt[entry]-1].digest == run.Digest) {
+// offer gives an entry the pool's guess for its key, and reports whether the entry now has a run.
+func (p *Packed) offer(in *pool.Pool, entry int, run *pool.Run) bool {
+	if p.namedAt != nil && p.namedAt[entry] > 0 {
+		run = in.Correct(run, p.name(entry))
+	}
+	if run != nil {
 		p.entries[entry].Run = run
 	}
 	return p.found(entry)
@@ -210,7 +213,7 @@ func (p *Packed) guessFrom(in *pool.Pool, nth int) {
 	for part := range slices.Chunk(p.missing[nth:], guessSpan) {
 		in.Guess(p.keysOf(part, keys[:]), runs[:])
 		for i, entry := range part {
-			if !p.offer(entry, runs[i]) {
+			if !p.offer(in, entry, runs[i]) {
 				left = append(left, entry)
 			}
 		}
@@ -229,17 +232,17 @@ func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
 func (p *Packed) GuessAll(in *pool.Pool) { p.guessFrom(in, 0) }
 
 // Sample looks up at most count of the lacking runs, evenly spread, and returns
-// the keys of those that the pool still lacks.
-func (p *Packed) Sample(in *pool.Pool, count int) (lacking []pool.Key) {
+// the names of those that the pool still lacks.
+func (p *Packed) Sample(in *pool.Pool, count int) (lacking []pool.Name) {
 	count = min(count, len(p.missing))
-	keys, runs := make([]pool.Key, count), make([]*pool.Run, count)
-	for i := range keys {
-		keys[i] = p.keys[p.missing[(i+1)*len(p.missing)/count-1]]
+	entries, runs := make([]int, count), make([]*pool.Run, count)
+	for i := range entries {
+		entries[i] = p.missing[(i+1)*len(p.missing)/count-1]
 	}
-	in.Guess(keys, runs)
+	in.Guess(p.keysOf(entries, make([]pool.Key, count)), runs)
 	for i, run := range runs {
 		if run == nil {
-			lacking = append(lacking, keys[i])
+			lacking = append(lacking, p.name(entries[i]))
 		}
 	}
 	return lacking
@@ -345,9 +348,18 @@ func (p *Packed) LacksNamed() bool {
 	return slices.ContainsFunc(p.named, func(n named) bool { return !p.found(n.entry) })
 }
 
-// LackingKeys returns the keys of them all.
-func (p *Packed) LackingKeys() []pool.Key {
-	return p.keysOf(p.missing, make([]pool.Key, len(p.missing)))
+// LacksShort reports whether any of them has only a short name.
+func (p *Packed) LacksShort() bool {
+	return slices.ContainsFunc(p.missing, func(entry int) bool { return p.name(entry).Short() })
+}
+
+// LackingNames returns the names of them all.
+func (p *Packed) LackingNames() []pool.Name {
+	names := make([]pool.Name, len(p.missing))
+	for i := range names {
+		names[i] = p.Lacking(i)
+	}
+	return names
 }
 
 // Drafts yields the runs that the segment spells out, but for those that Guess has found.

@@ -62,6 +62,15 @@ type Name struct {
 // Short reports whether only the short name is known.
 func (n Name) Short() bool { return n.Digest == protocol.Hash{} }
 
+// Correct takes what Guess gave for a whole name's key, and returns the run with that name, or nil.
+// Like Guess, it is safe from any goroutine.
+func (p *Pool) Correct(guess *Run, name Name) *Run {
+	if guess != nil && guess.Digest == name.Digest {
+		return guess
+	}
+	return p.runs.findOther(name)
+}
+
 // Name returns r's whole name.
 func (r *Run) Name() Name { return Name{r.Key(), r.Digest} }
 

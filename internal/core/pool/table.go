@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -39,7 +40,9 @@ type table[T any] struct {
 	filled [1 << shardBits]int
 	count  int
 	vacant []uint32 // places in pages
-	others map[Key]map[protocol.Hash]*T
+
+	others   map[Key]map[protocol.Hash]*T
+	othersMu sync.RWMutex // the writer takes it only to change them
 }
 
 // A shard's slot has a tag above a place in the pages. Place 0 is never used, so an empty slot is zero.
@@ -170,6 +173,13 @@ func (t *table[T]) findAt(place uint32, name Name) *T {
 	return t.others[name.Key][name.Digest]
 }
 
+// findOther returns the value with a name, if that is one which findEach cannot give. It is safe from any goroutine.
+func (t *table[T]) findOther(name Name) *T {
+	t.othersMu.RLock()
+	defer t.othersMu.RUnlock()
+	return t.others[name.Key][name.Digest]
+}
+
 // add stores a value, unless one of its name is there. It returns the one that is there now.
 func (t *table[T]) add(value *T) *T {
 	name := t.name(value)
@@ -180,6 +190,8 @@ func (t *table[T]) add(value *T) *T {
 		return known
 	}
 	if t.count++; place != 0 {
+		t.othersMu.Lock()
+		defer t.othersMu.Unlock()
 		if t.others[name.Key] == nil {
 			t.others[name.Key] = map[protocol.Hash]*T{}
 		}
@@ -236,6 +248,8 @@ func (t *table[T]) remove(value *T) {
 			t.resize(m.shard(), len(s)/2)
 		}
 	case t.others[name.Key][name.Digest]:
+		t.othersMu.Lock()
+		defer t.othersMu.Unlock()
 		if delete(t.others[name.Key], name.Digest); len(t.others[name.Key]) == 0 {
 			delete(t.others, name.Key)
 		}

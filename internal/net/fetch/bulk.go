@@ -1,7 +1,7 @@
 package fetch
 
 import (
-	"iter"
+	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -31,6 +31,7 @@ type Bulk struct {
 
 type mark struct {
 	key   pool.Key // or zero, in an empty slot
+	owner pool.Key // the alias of the first whole name that had the key, or zero
 	at    time.Duration
 	last  int
 	asked set.Set
@@ -72,38 +73,55 @@ func (f *Fetcher[Name]) End(r *Round) {
 	}
 }
 
-// Claim takes the keys of runs that are still lacking. It yields the index of
-// each key to request from the round's holder, and records the request.
-func (b *Bulk) Claim(r *Round, keys []pool.Key) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		b.makeRoom(r, len(keys))
-		for i, key := range keys {
-			if ahead := i + claimSpan; ahead < len(keys) {
-				simd.TouchAll(b.marks[b.home(keys[ahead]):][:1])
-			}
-			m := b.seek(key)
-			if m.key == 0 {
-				b.filled++
-			}
-			if r.forgets(m) {
-				*m = mark{key: key}
-			} else if !r.mayRepeat(m) {
-				continue
-			}
-			m.at, m.last = r.now, r.peer
-			if m.asked.Add(r.peer); !yield(i) {
-				return
-			}
+// Claim takes the names of runs that are still lacking. It returns those to
+// request from the round's holder, and records the request.
+func (b *Bulk) Claim(r *Round, names []pool.Name) (claimed []pool.Name) {
+	b.makeRoom(r, len(names))
+	for i, name := range names {
+		if ahead := i + claimSpan; ahead < len(names) {
+			simd.TouchAll(b.marks[b.home(names[ahead].Key):][:1])
 		}
+		m, key, alias := b.markOf(r, name)
+		if m.key == 0 {
+			b.filled++
+		}
+		if r.forgets(m) {
+			*m = mark{key: key, owner: alias}
+		} else if !r.mayRepeat(m) {
+			continue
+		}
+		m.at, m.last = r.now, r.peer
+		m.asked.Add(r.peer)
+		claimed = append(slices.Grow(claimed, len(names)-i), name)
 	}
+	return claimed
 }
 
-// Covers reports whether Claim would yield none of some keys.
-func (b *Bulk) Covers(r *Round, keys []pool.Key) bool {
-	return b.filled > 0 && !slices.ContainsFunc(keys, func(key pool.Key) bool {
-		m := b.seek(key)
+// Covers reports whether Claim would return none of some names.
+func (b *Bulk) Covers(r *Round, names []pool.Name) bool {
+	return b.filled > 0 && !slices.ContainsFunc(names, func(name pool.Name) bool {
+		m, _, _ := b.markOf(r, name)
 		return r.forgets(m) || r.mayRepeat(m)
 	})
+}
+
+var aliasSeed = maphash.MakeSeed()
+
+// markOf returns a name's mark or the empty slot for it, and the key that it goes under. A run is asked
+// for once whether lanes name it short or whole. But a request for one whole name must not stand for
+// another, so all but the first with a key go under an alias, which nobody can make clash.
+func (b *Bulk) markOf(r *Round, name pool.Name) (m *mark, key, alias pool.Key) {
+	if m = b.seek(name.Key); name.Short() {
+		return m, name.Key, 0
+	}
+	alias = pool.Key(maphash.Comparable(aliasSeed, name) | 1<<63)
+	if m.key != 0 && m.owner == 0 { // the holder may have made nothing of the short name
+		m.owner, m.asked = alias, m.asked.Without(set.Of(r.peer))
+	}
+	if m.key == 0 || m.owner == alias {
+		return m, name.Key, alias
+	}
+	return b.seek(alias), alias, alias
 }
 
 func (r *Round) forgets(m *mark) bool { return m.key == 0 || r.now-r.unread-m.at > Patience }
