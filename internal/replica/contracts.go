@@ -163,6 +163,8 @@ const (
 	windowTxs = 1 << 16
 	// A supply is long past shortSupply bytes, and is ended once it is long and fills a quarter of the link's room.
 	shortSupply = 16 << 10
+	// maxParcel bounds the bodies in a segment, and those of one run in a supply, at half of a link's longest message.
+	maxParcel = 8 << 20
 	// bodyRooms times a link's room is the most that bodies may hold up its segments: about a second.
 	bodyRooms = 8
 	// suspicion is how long names are spelt out after a short one has failed.

@@ -45,7 +45,16 @@ func (xc *exchange) connected(operator int) {
 func (xc *exchange) broadcast(s *lane.Segment) {
 	pack := func(least pool.Form) []byte {
 		b := append(make([]byte, 0, 320+10*len(s.Entries)), TagSegment)
-		return s.Pack(b, func(i int) pool.Form { return max(s.Entries[i].Run.Form, least) })
+		room := maxParcel
+		return s.Pack(b, func(i int) pool.Form {
+			run := s.Entries[i].Run
+			if run.Form == pool.Bodies {
+				if room -= run.BodyBytes(); room < 0 {
+					return pool.Stubs
+				}
+			}
+			return max(run.Form, least)
+		})
 	}
 	short, namedUntil := pack(pool.Short), xc.namedUntil[:xc.Genesis.N()]
 	misled := func(until time.Duration) bool { return xc.now.Since < until }

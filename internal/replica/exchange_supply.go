@@ -49,6 +49,9 @@ type parcel struct {
 	form pool.Form
 }
 
+// travelsWhole reports whether a run's bodies are all held, and fit a parcel. A client's frame does, but a liar can list far more as one run.
+func travelsWhole(run *pool.Run) bool { return run.Whole() && run.BodyBytes() <= maxParcel }
+
 // shipment is one supply.
 type shipment struct {
 	parcels []parcel
@@ -134,10 +137,14 @@ func (xc *exchange) serveRuns(to int, wanted []pool.Name, need need) {
 			}
 			switch xc.listing.asked(run, to); {
 			case o.renew(parcel{run, pool.Bodies}, xc.now.Since), need != needBodies && o.renew(parcel{run, run.Spelling()}, xc.now.Since):
-			case need != needRefs && run.Whole():
+			case need != needRefs && travelsWhole(run):
 				answer.add(parcel{run, pool.Bodies})
 			case need != needBodies:
 				answer.add(parcel{run, run.Spelling()})
+			case run.Whole() && xc.chargeAnswer(to, lookupCost*run.Len()):
+				for _, tx := range run.Txs {
+					answer.add(parcel{xc.pool.Single(tx), pool.Bodies})
+				}
 			}
 		}
 	}
@@ -230,7 +237,7 @@ func (xc *exchange) loadLots(to int, s *shipment, size int) {
 		}
 		if run := xc.findWanted(to, l.names[0]); run != nil {
 			p := parcel{run, run.Spelling()}
-			if xc.listing.asked(run, to); (s.sent-l.asked < bulkPatience || o.room() == mostRoom) && run.Whole() {
+			if xc.listing.asked(run, to); (s.sent-l.asked < bulkPatience || o.room() == mostRoom) && travelsWhole(run) {
 				p.form = pool.Bodies
 			}
 			s.add(p)

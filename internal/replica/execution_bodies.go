@@ -72,7 +72,8 @@ func (ex *execution) frameOf(tx *pool.Tx) *pool.Run {
 			}
 		}
 	}
-	if run := f.of[tx.Ref]; run != nil && ex.pool.Find(run.Name()) == run {
+	longest := maxParcel / (protocol.TxOverhead + ex.Genesis.Params.MaxPayload) // that is sure to be supplied whole
+	if run := f.of[tx.Ref]; run != nil && run.Len() <= longest && ex.pool.Find(run.Name()) == run {
 		return run
 	}
 	return nil
