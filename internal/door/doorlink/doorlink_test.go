@@ -143,7 +143,7 @@ func (d *testDoor) Leave() {
 	d.desk = nil
 }
 
-func (d *testDoor) Pulse() { d.hand(&deskapi.Batch{Sent: time.Hour}) }
+func (d *testDoor) Pulse() { d.hand(new(deskapi.Batch)) }
 
 // Spent is false since it keeps every frame.
 func (*testDoor) Spent() bool { return false }
@@ -153,11 +153,13 @@ func (d *testDoor) thaw() {
 	defer d.frozen.RUnlock()
 }
 
+// hand gives every batch the same time, since a core ends a link whose stopwatch runs backwards.
 func (d *testDoor) hand(b *deskapi.Batch) {
 	d.thaw()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.desk != nil {
+		b.Sent = time.Hour
 		d.desk.Hand(b)
 	}
 }
@@ -213,7 +215,7 @@ func TestASessionKeepsItsOrderInFewWrites(t *testing.T) {
 	var frames [][]byte
 	for i := range 2000 {
 		streams = append(streams, deskapi.Stream(i))
-		door.hand(&deskapi.Batch{Sent: time.Hour, Events: []deskapi.Event{{Stream: deskapi.Stream(i), Kind: deskapi.Closed}}})
+		door.hand(&deskapi.Batch{Events: []deskapi.Event{{Stream: deskapi.Stream(i), Kind: deskapi.Closed}}})
 		delivery := deliveryOf(i, keptFrom+i, keptFrom, 1)
 		frames = append(frames, delivery.Frames...)
 		line.door.Deliver(delivery)
@@ -388,11 +390,12 @@ func TestADoorThatKeepsToItsCreditOutlastsASlowCore(t *testing.T) {
 	line.door.Deliver(&deskapi.Delivery{Credit: deskapi.Credit{Items: granted, Bytes: granted}})
 	eventually(t, "the door has credit", func() bool { return door.credit.Load() > 0 })
 	line.stalled.Lock()
+	door.Pulse() // as an idle link may ask for at any moment
 	spendAll()
 	line.stalled.Unlock()
 	eventually(t, "all the credit is spent and has arrived", func() bool {
 		if door.Ended.Load() > 0 {
-			t.Fatal("the link has ended")
+			t.Fatalf("the link has ended: %v", *door.cause.Load())
 		}
 		line.door.Deliver(new(deskapi.Delivery))
 		spendAll()
