@@ -272,7 +272,7 @@ paths:
       responses:
         default: {$ref: "#/components/responses/Error"}
         "200":
-          description: No transaction that expires in a closed period takes a position from size on.
+          description: No transaction or bundle that expires in a closed period takes a position from size on.
           content:
             application/json:
               schema:

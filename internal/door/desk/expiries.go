@@ -8,7 +8,8 @@ import (
 )
 
 // getExpiries tells followers, which have no ledger, what they may call expired. What a final
-// checkpoint says holds for good, so a node that is behind answers too.
+// checkpoint says holds for good, so a node that is behind answers too. A period must be closed to
+// both formats, so none passes the horizon.
 func (d *Desk) getExpiries(*http.Request) (any, error) {
 	state := d.state()
 	closed := protocol.Periods{}
@@ -19,7 +20,7 @@ func (d *Desk) getExpiries(*http.Request) (any, error) {
 		closed = append(closed, state.Closed...)
 	default:
 		ids, bodiless := l.Names()
-		closed = closedBefore(d.passedBy(state), ids, bodiless)
+		closed = closedBefore(min(d.passedBy(state), state.Horizon), ids, bodiless)
 	}
 	return protocol.Expiries{Size: d.config.Archive.Size(), Closed: closed}, nil
 }
