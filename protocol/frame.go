@@ -19,8 +19,8 @@ const QuietParameter = "quiet"
 // several blocks under the last one's certificate.
 const BlocksParameter = "blocks"
 
-// OrderedParameter, set to 1 in the query of StreamPath, asks the node to list no transaction while one of
-// the same account, which it has refused on this stream, may yet be ordered. The client must send Release.
+// OrderedParameter, set to 1 in the query of StreamPath, asks the node to list no transaction while an earlier
+// one, which it has refused on this stream, may yet be ordered. The client must send Release.
 const OrderedParameter = "ordered"
 
 // NeverParameter, set to 1 in the query of StreamPath, asks for a Never in place of each refusal
@@ -70,6 +70,7 @@ const (
 	KindNever          FrameKind = 140
 	KindCaughtUp       FrameKind = 141
 	KindCutback        FrameKind = 142
+	KindHeld           FrameKind = 143
 )
 
 // Frame is a pointer to the type that a FrameKind names, or an *Unknown from a node.
@@ -131,6 +132,10 @@ type Refusal struct {
 
 // Refusals carries refusals.
 type Refusals struct{ Items []Refusal }
+
+// Held names transactions of an ordered stream that wait behind an earlier one. The node lists
+// them when their turn comes, so what it reads from other clients meanwhile goes first.
+type Held struct{ IDs []ID }
 
 // Head is a node's heartbeat: its unsigned account of the feed.
 type Head struct {
@@ -229,6 +234,9 @@ func (w *Watch) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(K
 
 // AppendFrame implements Frame.
 func (r *Release) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindRelease)), r.IDs) }
+
+// AppendFrame implements Frame.
+func (h *Held) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindHeld)), h.IDs) }
 
 func appendIDs(b []byte, ids []ID) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(len(ids)))

@@ -82,6 +82,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 			items[i] = Refusal{ID: ID(r.Hash()), Code: Code(r.Uint8())}
 		}
 		return &Refusals{Items: items}
+	case KindHeld:
+		return &Held{IDs: r.ids(MaxFrameItems)}
 	case KindHead:
 		head := &Head{Height: r.Uint64(), Size: r.Uint64(), Time: Stamp(r.Uint64()), Clock: Stamp(r.Uint64())}
 		flags := r.flags(flagReady | flagSlow)

@@ -15,8 +15,8 @@ type Receipt struct {
 	// Certificate is of the block that gave the position, or of any later one.
 	Certificate *Certificate `json:"certificate"`
 	// ReachedTooFew is set by the submitting client if it failed to get the
-	// transaction to more than f operators. The position is then final, but may
-	// not be fair. The field is not part of the proof or its JSON.
+	// transaction to more than f operators, or they held it back. The position is then
+	// final, but may not be fair. The field is not part of the proof or its JSON.
 	ReachedTooFew bool `json:"-"`
 }
 

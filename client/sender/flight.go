@@ -106,6 +106,8 @@ type item struct {
 	shedders set
 	// holders are the nodes at which its refusal may keep later calls waiting.
 	holders set
+	// delayers are the nodes at which it has waited behind an earlier call.
+	delayers set
 	// refusers are the nodes that refused their last copy. contested means that a
 	// forwarder that refused the item seems to have admitted a later call of its
 	// account. passed means that the item will not be sent again.

@@ -111,6 +111,8 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onReceipts(l, &frame.Proven, now)
 	case *protocol.Refusals:
 		s.onRefusals(l, frame.Items, now)
+	case *protocol.Held:
+		s.onHeld(l, frame.IDs)
 	case *protocol.Never:
 		s.onNever(l, frame, now)
 	case *protocol.Error:

@@ -2,6 +2,8 @@ package sender
 
 import (
 	"time"
+
+	"tidewater/protocol"
 )
 
 // An operator that does not get a transaction from its client learns of it from the others, when they choose.
@@ -26,13 +28,23 @@ func (s *Sender) audience(f *Flight, from *link, now time.Time) (reached set) {
 	return reached
 }
 
-// reachedTooFew reports whether more than f operators are outside its audience or refused it,
+// reachedTooFew reports whether more than f operators are outside its audience, refused it or held it back,
 // though its caller meant it for all.
 func (s *Sender) reachedTooFew(it *item, audience set) bool {
 	if it.flight.forward || it.flight.named {
 		return false
 	}
-	// The refusal of a later copy says nothing if the operator took an earlier one.
-	audience = audience.without(it.refusers.without(it.takers))
+	// The fate of a later copy says nothing if the operator took an earlier one.
+	audience = audience.without(it.refusers.without(it.takers)).without(it.delayers.without(it.takers))
 	return len(s.links)-audience.count() > s.genesis.F()
+}
+
+func (s *Sender) onHeld(from *link, ids []protocol.ID) {
+	var newest *item
+	for i := range ids {
+		newest = s.find(&ids[i], newest)
+		for it := newest; it != nil; it = it.twin {
+			it.delayers.add(from.number)
+		}
+	}
 }

@@ -69,6 +69,23 @@ func TestNodesThatWereSentNothingWhileBehindAreNotReached(t *testing.T) {
 	}
 }
 
+func TestACallThatMoreThanFNodesHeldBackIsMarked(t *testing.T) {
+	for delayers, marked := range []bool{false, false, true} {
+		s := newStage(t, 5, Config{})
+		call := s.calls(1, 1)[0]
+		s.start(call)
+		s.pass(SweepEvery)
+		for node := range delayers {
+			s.Hear(node, &protocol.Held{IDs: call.IDs}, s.now)
+		}
+		entry := protocol.Entry{ID: call.IDs[0], Time: protocol.StampOf(s.now)}
+		s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{entry}}}, s.now)
+		if outcome := s.Ended().outcomes[0]; outcome.ReachedTooFew != marked {
+			t.Errorf("a call that %d nodes held back ended as %+v", delayers, outcome)
+		}
+	}
+}
+
 func TestAReplayThatAnOverloadKeepsRefusingEndsUnlessANodeWithTheLostCopyIsGone(t *testing.T) {
 	for nodes, open := range map[int]int{5: 0, 4: 1} {
 		s := newStage(t, 5, Config{})

@@ -113,29 +113,24 @@ func (c *Client) dropQueue() {
 	}
 }
 
-// holdsBack reports whether another node may have admitted what has this fate here, and not have told this one yet.
-// What is forwarded goes to one node, so no nearer one has read it in time.
-func (j *judge) holdsBack(id protocol.ID, fate fate, forward bool) bool {
-	return protocol.Code(fate).HoldsBack() || fate == expired && !forward && id.Expiry() >= j.state.lapsed()
-}
-
 // keepTurn marks what is refused of a frame, and changes the fate of the rest if that may not be listed yet.
 func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	c, q := frame.Client, frame.Client.queue
 	var admitted inorder.Accounts
-	var refused, second bool // second means that something admitted follows a refusal
+	late := j.giveWay(frame, items, fates)
+	refused, second := false, late.followed // second means that something admitted follows a mark
 	bytes := 0
 	for i := range items {
 		account := inorder.AccountOf(items[i].Body.Tx())
 		bytes, frame.Accounts = bytes+max(itemBytes, len(items[i].Body)/bodyShare), frame.Accounts|account
 		if fates[i] == open {
-			admitted, second = admitted|account, refused
-		} else if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
+			admitted, second = admitted|account, second || refused
+		} else if protocol.Code(fates[i]).HoldsBack() {
 			refused = true
 		}
 	}
 	frame.Recalled = q.recalled
-	resent := q.firstMarked(items)
+	resent := q.firstMarked(items, fates)
 	if resent != nil || q.hasWaitingCopy(items) || j.allLapsed(items) {
 		frame.Accounts = 0
 	}
@@ -151,6 +146,7 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 		waits, refused = false, true
 	}
 	if second {
+		c.markExpired(late)
 		j.markRefused(frame, items, fates)
 	}
 	if waits && !c.gone {
@@ -159,7 +155,8 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	if waits {
 		decideOpen(fates, waiting)
 	}
-	if refused && !second {
+	if !second && (refused || len(late.ids) > 0) {
+		c.markExpired(late)
 		j.markRefused(frame, items, fates)
 	}
 }
@@ -168,14 +165,14 @@ func (j *judge) markRefused(frame *Frame, items []deskapi.Item, fates []fate) {
 	var accounts inorder.Accounts
 	j.part = j.part[:0]
 	for i := range items {
-		if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
+		if protocol.Code(fates[i]).HoldsBack() {
 			j.part, accounts = append(j.part, items[i].ID), accounts|inorder.AccountOf(items[i].Body.Tx())
 		}
 	}
 	frame.Client.mark(j.part, accounts)
 }
 
-// wait queues w, which is a copy of frame. Meanwhile frame goes to the backend, to be held.
+// wait queues w, which is a copy of frame, and tells the client. Meanwhile frame goes to the backend, to be held.
 func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]) {
 	c := frame.Client
 	j.desk.metrics.queued.Add(float64(len(w.Frame.Items)))
@@ -187,19 +184,26 @@ func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]
 			frame.Waiting[i] = w.Frame.Admitted(i)
 		}
 	}
+	held, _ := j.admittedOf(w.Frame)
+	j.out.add(c, (&protocol.Held{IDs: held}).AppendFrame(nil), nil)
 	c.queue.noteWaiting(w.Frame)
 	c.enlist()
 	c.stir()
 }
 
 // firstMarked returns the first of a frame's IDs for which a mark stands, or nil. Only a frame that is sent again has one.
-func (q *streamQueue) firstMarked(items []deskapi.Item) *protocol.ID {
+// Its expired calls may have a mark of their own, which counts only if no other does.
+func (q *streamQueue) firstMarked(items []deskapi.Item, fates []fate) (first *protocol.ID) {
 	for i := 0; i < len(items) && q.Len() > 0; i++ {
-		if q.Awaits(items[i].ID) {
-			return &items[i].ID
+		switch id := &items[i].ID; {
+		case !q.Awaits(*id):
+		case fates[i] != expired:
+			return id
+		case first == nil:
+			first = id
 		}
 	}
-	return nil
+	return first
 }
 
 func (q *streamQueue) hasWaitingCopy(items []deskapi.Item) bool {
@@ -261,6 +265,10 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 	q.read, q.outwaited = read, 0
 	j.withdraw(c, ids)
 	q.Lift(ids)
+	j.passInTurn(q)
+}
+
+func (j *judge) passInTurn(q *streamQueue) {
 	for _, inTurn := q.Next(); inTurn && j.hasRoom(); _, inTurn = q.Next() {
 		j.pass(q.Take())
 	}

@@ -39,6 +39,7 @@ type mark struct {
 	accounts  Accounts
 	lapses    protocol.Stamp
 	outwaited bool
+	expired   bool // MarkExpired made it
 }
 
 func (m *mark) stands() bool { return m != nil && len(m.keys) > 0 }
@@ -168,19 +169,25 @@ func (ms *marks) end(m *mark) {
 
 // lapse ends the marks that lapse before a time.
 func (ms *marks) lapse(clock protocol.Stamp) {
-	for first, newest := range ms.awaiting {
-		for link := &newest; *link != nil; {
-			if m := *link; m.lapses < clock {
-				*link = m.twin
-				ms.end(m)
-			} else {
-				link = &m.twin
-			}
+	for first := range ms.awaiting {
+		ms.endAwaiting(first, func(m *mark) bool { return m.lapses < clock })
+	}
+}
+
+// endAwaiting ends those that picks accepts, of the marks that await first.
+func (ms *marks) endAwaiting(first key, picks func(*mark) bool) {
+	newest := ms.awaiting[first]
+	for link := &newest; *link != nil; {
+		if m := *link; picks(m) {
+			*link = m.twin
+			ms.end(m)
+		} else {
+			link = &m.twin
 		}
-		ms.awaiting[first] = newest
-		if newest == nil {
-			ms.unawait(first)
-		}
+	}
+	ms.awaiting[first] = newest
+	if newest == nil {
+		ms.unawait(first)
 	}
 }
 

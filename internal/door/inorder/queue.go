@@ -47,6 +47,7 @@ type Queue[F any] struct {
 	outwaited []*mark
 	barred    Accounts // those of outwaited
 	left      uint64   // how many frames have gone on
+	expired   expired
 	bounds
 }
 
@@ -181,7 +182,7 @@ func (q *Queue[F]) Advance(until time.Duration, pass func(F)) {
 		}
 	}
 	if q.Len() == 0 { // an idle connection keeps no memory
-		q.places, q.outwaited, q.awaiting, q.early, q.bounds = nil, nil, nil, nil, noBounds
+		q.places, q.outwaited, q.awaiting, q.early, q.expired, q.bounds = nil, nil, nil, nil, expired{}, noBounds
 		q.charge(-q.bytes)
 	}
 }

@@ -27,7 +27,7 @@ const leastUntidy = 16
 // is refused if it would pass a mark of one of its accounts, and otherwise goes on.
 // It costs nearly nothing unless one of those may be due, or the queue has doubled.
 func (q *Queue[F]) Review(r Review[F]) {
-	if r.Lapsed <= q.firstLapse && r.Stale < q.firstSince && q.Len()+len(q.early) <= 2*q.tidied+leastUntidy {
+	if r.Lapsed <= q.firstLapse && r.Stale < q.firstSince && q.entries() <= 2*q.tidied+leastUntidy {
 		return
 	}
 	q.lapse(r.Lapsed)
@@ -90,8 +90,11 @@ func (q *Queue[F]) tidy() {
 	}
 	maps.DeleteFunc(q.early, func(_ key, made uint64) bool { return made < oldest })
 	q.charge((len(q.places)-places)*placeBytes + (len(q.early)-early)*earlyBytes)
-	q.tidied = q.Len() + len(q.early)
+	q.tidyExpired()
+	q.tidied = q.entries()
 }
+
+func (q *Queue[F]) entries() int { return q.Len() + len(q.early) + len(q.expired.marks) }
 
 // bounds covers all that a queue has held since it was last tidied.
 type bounds struct {

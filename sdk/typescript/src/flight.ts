@@ -47,6 +47,8 @@ export interface Pending {
   unsure?: ErrorCode;
   /** The nodes at which its refusal may keep later calls waiting. */
   holders?: Set<Link>;
+  /** The nodes at which it has waited behind an earlier call. */
+  delayers?: Set<Link>;
   /** Set only if `Order` tracks it: see `Order.join`. */
   account?: Account;
   /** The nodes that refused to admit their last copy. */

@@ -13,7 +13,7 @@ export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4, SUBMIT_BUNDLE = 5;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, CUTBACK = 142;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, CUTBACK = 142, HELD = 143;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -37,6 +37,7 @@ export type NodeFrame =
   | { kind: "bundleReceipts"; receipts: BundleReceipts }
   | { kind: "bundlePage"; page: BundlePage }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
+  | { kind: "held"; ids: string[] }
   | { kind: "never"; statement: NeverStatement }
   | { kind: "advice"; rate: number }
   | { kind: "cutback"; usual: number; rest: number }
@@ -115,6 +116,8 @@ export class Decoder {
         return { kind: "caughtUp", certificate: this.#lastCertificate() };
       case REFUSALS:
         return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
+      case HELD:
+        return { kind: "held", ids: reader.list(() => toHex(reader.bytes(32))) };
       case HEAD: {
         const fields = { height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp() }, flags = reader.number(1);
         return { kind: "head", ...fields, ready: (flags & 1) !== 0, slow: (flags & 2) !== 0 };

@@ -8,7 +8,7 @@ import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js"
 import { Outbox } from "./outbox.js";
 import { marked, openReceipts, type Proven, type Receipt } from "./proof.js";
 import { Quest } from "./quest.js";
-import { reachedTooFew } from "./reach.js";
+import { noteHeld, reachedTooFew } from "./reach.js";
 import { Releases, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
 import { Restraint } from "./restraint.js";
@@ -88,6 +88,7 @@ export class Sender implements Listener, Swept {
 
   async frame(link: Link, frame: NodeFrame): Promise<void> {
     if (frame.kind === "refusals") for (const { id, code } of frame.refusals) this.#refused(link, id, code);
+    else if (frame.kind === "held") for (const id of frame.ids) noteHeld(link, this.#pending.get(id));
     else if (frame.kind === "receipts") await this.#receipts(link, frame.proven);
     else if (frame.kind === "bundleReceipts" && frame.receipts.bundles.some((id) => this.#wants(id))) await this.#receipts(link, frame.receipts.proven());
     else if (frame.kind === "never") await this.#never(link, frame.statement);

@@ -50,6 +50,19 @@ test("operators that refuse a transaction are not reached, though the rest seem 
   assert.equal((await receipt).reachedTooFew, true);
 });
 
+test("operators that hold a transaction back are not reached", { timeout: HANG_MS }, async (t) => {
+  const { client, proxies } = await connect(t, {});
+  for (const holders of [1, 2]) {
+    const transaction = await client.sign(key, `held by ${holders}`, { lifetimeMs: 25_000 });
+    for (const proxy of proxies) proxy.toNode = (frame) => (frame[0] === SUBMIT ? [] : [frame]);
+    const receipt = client.submit(transaction), bytes = Buffer.from(transaction.bytes);
+    await eventually("all were sent it", () => proxies.every(({ received }) => received.some((frame) => Buffer.from(frame).includes(bytes))));
+    await Promise.all(proxies.slice(-holders).map((proxy) => proxy.tell(Buffer.from(`8f00000001${transaction.id}`, "hex"))));
+    await network.command("submit", "--signed", bytes.toString("hex"));
+    assert.equal((await receipt).reachedTooFew, holders > 1 || undefined);
+  }
+});
+
 test("an unanswered probe counts only if it was sent by the time of the call", () => {
   const told = (probedAt) => {
     const links = [0, 0, 0, 500, 500].map((overdueMs) => Object.assign(new Link({ connectMs: 1 }), { connection: { overdueMs, probedAt } }));

@@ -1,0 +1,17 @@
+# An expired call held back another account's cancel
+
+| | |
+|---|---|
+| Found by | A model tester of the record of clients' requests. |
+| How it showed | A format 1 quote expired on its way. Another account's cancel on that connection was then passed by takers sent up to 472 ms later, in 20 of 20 rounds. Nothing told the client. |
+| Cause | A call that [comes just too late](bug-passed-at-its-expiry.md) left a mark, which held the whole connection until a final block passed its expiry. No refusal tells of such a mark, so no client releases it. No node said that a call was waiting, whatever the cause. |
+| Fix | Such marks end as soon as another account's call is admitted behind them, in the same frame or a later one. Accounts are compared whole, because anyone can pick a key that shares a bit of the queue's small set. A node also names every call that waits, for any reason, in a new Held frame. The Go and TypeScript clients count that node as missed, and so mark the receipt `ReachedTooFew`. Python sends no format 1. |
+| The same mistake elsewhere | An expired call shared one mark with the refused calls of its frame. A Release of those did not lift it, so it stood until the frame's last expiry. Expired calls now have a mark of their own. |
+| Test | `TestAnExpiredCallHoldsBackNoOtherAccount`, `TestAnExpiredCallDoesNotLengthenTheHoldOfARefusalBesideIt`, `TestAClientIsToldOfEachCallThatWaits`, `TestACallThatMoreThanFNodesHeldBackIsMarked`, and `reach.test.js`. |
+| Cost | On a shared connection, a call that only the nearest operators read in time can now be passed by its account's next one. The client marks that `OutOfOrder`. Each waiting call costs 32 bytes to its client. |
+| Left | A refusal for load or for a far expiry still holds the whole connection until it is released, as the wire format promises. The client is now told. It marks the receipt only if more than f nodes were missed, or one liar could mark them all. |
+
+Two other designs failed on paper:
+
+- **A queue for each account.** Another account's call would pass one that waits, though every operator admits both. That breaks the promise on one connection's order, and was [a bug before](bug-another-account-passes-a-waiting-call.md).
+- **Refusing what waits as soon as another account follows.** Each refusal leaves a new mark for a round trip. An account that sends more often than that would never get in again.
