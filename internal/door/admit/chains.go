@@ -35,7 +35,7 @@ type Chains struct {
 	visits uint32
 }
 
-// tip is the last bundle of a chain on one stream.
+// tip is the state of a chain on one stream, as of one of its bundles.
 type tip struct {
 	key   uint64
 	root  uint64 // what it draws its lot by
@@ -46,6 +46,8 @@ type tip struct {
 	part, seen, chance float32
 	// lost is of the last bundle. A chain that is broke has outspent its Purse, and loses until it draws again.
 	lost, broke bool
+	// followed says that the chain has gone on. The tip is kept for a cancel that names this bundle.
+	followed bool
 }
 
 // NewChains remembers up to so many, which is a power of two. The one that was seen longest ago gives way.
@@ -65,13 +67,22 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	defer c.mu.Unlock()
 	chain, known, gap := tip{}, false, protocol.Stamp(0)
 	if linked {
-		chain, known = c.take(last)
+		chain, known = c.extend(last)
 	}
+	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
+	tries, root := key^1<<62, rootOf(id)
+	branch := chain.followed
+	if pressed && (!known || branch) {
+		if earlier, tried := c.take(tries); tried {
+			chain, known, root = tip{}, false, earlier.root+1
+		}
+	}
+	chain.followed = false
 	if known {
 		gap = min(id.UnitExpiry()-after.UnitExpiry(), meanTurn)
 	}
-	if !known || mix(sieve.Salt, 0, id)%uint64(meanTurn) < uint64(gap) {
-		chain.root, chain.broke = rootOf(id), false
+	if !known || !branch && mix(sieve.Salt, 0, id)%uint64(meanTurn) < uint64(gap) {
+		chain.root, chain.broke = root, false
 	}
 	part, spared := float32(1), !pressed
 	if pressed {
@@ -84,22 +95,20 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 		c.put(key, tip{root: chain.root, rate: chain.rate, history: chain.history, age: chain.age})
 		return 0, 1
 	}
-	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
-	tries := key ^ 1<<62
-	if !known {
-		if earlier, tried := c.take(tries); tried {
-			chain.root = earlier.root + 1
-		}
-	}
 	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)
 	if purse.earn(calls, part, mesh); lot < mesh && mesh < 1.0/doorError {
 		if chain.broke = chain.broke || !purse.pay(calls); chain.broke {
 			lot = 1
 		}
 	}
-	if chain.lost = lot >= mesh; chain.lost && !known {
+	switch served := !chain.lost; {
+	case lot < mesh:
+	case !known:
 		c.put(tries, chain)
+	case served: // the hole begins here
+		c.put(tries, tip{root: root - 1})
 	}
+	chain.lost = lot >= mesh
 	c.put(key, chain)
 	return lot, mesh
 }
@@ -150,30 +159,58 @@ func (c *Chains) keyOf(stream deskapi.Stream, id *protocol.ID) uint64 {
 
 func (c *Chains) bucket(key uint64) []tip { return c.tips[int(key>>40)*ways&(len(c.tips)-1):][:ways] }
 
-// take removes a tip. So whether a door knows a bundle's predecessor never depends on the room in its table.
-func (c *Chains) take(key uint64) (t tip, found bool) {
+func (c *Chains) find(key uint64) *tip {
 	bucket := c.bucket(key)
 	for i := range bucket {
 		if bucket[i].key == key {
-			t, bucket[i] = bucket[i], t
-			return t, true
+			return &bucket[i]
 		}
 	}
-	return t, false
+	return nil
+}
+
+// extend returns a predecessor's tip. If that was served the tip stays, so that all which follow it share its lot.
+func (c *Chains) extend(key uint64) (t tip, found bool) {
+	if held := c.find(key); held != nil && !held.lost {
+		t = *held
+		held.followed, held.visit = true, c.visits
+		return t, true
+	}
+	return c.take(key)
+}
+
+// take removes a tip.
+func (c *Chains) take(key uint64) (t tip, found bool) {
+	held := c.find(key)
+	if held != nil {
+		t, *held = *held, t
+	}
+	return t, held != nil
 }
 
 func (c *Chains) put(key uint64, t tip) {
 	bucket := c.bucket(key)
-	oldest := &bucket[0]
+	least := &bucket[0]
 	for i := range bucket {
 		if other := &bucket[i]; other.key == key {
-			oldest = other
+			least = other
 			break
-		} else if oldest.key != 0 && (other.key == 0 || c.visits-other.visit > c.visits-oldest.visit) {
-			oldest = other
+		} else if c.staleness(other) > c.staleness(least) {
+			least = other
 		}
 	}
 	c.visits++
 	t.key, t.visit = key, c.visits
-	*oldest = t
+	*least = t
+}
+
+// staleness ranks the places in a bucket. An empty one is taken first, and a chain's last bundle last.
+func (c *Chains) staleness(t *tip) uint64 {
+	switch {
+	case t.key == 0:
+		return 1 << 33
+	case t.followed:
+		return 1<<32 + uint64(c.visits-t.visit)
+	}
+	return uint64(c.visits - t.visit)
 }
