@@ -357,3 +357,20 @@ func TestADeadChainIsDeniedWithNoReaderOfTheArchive(t *testing.T) {
 		t.Errorf("%d readers began, and the client heard %v", readers, w.heard)
 	}
 }
+
+// The ledger does not read an ID's last seven bytes.
+func TestAnIDThatOnlyBeginsLikeAnOrderedOneIsDenied(t *testing.T) {
+	n := newNotary(t)
+	bundle, id := n.expiring(1, 10*time.Second)
+	n.sealUnits(bundle)
+	alike := id
+	alike[31]++
+	n.Join(alike, 0)
+	n.horizon = id.UnitExpiry() + 1
+	w := n.dialNever(1)
+	w.watch(id, alike)
+	n.wait(2 * time.Second)
+	if ids := w.denied(); len(ids) != 1 || ids[0] != alike {
+		t.Errorf("it heard %v", w.heard)
+	}
+}

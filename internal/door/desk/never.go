@@ -73,10 +73,14 @@ func (d *Desk) findClosed(notary Notary, id protocol.ID, sure bool) (*protocol.P
 	switch position, placed := notary.Seek(id, size); {
 	case placed:
 		found, err := d.find(id, position)
-		if protocol.CodeOf(err) == protocol.CodeNotFound {
-			err = protocol.Errorf(protocol.CodeNotHeld, "this node's archive lacks position %d", position)
+		if protocol.CodeOf(err) != protocol.CodeNotFound {
+			return found, err
 		}
-		return found, err
+		// The ledger knows an ID only by its start. If another with that start has the final position, this one never will.
+		if page, err := d.config.Archive.Around(position); err == nil && position < size && entryAt(&page, position).ID != id {
+			return nil, errUnplaced
+		}
+		return nil, protocol.Errorf(protocol.CodeNotHeld, "this node's archive lacks position %d", position)
 	case position == size:
 		return nil, errUnplaced
 	case sure:
