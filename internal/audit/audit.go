@@ -81,6 +81,8 @@ type Options struct {
 	// ToHeight, if set, must be covered, and the audit ends at the first certificate
 	// that does. Otherwise it ends at the last.
 	ToHeight uint64
+	// EndUnknown says that ToHeight stands for the latest block, on the word of nodes that are behind.
+	EndUnknown bool
 	// Resume, if set, supplies other reports from height on, when the current
 	// ones fail or end before ToHeight. lacking is the first block that no source
 	// has given. It is above height if the blocks between have no certificate
@@ -184,7 +186,7 @@ func (a *auditor) noteLimits() {
 	if a.Saved > 0 && len(a.waiting) > 0 {
 		r.PassedOver = append(r.PassedOver, Heights{a.checked.Height + 1, a.last.Height})
 	}
-	r.SignaturesSkipped = a.SkipSignatures
+	r.SignaturesSkipped, r.EndUnknown = a.SkipSignatures, a.EndUnknown
 	r.Complete = len(r.limits()) == 0
 }
 
@@ -245,6 +247,9 @@ func (a *auditor) readAhead(reports io.Reader) error {
 		})
 	}()
 	for b := range blocks {
+		if b.Block.Height < a.Saved { // it would pass for an overlap
+			return fmt.Errorf("the reports begin at block %d and have block %d later, so join the exports in the order of their heights", a.Saved, b.Block.Height)
+		}
 		if err := a.take(b); err != nil {
 			return err
 		}

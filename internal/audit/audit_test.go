@@ -116,6 +116,9 @@ func TestSavedRangesAreCompleteOnlyIfAllOfThemIsChecked(t *testing.T) {
 	if _, err := whole(nil, 0, exports[0], exports[2]); err == nil || errors.Is(err, ErrViolation) {
 		t.Errorf("with a gap: %v", err)
 	}
+	if _, err := whole(bytes.NewReader(w.export(2)), 14, exports[1], exports[0]); err == nil || !strings.Contains(err.Error(), "order of their heights") {
+		t.Errorf("out of order: %v", err)
+	}
 }
 
 func TestAnAuditIsCompleteOnlyIfItCheckedAll(t *testing.T) {
@@ -123,6 +126,7 @@ func TestAnAuditIsCompleteOnlyIfItCheckedAll(t *testing.T) {
 		"":                              {},
 		"the saved blocks 4 to 5":       {Saved: 1},
 		"the transactions' own":         {SkipSignatures: true},
+		"any blocks after 3":            {EndUnknown: true},
 		"1 references in blocks 2 to 2": {},
 	} {
 		w := worldOf(t, false)

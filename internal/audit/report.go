@@ -20,7 +20,7 @@ type Report struct {
 	FirstPosition uint64 `json:"first_position"`
 	Positions     uint64 `json:"positions"`
 	// Complete means that nothing was left unchecked. Otherwise PassedOver, Filtered,
-	// SignaturesSkipped or StartUncertified says what was.
+	// SignaturesSkipped, StartUncertified or EndUnknown says what was.
 	Complete bool `json:"complete"`
 	// PassedOver lists the saved blocks that no checkpoint precedes, or no certificate follows.
 	PassedOver []Heights `json:"passed_over,omitempty"`
@@ -37,6 +37,8 @@ type Report struct {
 	// StartUncertified means that the starting checkpoint's block became final
 	// through a descendant, so what was pending there rests on the source's word.
 	StartUncertified bool `json:"start_uncertified,omitempty"`
+	// EndUnknown is that of the Options.
+	EndUnknown bool `json:"end_unknown,omitempty"`
 
 	// Operators has a row for each seat, and then one for each operator that left meanwhile.
 	Operators   []Conduct    `json:"operators"`
@@ -82,6 +84,10 @@ func (r *Report) limits() (limits []string) {
 	}
 	if r.StartUncertified {
 		limits = append(limits, "what was pending at the start, whose checkpoint has no certificate of its own. Start earlier.")
+	}
+	if r.EndUnknown {
+		limits = append(limits, fmt.Sprintf("any blocks after %d. The nodes that were asked are behind, so that may not be the latest. "+
+			"Ask others, or name the range with --from and --to.", r.FirstHeight+r.Blocks-1))
 	}
 	if r.Filtered > 0 {
 		limits = append(limits, fmt.Sprintf("%d references in blocks %d to %d took no position. Their earlier edition kept only a hash of each, "+

@@ -95,6 +95,7 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 		return r.auditSaved(ctx)
 	}
 	head := r.head()
+	r.options.EndUnknown = (r.To == 0 || r.Last > 0) && !head.Ready
 	from, to := max(r.From, 1), cmp.Or(r.To, head.Height)
 	// Whoever names a block may have heard of it before most operators have.
 	if beyond := max(from, to); to == 0 || beyond > head.Height+audit.MostBlocks(r.options.Genesis, protocol.Second) {
@@ -112,10 +113,12 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	return report, err
 }
 
-// head returns the median of the heads that the nodes claim.
-func (r *auditRun) head() protocol.Head {
+func (r *auditRun) head() protocol.Head { return medianHead(r.session.Status()) }
+
+// medianHead returns the median of the heads that nodes claim. That is Ready if it is no lower than one which is.
+func medianHead(nodes []client.NodeStatus) protocol.Head {
 	var heads []protocol.Head
-	for _, node := range r.session.Status() {
+	for _, node := range nodes {
 		if node.Err == nil && !node.Heard.IsZero() {
 			heads = append(heads, node.Head)
 		}
@@ -124,7 +127,9 @@ func (r *auditRun) head() protocol.Head {
 		return protocol.Head{}
 	}
 	slices.SortFunc(heads, func(a, b protocol.Head) int { return cmp.Compare(a.Height, b.Height) })
-	return heads[len(heads)/2]
+	median := heads[len(heads)/2]
+	median.Ready = slices.ContainsFunc(heads, func(h protocol.Head) bool { return h.Ready && h.Height <= median.Height })
+	return median
 }
 
 // auditFrom audits from each source in turn until one succeeds, since any
