@@ -207,7 +207,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A volume in the bucket proved lost, damaged or false within the last day."
-          description: "Nothing false was served. If the disk has pruned that part, restore what the log names, or copy in another node's volumes."
+          description: "Nothing false was served. The node puts that part back from its disk or from other nodes. Find out what is wrong with the bucket."
+
+      - alert: TidewaterBucketGap
+        expr: tidewater_bucket_lacking_positions + tidewater_bucket_lacking_reports > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The bucket lacks history that the disk lacks too."
+          description: "The log names what no node offers. Bring back any node that is down, or copy in another bucket's objects."
 
       - alert: TidewaterScrubLate
         expr: tidewater_scrub_age_seconds > 30 * 86400 or tidewater_scrub_stuck == 1

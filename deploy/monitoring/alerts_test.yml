@@ -407,6 +407,18 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: BucketGap
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_bucket_lacking_positions{instance="ill"}', values: '0x20'}
+      - {series: 'tidewater_bucket_lacking_reports{instance="ill"}', values: '7x20'}
+      - {series: 'tidewater_bucket_lacking_positions{instance="well"}', values: '0x15 7x4'}
+      - {series: 'tidewater_bucket_lacking_reports{instance="well"}', values: '0x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterBucketGap",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
   - name: BucketFalse
     interval: 30s
     input_series:

@@ -27,6 +27,7 @@ import (
 	"tidewater/internal/door/monitor"
 	"tidewater/internal/door/reports"
 	"tidewater/internal/follower/filter"
+	"tidewater/internal/follower/remote"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
@@ -88,6 +89,7 @@ type follower struct {
 	log      *wal.Log
 	archive  *archive.Archive
 	client   *client.Client
+	upstream *remote.Nodes
 	accounts *filter.Index
 
 	scrubber *scrub.Scrubber
@@ -102,6 +104,7 @@ type follower struct {
 	bundles   atomic.Bool                        // see takesBundles
 	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
 	forgone   atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
+	unoffered atomic.Pointer[catchup.Ranges]     // the damaged blocks whose reports no upstream node gave
 	// reconsidered is when refill last asked for the forgone holes.
 	reconsidered time.Duration
 }
@@ -147,6 +150,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer f.client.Close()
+	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
 	f.closed = make([]atomic.Pointer[protocol.Periods], len(f.client.Status()))
 
 	config.Logger.Info("following", "from", f.next.Load(), "listen", listener.Addr().String())
@@ -185,7 +189,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })
 	group.Go(func() error {
-		f.bucket.Run(ctx, bucket.Node{Crowded: inner.Crowded, Fetching: func() bool { return len(f.holes()) > 0 }})
+		f.bucket.Run(ctx, bucket.Node{Crowded: inner.Crowded, Upstream: f.upstream, Fetching: func() bool { return len(f.holes()) > 0 }})
 		return nil
 	})
 	if f.reports != nil {
@@ -209,6 +213,16 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	every(time.Second, f.inquiries.refresh)
 	every(time.Second, func() error { return f.refill(ctx) })
 	return group.Wait()
+}
+
+func (f *follower) upstreamURLs() []string {
+	urls := f.config.Upstreams
+	if len(urls) == 0 {
+		for _, node := range f.client.Status() {
+			urls = append(urls, node.Door)
+		}
+	}
+	return urls
 }
 
 func (f *follower) sync() error {

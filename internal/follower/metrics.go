@@ -21,6 +21,10 @@ func (f *follower) collector(inner *desk.Desk) monitor.Collector {
 			feed.Lost = feed.PrunedByPeers
 		}
 		out.Feed(feed)
+		if fetching, lost := f.damagedReports(); f.reports != nil {
+			out.Gauge("missing_reports", "Blocks whose damaged reports are being fetched again.", float64(fetching))
+			out.Gauge("lost_reports", "Blocks whose damaged reports no upstream node offers.", float64(lost))
+		}
 		out.Bucket(f.bucket)
 	}
 }

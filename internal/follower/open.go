@@ -89,7 +89,10 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 	}
 	f.next.Store(max(next, from))
 	f.scrubber, err = scrub.Open(scrub.Config{FS: fsys, Dir: c.DataDir, Log: f.log, Archive: f.archive, Logger: c.Logger, OnDamage: f.scrubbed})
-	return err
+	if err != nil {
+		return err
+	}
+	return f.recheckReports()
 }
 
 // firstHeld returns the lowest position in the archive, or the highest number if it has none.

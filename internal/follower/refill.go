@@ -58,6 +58,8 @@ func (f *follower) incomplete() string {
 		return fmt.Sprintf("fetching positions %d to %d again", holes[0].From, holes[0].To-1)
 	} else if count := f.archive.Unsealed(); count > 0 {
 		return fmt.Sprintf("saving %d positions that it has fetched again", count)
+	} else if count, _ := f.damagedReports(); count > 0 {
+		return fmt.Sprintf("fetching the reports of %d blocks again", count)
 	}
 	return ""
 }

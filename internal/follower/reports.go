@@ -3,16 +3,12 @@ package follower
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"io"
 	"math"
-	"net/http"
-	"strings"
 	"time"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
-	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/internal/wait"
 )
@@ -27,21 +23,18 @@ const (
 	sealReportsEvery = 10 * time.Minute
 	// stepBlocks is to reports what stepPositions is to the feed.
 	stepBlocks = 1024
-	// A copy may go on for provingBlocks past what is wanted, to reach a certificate.
-	provingBlocks = 64
 )
 
 // reportKeeper fetches the reports of the blocks whose feed the follower has.
 type reportKeeper struct {
 	*follower
-	web    http.Client
-	turn   int
 	first  uint64         // the block of config.From, once that is known
 	absent catchup.Ranges // what no upstream node gave, lately
 }
 
 func (f *follower) openReports() {
 	if f.config.Reports {
+		f.unoffered.Store(new(catchup.Ranges))
 		f.bucket.StartAt(math.MaxUint64) // until findFirst knows
 		f.reports = catchup.OpenFollowed(f.log, f.archive, f.config.Genesis, func(from, to uint64) {
 			f.config.Logger.Error("stored reports are damaged; fetching them again", "first_block", from, "last_block", to)
@@ -51,9 +44,7 @@ func (f *follower) openReports() {
 
 // keepReports fails only if the disk does.
 func (f *follower) keepReports(ctx context.Context) error {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
-	k := reportKeeper{follower: f, web: http.Client{Transport: transport, Timeout: holePatience,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
+	k := reportKeeper{follower: f}
 	for sealed, asked := f.now(), f.now(); ; {
 		head := f.archive.Head()
 		if !wait.Sleep(ctx, reportsLag) {
@@ -67,8 +58,9 @@ func (f *follower) keepReports(ctx context.Context) error {
 		if f.now()-asked > holePatience {
 			k.absent, asked = nil, f.now()
 		}
+		mending := f.reports.Mending().Count()
 		done := k.round(ctx, archive.Range{From: k.first, To: head.Result.Height + 1})
-		if f.now()-sealed > sealReportsEvery {
+		if f.now()-sealed > sealReportsEvery || f.reports.Mending().Count() < mending || f.reports.Overdue() {
 			sealed = f.now()
 			if err := f.archive.Seal(); err != nil {
 				return err
@@ -106,48 +98,40 @@ func (k *reportKeeper) round(ctx context.Context, blocks archive.Range) (done bo
 		}
 		if stored, err := k.ask(ctx, asked); !stored && ctx.Err() == nil {
 			k.absent = k.absent.With(hole)
+			k.unoffered.Store(new(k.unoffered.Load().With(hole).Within(k.reports.Mending())))
 			k.config.Logger.Warn("no upstream node gives some reports; asking again in a minute", "first_block", asked.From, "last_block", asked.To-1, "error", err)
 		}
 	}
 	return false
 }
 
-// ask tries the upstream nodes in turn. It takes a copy that lacks checkpoints only if none has a better one.
 func (k *reportKeeper) ask(ctx context.Context, blocks archive.Range) (stored bool, err error) {
-	urls := k.config.Upstreams
-	if len(urls) == 0 {
-		for _, node := range k.client.Status() {
-			urls = append(urls, node.Door)
-		}
-	}
-	for try, tries := 0, len(urls); try < tries && !stored; try++ {
-		k.turn++
-		if stored, err = k.download(ctx, urls[k.turn%len(urls)], blocks, try < len(urls)); errors.Is(err, history.ErrSparse) {
-			tries = 2 * len(urls)
-		}
-	}
-	return stored, err
-}
-
-func (k *reportKeeper) download(ctx context.Context, node string, blocks archive.Range, strict bool) (stored bool, err error) {
 	last := blocks.To - 1
 	if k.reports.Lacks(blocks.To, blocks.To) != nil { // otherwise the stored block at blocks.To proves them
-		last += provingBlocks
+		last += catchup.ProvingBlocks
 	}
-	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(node, "/"), blocks.From, last)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil { // err may quote part of a password
-		return false, errors.New("a node's URL is not valid")
+	return k.upstream.Reports(ctx, blocks.From, last, func(source io.Reader, strict bool) (bool, error) { return k.reports.Import(source, blocks, strict) })
+}
+
+// damagedReports counts the blocks whose reports the follower has lost: those that it is fetching, and those that no upstream node gave.
+func (f *follower) damagedReports() (fetching, lost uint64) {
+	if f.reports == nil {
+		return 0, 0
 	}
-	response, err := k.web.Do(request)
-	if err != nil {
-		return false, err
+	damaged := f.reports.Mending()
+	lost = damaged.Within(*f.unoffered.Load()).Count()
+	return damaged.Count() - lost, lost
+}
+
+// recheckReports makes holes of the reports in damage that the scrubber found before this start.
+func (f *follower) recheckReports() error {
+	if f.reports == nil {
+		return nil
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return false, fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
+	for _, damage := range f.scrubber.Damage() {
+		f.reports.Damaged(damage.From, damage.To)
 	}
-	return k.reports.Import(response.Body, blocks, strict)
+	return f.reports.Recheck()
 }
 
 // scrubbed is told of each damaged stretch. The scrubber sees to the feed.

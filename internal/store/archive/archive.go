@@ -106,6 +106,7 @@ type Archive struct {
 	tableSpan wal.Loc // How far the log may grow before a table is sealed.
 	seed      uint64
 	foreign   bool // It is a Volume's.
+	vanished  bool // See Vanished.
 
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
@@ -115,13 +116,18 @@ type Archive struct {
 	// maintaining orders calls of Maintain, and guards the fields below.
 	maintaining sync.Mutex
 	reports     Reports
-	announced   bool // The log has said what room pruning will take.
+	release     func(wal.Floor) bool // See SetRelease.
+	announced   bool                 // The log has said what room pruning will take.
 	reserve     reserve
 	lacking     int64        // The free space for want of which retention last stopped, or 0.
 	hollowed    wal.Hollowed // Those files go whatever the size.
 
 	// drafting orders the writers of the draft, and is held while they wait for the disk.
 	drafting sync.Mutex
+
+	// recording orders the writers of the inventory, and guards what they last stored.
+	recording sync.Mutex
+	recorded  []byte
 
 	// writing orders the writers of the log, and guards the fields below.
 	writing    sync.Mutex
@@ -151,6 +157,7 @@ type Archive struct {
 	afterHole   protocol.Entry // The entry that follows the last hole, as Maintain last found it.
 	needed      uint64         // The position of the newest need.
 	recent      recent
+	inventory   inventory
 	due         uint64 // From here on the feed fills half the retained size. It only rises.
 	spared      uint64 // Retention deletes no position from here on. It is at most due.
 	unweighed   uint64 // The bytes added since those were worked out.
@@ -187,6 +194,7 @@ func newArchive(log *wal.Log, genesis *protocol.Genesis, options Options) *Archi
 	a.verifiers.New = func() any { return protocol.NewTxVerifier(genesis.Network()) }
 	a.open = newTable(a.seed)
 	a.cut, a.reports = log.First(), noReports{}
+	a.release = func(wal.Floor) bool { return true }
 	return a
 }
 

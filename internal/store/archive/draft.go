@@ -161,10 +161,11 @@ func (a *Archive) sealDraft() error {
 		return err
 	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	d.file, a.draft, a.volumes = d.out.Span(), nil, append(a.volumes, d.volume)
 	a.inVolumes.include(d.bounds)
-	return nil
+	a.expectBlocks(d.volume)
+	a.mu.Unlock()
+	return a.takeInventory()
 }
 
 // sealIfStalled seals positions that wait for others which do not come.
@@ -206,6 +207,10 @@ func (a *Archive) Unsealed() (count uint64) {
 
 // lowerFloor keeps the next start from taking what a draft has for pruned, as it once was.
 func (a *Archive) lowerFloor(d *draft) error {
+	// The stored inventory may still have what only the floor excuses.
+	if err := a.takeInventory(); err != nil {
+		return err
+	}
 	lowest := wal.Floor{Position: math.MaxUint64, Height: math.MaxUint64}
 	for _, b := range d.bundles {
 		lowest.Height = min(lowest.Height, b.Blocks.From)

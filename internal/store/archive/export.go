@@ -22,6 +22,23 @@ func (a *Archive) Export(w io.Writer, r Range, more func(add func(Bundle, []byte
 		d.add(&page, part, func(Range, *table) {})
 		r.From = part.To
 	}
+	return d.finish(more)
+}
+
+// ExportPages is Export for verified pages that no archive holds.
+func ExportPages(w io.Writer, pages []*protocol.Proven, more func(add func(Bundle, []byte) error) error) error {
+	d := new(Archive).newDraft(wal.NewDraft(w), new(sync.Mutex))
+	for _, p := range pages {
+		span, err := p.Span()
+		if err != nil {
+			return err
+		}
+		d.add(new(unloggedPage(p, span)), Range{p.Start(), p.End()}, func(Range, *table) {})
+	}
+	return d.finish(more)
+}
+
+func (d *draft) finish(more func(add func(Bundle, []byte) error) error) error {
 	err := more(func(b Bundle, data []byte) error {
 		d.addBundle(b, data)
 		return d.out.Err()

@@ -144,9 +144,13 @@ func (h *hollower) hollow(cut wal.Loc) error {
 			return err
 		}
 	}
+	height := h.reportsTaken(cut, position)
+	if !h.release(wal.Floor{Position: position, Height: height}) {
+		return nil
+	}
 	floor := h.Floor()
 	floor.Position = max(floor.Position, position)
-	h.hollowed = wal.Hollowed{Below: max(h.hollowed.Below, cut), Height: max(h.hollowed.Height, h.reportsTaken(cut, position))}
+	h.hollowed = wal.Hollowed{Below: max(h.hollowed.Below, cut), Height: max(h.hollowed.Height, height)}
 	return h.log.RecordFloor(floor, func() error {
 		if err := h.log.RecordHollowed(h.hollowed); err != nil {
 			return err

@@ -49,6 +49,13 @@ func (a *Archive) SetReports(reports Reports) {
 	a.reports = reports
 }
 
+// SetRelease gives release the last word, just before retention deletes what is below a floor. It may block.
+func (a *Archive) SetRelease(release func(wal.Floor) bool) {
+	a.maintaining.Lock()
+	defer a.maintaining.Unlock()
+	a.release = release
+}
+
 // Floor returns the position and the height below which retention has deleted all, and nothing has been fetched again.
 func (a *Archive) Floor() wal.Floor {
 	a.mu.Lock()
@@ -142,7 +149,7 @@ func (a *Archive) pruneOne() (deleted bool, written int64, err error) {
 			v, _ = a.logVictim(file)
 		}
 	}
-	if v == nil || !free || v.position > keep.Position || v.height > keep.Height {
+	if v == nil || !free || v.position > keep.Position || v.height > keep.Height || !a.release(wal.Floor{Position: v.position, Height: v.height}) {
 		return false, written, err
 	}
 	return true, written, a.remove(v)
@@ -193,9 +200,10 @@ func (a *Archive) oldestVolume() *victim {
 	for _, v := range volumes {
 		next := victim{file: v.file, volume: v}
 		top := v.blocksTop()
-		if v.spoilt.Load() {
+		// A spoilt volume may have the last copy of something, so it stays until that is mended or due to go.
+		if spoilt := v.spoilt.Load(); spoilt && len(a.Damaged())+len(a.LostBlocks()) == 0 {
 			return new(next)
-		} else if top > blocks || v.top > positions {
+		} else if spoilt || top > blocks || v.top > positions {
 			continue
 		}
 		if next.position, next.height = v.top, top; top > floor.Height {
@@ -238,6 +246,7 @@ func (a *Archive) raise(floor wal.Floor) {
 	a.first, a.firstHeight = floor.Position, floor.Height
 	a.held.forgetBelow(a.first)
 	a.leaveOut(Range{To: floor.Position})
+	a.inventory.forgetBelow(floor)
 }
 
 // dependents returns the held positions that cannot be read without the log below an address, each with its

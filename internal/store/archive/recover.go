@@ -36,7 +36,9 @@ func (a *Archive) recover() error {
 	for _, e := range a.held.merged {
 		a.leftOut.set(e.Range, nil)
 	}
-	if a.findVanished(); !a.upgrading {
+	if err := a.checkInventory(); err != nil {
+		return fmt.Errorf("read the inventory: %w", err)
+	} else if !a.upgrading {
 		return nil
 	}
 	if err := a.upgrade(); err != nil {

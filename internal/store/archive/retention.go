@@ -91,6 +91,9 @@ func (a *Archive) maintain(retain func() error) error {
 	if err == nil {
 		err = a.sealIfStalled()
 	}
+	if err == nil {
+		err = a.takeInventory()
+	}
 	a.dateLastHole()
 
 	a.writing.Lock()

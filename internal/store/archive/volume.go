@@ -117,26 +117,6 @@ func (a *Archive) loadVolumes() error {
 	return nil
 }
 
-// findVanished detects missing volumes at a start. Nothing lists the volumes,
-// so a missing one shows only as an unexplained hole above another volume's
-// positions. Such a hole is treated as damage, even if it is older than the
-// window.
-func (a *Archive) findVanished() {
-	inVolume := func(position uint64) bool {
-		e, held := a.held.find(position)
-		return held && e.table.oldest >= wal.FirstVolume
-	}
-	spoilt := slices.ContainsFunc(a.volumes, func(v *volume) bool { return v.spoilt.Load() })
-	for _, hole := range a.held.holes(Range{a.first, a.Size()}) {
-		// With no volume below it, the hole may be where a backfill has got to. But a spoilt volume may have had any.
-		if spoilt || inVolume(hole.From-1) {
-			for _, part := range a.leftOut.holes(Range{hole.From, min(hole.To, a.due)}) {
-				a.damaged.set(part, anyTable)
-			}
-		}
-	}
-}
-
 func (a *Archive) adopt(v *volume) {
 	for _, t := range v.tables {
 		for _, u := range t.runs {

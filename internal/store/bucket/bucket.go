@@ -2,8 +2,8 @@
 // back what the disk no longer has. ../README.md has the limits, and ../FORMATS.md the names.
 //
 // History is uploaded as it grows. It is confirmed only when retention is about to delete it, by reading
-// every byte back, so whatever the place has lost by then is uploaded again. The node keeps no list of
-// volumes: the names are the index, and a volume's seal shows who wrote it.
+// every byte back, and each deletion looks once more. Whatever the place loses is uploaded again, from the disk or
+// from other nodes. The node keeps no list of volumes: the names are the index, and a volume's seal shows who wrote it.
 package bucket
 
 import (
@@ -59,6 +59,8 @@ type Node struct {
 	Fetching func() bool
 	// Crowded reports whether work that can wait would take processors from traders.
 	Crowded func() bool
+	// Upstream mends what neither the place nor the disk has.
+	Upstream Upstream
 }
 
 // Bucket is one node's use of a Place. Attach, Keep, Refilling, Run and StartAt take a nil Bucket to mean that there is none.
@@ -71,22 +73,28 @@ type Bucket struct {
 	index      *index
 	chunks     *chunks
 
-	// uploading lets one volume be written at a time, and guards listed. That has all that
-	// is confirmed, or about to be, so Upload never writes over such a volume.
-	uploading sync.Mutex
-	listed    cover
+	uploading sync.Mutex // Lets one volume be written at a time.
+	saving    sync.Mutex // Orders the writers of entrusted's file, and guards loaded.
+	loaded    bool
+	unsaved   atomic.Bool // That file lacks some of entrusted.
 
-	mu         sync.Mutex
-	confirmed  cover
-	forgone    cover
-	spare      []volume // The confirmed volumes of which retention has deleted nothing.
-	caughtUpAt time.Time
-	entrusted  entrusted
-	unfilled   cover // The holes for which the last refill found nothing more.
+	mu            sync.Mutex
+	listed        cover // It has all that is confirmed, or about to be, so Upload never writes over such a volume.
+	doubted       cover // What the place has lost or spoilt, and has not been found to have since.
+	confirmations []*confirmation
+	confirmed     cover // What those have.
+	forgone       cover
+	caughtUpAt    time.Time
+	entrusted     entrusted
+	unfilled      cover // The holes for which the last refill found nothing more.
 
-	unsaved             atomic.Bool       // The file lacks some of entrusted.
-	patrolled, recalled [len(axes)]uint64 // Where Patrol goes on.
+	// Each of these belongs to one job.
+	patrol      patrol
+	scrubbing   scrubbing
+	unoffered   cover // The gaps of which Mend got nothing, lately.
+	unofferedAt time.Time
 
+	stored                     atomic.Int64 // The bytes that the last patrol found listed.
 	sent, failures, falsehoods atomic.Uint64
 	complaints                 rate.Sometimes
 }
@@ -98,7 +106,7 @@ func New(config Config) *Bucket {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Bucket{Config: config, index: newIndex(config.Place, config.Genesis.Network()), chunks: newChunks(config.Place),
-		caughtUpAt: time.Now(), complaints: rate.Sometimes{Interval: time.Second}}
+		entrusted: entrusted{}, caughtUpAt: time.Now(), complaints: rate.Sometimes{Interval: time.Second}}
 }
 
 // Attach gives the bucket the node's history. Call it before the archive's MakeRoom: on a full
@@ -111,16 +119,16 @@ func (b *Bucket) Attach(ctx context.Context, feed *archive.Archive, reports *cat
 	if b.secret, err = loadSecret(b.FS, b.Dir); err != nil {
 		b.Logger.Warn("the bucket's seal cannot be saved, so the next start will upload some volumes again", "error", err)
 	}
-	if b.entrusted, err = loadEntrusted(b.FS, b.Dir); err != nil {
-		b.Logger.Warn("cannot read what the bucket was given, so a loss of that will go unnoticed", "error", err)
-	}
 	b.feed, b.reports = feed, reports
+	_ = b.loadEntrusted() // Each save tries again, and says why it cannot.
+	b.pledge()
+	feed.SetRelease(func(floor wal.Floor) bool { return b.release(ctx, floor) })
 	if err := b.relieve(ctx); err != nil {
 		b.failed(ctx, "make room on a full disk", err)
 	}
 }
 
-// Run uploads, confirms, refills and patrols until ctx ends. No failure of the place stops it.
+// Run uploads, confirms, refills, patrols, scrubs and mends until ctx ends. No failure of the place stops it.
 func (b *Bucket) Run(ctx context.Context, node Node) {
 	if b == nil {
 		return
@@ -140,6 +148,8 @@ func (b *Bucket) Run(ctx context.Context, node Node) {
 		},
 		"refill": func() (bool, error) { return false, b.Refill(ctx, node.Crowded) },
 		"patrol": func() (bool, error) { return false, b.Patrol(ctx) },
+		"scrub":  func() (bool, error) { return b.scrubInTime(ctx) },
+		"mend":   func() (bool, error) { return b.Mend(ctx, node.Upstream) },
 	} {
 		group.Go(func() { b.repeat(ctx, job, step) })
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"tidewater/internal/ahead"
 )
@@ -70,13 +71,10 @@ func (b *Bucket) unconfirmedExcess() int64 {
 	}
 	excess := b.Log.Size() - b.feed.RetainBytes()
 	positions, blocks := b.uncovered(cover{})
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.spare = slices.DeleteFunc(b.spare, func(v volume) bool {
-		return !empty(below(v.positions, positions.From)) || !empty(below(v.blocks, blocks.From))
-	})
-	for _, v := range b.spare {
-		excess -= v.bytes
+	for _, c := range b.standing() {
+		if empty(below(c.positions, positions.From)) && empty(below(c.blocks, blocks.From)) { // Retention has deleted none of it.
+			excess -= c.bytes
+		}
 	}
 	return excess
 }
@@ -84,7 +82,7 @@ func (b *Bucket) unconfirmedExcess() int64 {
 // Confirm makes sure of one more volume if retention will soon want it gone, and reports whether it did.
 // Only one goroutine may call it.
 func (b *Bucket) Confirm(ctx context.Context) (more bool, err error) {
-	defer b.saveEntrusted()
+	defer func() { _ = b.saveEntrusted() }() // It has said why, and release tries again.
 	return b.confirm(ctx, false)
 }
 
@@ -100,7 +98,7 @@ func (b *Bucket) confirm(ctx context.Context, hurry bool) (more bool, err error)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.confirmed, b.spare = b.confirmed.with(v), append(b.spare, v)
+	b.confirmed, b.confirmations = b.confirmed.with(v), append(b.confirmations, &confirmation{v, time.Now()})
 	if err == nil {
 		for _, by := range axes {
 			b.entrust(by, by.of(v))

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"math"
 	"path/filepath"
 	"slices"
 
@@ -19,34 +18,67 @@ import (
 const (
 	entrustedFile     = "entrusted"
 	maxEntrustedBytes = 1 << 20
+
+	// The record's lists have the names of the axes, those with dueSuffix, and scrubbedList.
+	dueSuffix    = " due"
+	scrubbedList = "scrubbed"
 )
 
-// entrusted is all that this data folder has ever confirmed, or found listed after pruning it, by the name of its axis.
-// It tells what the place has lost from what it never had. Nothing is pruned on its word.
+// entrusted is what this data folder knows of its place. For each axis it lists all that was ever confirmed or found
+// listed, and what is due there: all from the oldest that the node has held while it had a bucket. Nothing is pruned on its word.
 type entrusted map[string]catchup.Ranges
 
-// loadEntrusted returns an empty record with any error.
-func loadEntrusted(fsys disk.FS, dir string) (entrusted, error) {
+// loadEntrusted adds the file's lists to the record, once. It fails only if the file cannot be read.
+func (b *Bucket) loadEntrusted() error {
+	if b.loaded {
+		return nil
+	}
+	text, err := disk.ReadFile(b.FS, filepath.Join(b.Dir, entrustedFile), maxEntrustedBytes)
+	absent := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !absent && !errors.Is(err, disk.ErrTooLong) {
+		return err
+	}
 	var stored entrusted
-	text, err := disk.ReadFile(fsys, filepath.Join(dir, entrustedFile), maxEntrustedBytes)
-	if err == nil {
-		err = json.Unmarshal(text, &stored)
+	if err := json.Unmarshal(text, &stored); err != nil && !absent {
+		b.Logger.Warn("the record of what the bucket was given is damaged, so the bucket is taken as it is", "error", err)
+		stored = nil
 	}
-	sorted := entrusted{}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return sorted, err
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for list, ranges := range stored {
+		b.entrusted[list] = catchup.Union(slices.Concat(b.entrusted[list], ranges))
 	}
-	for _, by := range axes {
-		sorted[by.name] = catchup.Union(stored[by.name])
-	}
-	return sorted, nil
+	b.loaded = true
+	return nil
 }
 
-// entrust adds to the record. The caller holds mu.
-func (b *Bucket) entrust(by axis, ranges ...archive.Range) {
-	if all := catchup.Union(slices.Concat(b.entrusted[by.name], ranges)); !slices.Equal(all, b.entrusted[by.name]) {
-		b.entrusted[by.name] = all
+// record replaces one list. The caller holds mu.
+func (b *Bucket) record(list string, ranges catchup.Ranges) {
+	if !slices.Equal(ranges, b.entrusted[list]) {
+		b.entrusted[list] = ranges
 		b.unsaved.Store(true)
+	}
+}
+
+// entrust adds to what the place is known to have had. The caller holds mu.
+func (b *Bucket) entrust(by axis, ranges ...archive.Range) {
+	b.record(by.name, catchup.Union(slices.Concat(b.entrusted[by.name], ranges)))
+}
+
+// pledge extends what is due, up to the start of the newest run that the node holds.
+func (b *Bucket) pledge() {
+	surveyed := b.surveyed()
+	held := b.held()
+	if !surveyed {
+		held.blocks = nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, by := range axes {
+		if runs := *by.in(&held); len(runs) > 0 {
+			due := b.entrusted[by.name+dueSuffix].With(archive.Range{From: runs[0].From, To: runs[len(runs)-1].From + 1})
+			b.record(by.name+dueSuffix, catchup.Ranges{due.Hull()})
+		}
 	}
 }
 
@@ -56,99 +88,38 @@ func (b *Bucket) given() entrusted {
 	return maps.Clone(b.entrusted)
 }
 
-// saveEntrusted writes the record if it has changed. Pruning does not wait for that, since a full disk
-// has no room for it until something is pruned.
-func (b *Bucket) saveEntrusted() {
-	if !b.unsaved.Swap(false) {
-		return
+// saveEntrusted writes the record if it has changed.
+func (b *Bucket) saveEntrusted() error {
+	b.saving.Lock()
+	defer b.saving.Unlock()
+	err := b.loadEntrusted()
+	if b.pledge(); err == nil && b.unsaved.Swap(false) {
+		err = disk.Replace(b.FS, filepath.Join(b.Dir, entrustedFile), func(w io.Writer) error { return json.NewEncoder(w).Encode(b.given()) })
 	}
-	err := disk.Replace(b.FS, filepath.Join(b.Dir, entrustedFile), func(w io.Writer) error { return json.NewEncoder(w).Encode(b.given()) })
 	if err != nil {
 		b.unsaved.Store(true)
 		b.complaints.Do(func() { b.Logger.Warn("cannot record what the bucket has; trying again", "error", err) })
 	}
+	return err
 }
 
-// owed returns the parts of r that the place was given, and that the disk no longer has.
+// owed returns the parts of r that the place ought to have, and that the disk has not.
 func (b *Bucket) owed(by axis, r archive.Range) catchup.Ranges {
-	return b.given()[by.name].Without(catchup.Ranges{{To: r.From}, {From: r.To, To: math.MaxUint64}}).Without(by.in(b.held()))
+	given := b.given()
+	return given[by.name].With(given[by.name+dueSuffix].Hull()).Within(catchup.Ranges{r}).Without(*by.in(new(b.held())))
 }
 
-// unlisted returns the first part of what is owed that no name claims, or an empty range at the point where it stopped looking.
-func (b *Bucket) unlisted(ctx context.Context, by axis, owed archive.Range) (archive.Range, error) {
-	_, rest, err := b.index.seek(ctx, func(v volume) bool { return by.end(v) > owed.From })
-	if err != nil {
-		return archive.Range{}, err
-	}
-	switch gaps := (catchup.Ranges{owed}).Without(by.claimed(rest)); {
-	case len(gaps) == 0:
-		return archive.Range{From: owed.To, To: owed.To}, nil
-	case gaps[0].From > owed.From: // The next page may have it.
-		return archive.Range{From: gaps[0].From, To: gaps[0].From}, nil
-	default:
-		return gaps[0], nil
-	}
-}
-
-// explain turns errAbsent into errLost if the place has lost the start of any of some ranges that it owes.
+// explain turns errAbsent into errLost if the place lists nothing for the start of any of some ranges that it owes.
 func (b *Bucket) explain(ctx context.Context, outcome error, by axis, owed func() catchup.Ranges) error {
 	if outcome != error(errAbsent) { //nolint:errorlint // Errors of one code match each other.
 		return outcome
 	}
 	for _, r := range owed() {
-		if gap, err := b.unlisted(ctx, by, r); err != nil {
+		if found, err := b.index.holding(ctx, by, r.From); err != nil {
 			return b.unreadable(ctx, err)
-		} else if !empty(gap) {
-			b.foundLost(by, gap)
+		} else if len(found) == 0 {
 			return errLost
 		}
 	}
 	return outcome
-}
-
-// recall records what the next page of names has of the pruned history that the record lacks, as it does after a kill
-// on a full disk. It returns where to go on.
-func (b *Bucket) recall(ctx context.Context, by axis, from uint64) (next uint64, err error) {
-	held := by.in(b.held())
-	if len(held) == 0 || held[0].From <= from || !b.surveyed() {
-		return from, nil
-	}
-	end := held[0].From
-	unknown := catchup.Ranges{{From: from, To: end}}.Without(b.given()[by.name])
-	if len(unknown) == 0 {
-		return end, nil
-	}
-	_, rest, err := b.index.seek(ctx, func(v volume) bool { return by.end(v) > unknown[0].From })
-	if err != nil {
-		return from, err
-	} else if len(rest) == 0 {
-		return end, nil
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.entrust(by, by.claimed(rest).Without(catchup.Ranges{{From: end, To: math.MaxUint64}})...)
-	return min(end, max(by.end(rest[0]), by.end(rest[len(rest)-1]))), nil
-}
-
-// Patrol looks through the next page of names for what the place has lost, so that the loss shows before
-// a reader meets it. It starts again after the last page. Only one goroutine may call it.
-func (b *Bucket) Patrol(ctx context.Context) (err error) {
-	for i, by := range axes {
-		if b.recalled[i], err = b.recall(ctx, by, b.recalled[i]); err != nil {
-			return err
-		}
-		var gap archive.Range
-		if owed := b.owed(by, archive.Range{From: b.patrolled[i], To: math.MaxUint64}); len(owed) > 0 {
-			if gap, err = b.unlisted(ctx, by, owed[0]); err != nil {
-				return err
-			} else if !empty(gap) {
-				b.foundLost(by, gap)
-			}
-			if gap.To == owed[len(owed)-1].To {
-				gap.To = 0
-			}
-		}
-		b.patrolled[i] = gap.To
-	}
-	return nil
 }

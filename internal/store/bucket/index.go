@@ -26,6 +26,8 @@ const (
 	cachedPages = 256
 	// pageLife is how long another node's uploads may go unseen.
 	pageLife = time.Minute
+	// maxSpoilt bounds the names that are remembered as false. The scrub finds any other again.
+	maxSpoilt = 4096
 )
 
 // volume is what an object's name claims.
@@ -46,25 +48,45 @@ func empty(r archive.Range) bool         { return r.From >= r.To }
 type index struct {
 	place  Place
 	prefix string
-	pages  *lru.Cache[uint64, page]
+	pages  *lru.Cache[string, page]
+	spoilt *lru.Cache[string, struct{}]
 	// changes counts uploads, so that a listing which one overtook is not kept.
 	changes atomic.Uint64
 }
 
-// page is the first volumes from some height on.
+// page is the first volumes after some name.
 type page struct {
+	end      string // The last name listed, which may be no volume's.
 	volumes  []volume
 	last     bool
 	listedAt time.Time
 }
 
 func newIndex(place Place, network protocol.Hash) *index {
-	pages, _ := lru.New[uint64, page](cachedPages) // The size is positive.
-	return &index{place: place, prefix: network.String() + "/", pages: pages}
+	pages, _ := lru.New[string, page](cachedPages) // The sizes are positive.
+	spoilt, _ := lru.New[string, struct{}](maxSpoilt)
+	return &index{place: place, prefix: network.String() + "/", pages: pages, spoilt: spoilt}
 }
 
 func (x *index) nameOf(v volume) string {
 	return x.prefix + fmt.Sprintf(nameFormat, v.height, v.size, int64(v.time), v.blocks.From, v.blocks.To, v.positions.From, v.positions.To, v.writer)
+}
+
+// nameAt returns what sorts just before the names of a height.
+func (x *index) nameAt(height uint64) string { return fmt.Sprintf("%s%016x", x.prefix, height) }
+
+func (x *index) isSpoilt(v volume) bool { return x.spoilt.Len() > 0 && x.spoilt.Contains(x.nameOf(v)) }
+
+// sound leaves out the volumes that have proved false.
+func (x *index) sound(volumes []volume) []volume {
+	return slices.DeleteFunc(slices.Clone(volumes), x.isSpoilt)
+}
+
+// lists asks the place itself whether it has a volume, at its size.
+func (x *index) lists(ctx context.Context, v volume) (bool, error) {
+	name := x.nameOf(v)
+	objects, err := x.place.List(ctx, x.prefix, name[:len(name)-1], 1)
+	return slices.Contains(objects, Object{name, v.bytes}), err
 }
 
 func (x *index) parse(o Object) (v volume, ok bool) {
@@ -75,42 +97,52 @@ func (x *index) parse(o Object) (v volume, ok bool) {
 		v.blocks.From <= v.blocks.To && v.blocks.To <= v.height+1 && v.positions.From <= v.positions.To && v.positions.To <= v.size
 }
 
-func (x *index) page(ctx context.Context, height uint64) (page, error) {
-	if p, ok := x.pages.Get(height); ok && time.Since(p.listedAt) < pageLife {
+func (x *index) page(ctx context.Context, after string) (page, error) {
+	if p, ok := x.pages.Get(after); ok && time.Since(p.listedAt) < pageLife {
 		return p, nil
 	}
 	changes := x.changes.Load()
-	objects, err := x.place.List(ctx, x.prefix, fmt.Sprintf("%s%016x", x.prefix, height), pageNames)
+	p, err := x.list(ctx, after)
+	if err != nil {
+		return page{}, err
+	}
+	if x.pages.Add(after, p); x.changes.Load() != changes {
+		x.pages.Remove(after)
+	}
+	return p, nil
+}
+
+// list is page without the cache.
+func (x *index) list(ctx context.Context, after string) (page, error) {
+	objects, err := x.place.List(ctx, x.prefix, after, pageNames)
 	if err != nil {
 		return page{}, fmt.Errorf("list volumes: %w", err)
 	}
-	if !slices.IsSortedFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) }) {
+	if !slices.IsSortedFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) }) || len(objects) > 0 && objects[0].Name <= after {
 		return page{}, errors.New("it lists names out of order, as a directory bucket does")
 	}
 	p := page{last: len(objects) < pageNames, listedAt: time.Now()}
 	for _, o := range objects {
+		p.end = o.Name
 		if v, ok := x.parse(o); ok {
 			p.volumes = append(p.volumes, v)
 		}
-	}
-	if x.pages.Add(height, p); x.changes.Load() != changes {
-		x.pages.Remove(height)
 	}
 	return p, nil
 }
 
 // seek finds the first volume that is past some point. It returns those before it on its page, which are none only if
 // the place has none, and then half a page or all the rest. Its steps double and then halve, so searches share their pages.
-func (x *index) seek(ctx context.Context, past func(volume) bool) (before, rest []volume, err error) {
-	p, err := x.page(ctx, 0)
+func (x *index) seek(ctx context.Context, past func(volume) bool) (before []volume, rest page, err error) {
+	p, err := x.page(ctx, x.nameAt(0))
 	if err != nil || len(p.volumes) == 0 {
-		return nil, nil, err
+		return nil, p, err
 	}
 	low, step, rising := uint64(0), uint64(1)<<bits.Len64(p.volumes[len(p.volumes)/2].height), true
 	for step > 0 && low+step > low && !p.last && !past(p.volumes[len(p.volumes)/2]) {
-		next, err := x.page(ctx, low+step)
+		next, err := x.page(ctx, x.nameAt(low+step))
 		if err != nil {
-			return nil, nil, err
+			return nil, page{}, err
 		}
 		if len(next.volumes) > 0 && !past(next.volumes[0]) {
 			low, p = low+step, next
@@ -121,18 +153,29 @@ func (x *index) seek(ctx context.Context, past func(volume) bool) (before, rest 
 			step = low
 		}
 	}
-	if first := slices.IndexFunc(p.volumes, past); first >= 0 {
-		return p.volumes[:first], p.volumes[first:], nil
+	first := slices.IndexFunc(p.volumes, past)
+	if first < 0 {
+		first = len(p.volumes)
 	}
-	return p.volumes, nil, nil
+	before, p.volumes = p.volumes[:first], p.volumes[first:]
+	return before, p, nil
+}
+
+// readOn gives take the volumes of a page, and then of those that follow, for as long as it wants more.
+func (x *index) readOn(ctx context.Context, p page, take func([]volume) (more bool)) (err error) {
+	for err == nil && take(p.volumes) && !p.last {
+		p, err = x.page(ctx, p.end)
+	}
+	return err
 }
 
 // changed forgets the pages that should list a volume.
 func (x *index) changed(v volume) {
 	x.changes.Add(1)
-	for _, from := range x.pages.Keys() {
-		if p, _ := x.pages.Peek(from); from <= v.height && (p.last || len(p.volumes) == 0 || v.height <= p.volumes[len(p.volumes)-1].height) {
-			x.pages.Remove(from)
+	name := x.nameOf(v)
+	for _, after := range x.pages.Keys() {
+		if p, _ := x.pages.Peek(after); after < name && (p.last || name <= p.end) {
+			x.pages.Remove(after)
 		}
 	}
 }
@@ -142,14 +185,16 @@ type axis struct {
 	name string
 	of   func(volume) archive.Range
 	end  func(volume) uint64
-	in   func(cover) catchup.Ranges
+	in   func(*cover) *catchup.Ranges
+	// reach is more than lies between the start of any volume and its end.
+	reach uint64
 }
 
 var (
 	byPosition = axis{"positions", func(v volume) archive.Range { return v.positions }, func(v volume) uint64 { return v.size },
-		func(c cover) catchup.Ranges { return c.positions }}
+		func(c *cover) *catchup.Ranges { return &c.positions }, 1 << 24}
 	byBlock = axis{"blocks", func(v volume) archive.Range { return v.blocks }, func(v volume) uint64 { return v.height + 1 },
-		func(c cover) catchup.Ranges { return c.blocks }}
+		func(c *cover) *catchup.Ranges { return &c.blocks }, 1 << 16}
 	axes = [...]axis{byPosition, byBlock}
 )
 
@@ -162,8 +207,24 @@ func (by axis) claimed(volumes []volume) catchup.Ranges {
 	return catchup.Union(ranges)
 }
 
-// holding returns the volumes that claim to have a position or a block.
+// holding returns volumes that claim to have a position or a block, with any that have proved false last.
+// It looks on until it has a sound one, since many names of other volumes may come first.
 func (x *index) holding(ctx context.Context, by axis, n uint64) ([]volume, error) {
-	_, rest, err := x.seek(ctx, func(v volume) bool { return by.end(v) > n })
-	return slices.DeleteFunc(slices.Clone(rest), func(v volume) bool { return !has(by.of(v), n) }), err
+	_, p, err := x.seek(ctx, func(v volume) bool { return by.end(v) > n })
+	if err != nil {
+		return nil, err
+	}
+	var sound, spoilt []volume
+	err = x.readOn(ctx, p, func(volumes []volume) bool {
+		near := true
+		for _, v := range volumes {
+			if near = by.end(v) <= n+by.reach; has(by.of(v), n) && x.isSpoilt(v) {
+				spoilt = append(spoilt, v)
+			} else if has(by.of(v), n) {
+				sound = append(sound, v)
+			}
+		}
+		return near && len(sound) == 0
+	})
+	return append(sound, spoilt...), err
 }

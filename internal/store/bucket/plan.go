@@ -33,6 +33,15 @@ func (c cover) with(v volume) cover {
 	return cover{c.positions.With(v.positions), c.blocks.With(v.blocks), c.unproven}
 }
 
+func (c cover) without(other cover) cover {
+	return cover{c.positions.Without(other.positions), c.blocks.Without(other.blocks), c.unproven}
+}
+
+// touches reports whether a volume has any of the cover.
+func (c cover) touches(v volume) bool {
+	return len(c.positions.Within(catchup.Ranges{v.positions}))+len(c.blocks.Within(catchup.Ranges{v.blocks})) > 0
+}
+
 // run is held positions or blocks with no hole. It is open if it may yet grow, since nothing final follows it.
 type run struct {
 	archive.Range
@@ -138,8 +147,13 @@ func (b *Bucket) plan(positions, blocks run, hurry bool) (volume, error) {
 	if last == nil {
 		return volume{}, errNotFull
 	}
+	return b.volumeOf(last, positions.Range, blocks.Range), nil
+}
+
+// volumeOf returns this node's volume of some positions and blocks, as far as a final block reaches.
+func (b *Bucket) volumeOf(last *protocol.Result, positions, blocks archive.Range) volume {
 	return volume{height: last.Height, size: last.Size, time: last.Time, writer: b.secret.writer(),
-		positions: below(positions.Range, last.Size), blocks: below(blocks.Range, last.Height+1)}, nil
+		positions: below(positions, last.Size), blocks: below(blocks, last.Height+1)}
 }
 
 func below(r archive.Range, end uint64) archive.Range {

@@ -1,20 +1,14 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
-	"slices"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
-
-// lateVolumes is how many volumes that end after an ID's expiry are searched for it. One that was pending can be ordered later still.
-const lateVolumes = 3
 
 // These are all that a reader is told. The log has the rest.
 var (
@@ -95,55 +89,28 @@ func (b *Bucket) Read(ctx context.Context, r archive.Range, maxBytes int, asStor
 	return page, err
 }
 
-// Lookup returns the entry that has an ID, with its body. It never says that there is none.
-func (b *Bucket) Lookup(ctx context.Context, id protocol.ID) (found *protocol.Proven, err error) {
-	expiry, earliest := id.UnitExpiry(), archive.Earliest(b.Genesis, id)
-	before, rest, err := b.index.seek(ctx, func(v volume) bool { return v.time >= earliest })
-	if err != nil {
-		return nil, b.unreadable(ctx, err)
-	}
-	var likely []volume
-	possible := archive.Range{To: math.MaxUint64} // The positions that the ID may have.
-	if len(before) > 0 {
-		possible.From = before[len(before)-1].size
-	}
-	for late := 0; len(rest) > 0 && late < lateVolumes; rest = rest[1:] {
-		if rest[0].time > expiry {
-			late++
-		}
-		if late == lateVolumes {
-			possible.To = rest[0].size
-		}
-		if !empty(rest[0].positions) {
-			likely = append(likely, rest[0])
-		}
-	}
-	distance := func(v volume) protocol.Stamp { return max(v.time-expiry, expiry-v.time) }
-	slices.SortFunc(likely, func(x, y volume) int { return cmp.Compare(distance(x), distance(y)) })
-	err = b.try(ctx, likely, smallChunk, func(_ volume, opened *catchup.Volume) (err error) {
-		found, err = opened.Lookup(id)
-		return err
-	})
-	return found, b.explain(ctx, err, byPosition, func() catchup.Ranges { return b.owed(byPosition, possible).Without(byPosition.claimed(likely)) })
-}
-
 // Walk visits a first part of the blocks in [from, to], with no gap: at least one, unless it fails.
 func (b *Bucket) Walk(ctx context.Context, from, to uint64, visit func(history.Block) error) error {
-	return b.serve(ctx, byBlock, from, largeChunk, func(v volume, opened *catchup.Volume) error {
-		last := min(to, v.blocks.To-1)
-		if from > last {
-			return nil // A longer volume gave these before it failed.
-		}
-		err := opened.Walk(from, last, func(block history.Block) error {
-			if block.Block.Height != from {
-				return errShort
-			}
-			from++
-			return refuse(visit(block))
-		})
-		if err == nil && from <= last {
-			return errShort
-		}
+	return b.serve(ctx, byBlock, from, largeChunk, func(v volume, opened *catchup.Volume) (err error) {
+		from, err = walkBlocks(opened, archive.Range{From: from, To: min(to, v.blocks.To-1) + 1}, visit)
 		return err
 	})
+}
+
+// walkBlocks visits all of some blocks, or fails. It returns the first that it has not visited.
+func walkBlocks(opened *catchup.Volume, blocks archive.Range, visit func(history.Block) error) (uint64, error) {
+	if empty(blocks) {
+		return blocks.From, nil
+	}
+	err := opened.Walk(blocks.From, blocks.To-1, func(block history.Block) error {
+		if block.Block.Height != blocks.From {
+			return errShort
+		}
+		blocks.From++
+		return refuse(visit(block))
+	})
+	if err == nil && !empty(blocks) {
+		err = errShort
+	}
+	return blocks.From, err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"tidewater/internal/store/archive"
 )
 
 // Status is what a bucket has done since the start, and what waits for it.
@@ -17,15 +15,18 @@ type Status struct {
 	SentBytes, ReceivedBytes uint64
 	// Failures counts jobs and reads that failed. Falsehoods counts the times that a volume proved lost, damaged or false.
 	Failures, Falsehoods uint64
+	// These count what the place ought to have and lacks, and the disk lacks too.
+	LackingPositions, LackingBlocks uint64
 }
 
 // Status never waits for the place.
 func (b *Bucket) Status() Status {
 	overdue := max(b.unconfirmedExcess(), 0)
+	gaps, _ := b.gaps()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Status{Lag: time.Since(b.caughtUpAt), OverdueBytes: overdue, SentBytes: b.sent.Load(), ReceivedBytes: b.chunks.received.Load(),
-		Failures: b.failures.Load(), Falsehoods: b.falsehoods.Load()}
+		Failures: b.failures.Load(), Falsehoods: b.falsehoods.Load(), LackingPositions: gaps.positions.Count(), LackingBlocks: gaps.blocks.Count()}
 }
 
 func (b *Bucket) failed(ctx context.Context, job string, err error) {
@@ -35,17 +36,23 @@ func (b *Bucket) failed(ctx context.Context, job string, err error) {
 	}
 }
 
-func (b *Bucket) foundLost(by axis, r archive.Range) {
-	b.falsehoods.Add(1)
-	b.complaints.Do(func() {
-		b.Logger.Error("the bucket has lost history that this disk has pruned", "of", by.name, "first", r.From, "last", r.To-1)
-	})
+func (b *Bucket) foundLost(lost cover) {
+	for _, by := range axes {
+		if r := by.in(&lost).Hull(); !empty(r) {
+			b.falsehoods.Add(1)
+			b.index.pages.Purge()
+			b.Logger.Error("the bucket has lost history, which this node will put back if any copy is left", "of", by.name, "first", r.From, "last", r.To-1)
+		}
+	}
+	b.doubt(lost)
 }
 
 func (b *Bucket) foundFalse(v volume, err error) {
-	b.falsehoods.Add(1)
-	b.chunks.forget(b.index.nameOf(v))
-	b.complaints.Do(func() {
-		b.Logger.Error("a volume in the bucket is damaged or false", "name", b.index.nameOf(v), "error", err)
-	})
+	name := b.index.nameOf(v)
+	b.chunks.forget(name)
+	if known, _ := b.index.spoilt.ContainsOrAdd(name, struct{}{}); !known {
+		b.falsehoods.Add(1)
+		b.Logger.Error("a volume in the bucket is lost, damaged or false", "name", name, "error", err)
+	}
+	b.doubt(cover{}.with(v))
 }

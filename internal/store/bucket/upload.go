@@ -21,7 +21,10 @@ func (b *Bucket) Upload(ctx context.Context) (more bool, err error) {
 	}
 	b.uploading.Lock()
 	defer b.uploading.Unlock()
-	positions, blocks := b.uncovered(b.listed)
+	b.mu.Lock()
+	listed := b.listed
+	b.mu.Unlock()
+	positions, blocks := b.uncovered(listed)
 	found, err := b.startingWith(ctx, positions, blocks)
 	if err == nil && len(found) == 0 {
 		_, err = b.upload(ctx, positions, blocks, false)
@@ -47,27 +50,33 @@ func (b *Bucket) startingWith(ctx context.Context, positions, blocks run) (found
 		more, err = b.index.holding(ctx, byBlock, blocks.From)
 		found = append(found, more...)
 	}
+	found = b.index.sound(found)
 	for _, v := range found {
-		b.listed = b.listed.with(v)
+		b.found(v)
 	}
 	return found, err
 }
 
-// upload writes the next volume of two runs. It reads only the seal back, which shows at once a place that keeps nothing.
-// The caller holds uploading.
+// upload writes the next volume of two runs. The caller holds uploading.
 func (b *Bucket) upload(ctx context.Context, positions, blocks run, hurry bool) (volume, error) {
 	v, err := b.plan(positions, blocks, hurry)
 	if errors.Is(err, errUnproven) {
-		b.listed = b.listed.with(v)
+		b.found(v)
 	}
 	if err != nil {
 		return v, err
 	}
+	return b.put(ctx, v, func(w io.Writer) error { return catchup.WriteVolume(w, b.feed, v.positions, b.reports, v.blocks) })
+}
+
+// put seals and stores a volume. It reads only the seal back, which shows at once a place that keeps nothing.
+// The caller holds uploading.
+func (b *Bucket) put(ctx context.Context, v volume, write func(io.Writer) error) (volume, error) {
 	name := b.index.nameOf(v)
 	sealer := b.secret.sealer(name)
-	err = b.Place.Put(ctx, name, func(w io.Writer) error {
+	err := b.Place.Put(ctx, name, func(w io.Writer) error {
 		out := io.MultiWriter(w, (*counter)(&v.bytes))
-		if err := catchup.WriteVolume(io.MultiWriter(out, sealer), b.feed, v.positions, b.reports, v.blocks); err != nil {
+		if err := write(io.MultiWriter(out, sealer)); err != nil {
 			return err
 		}
 		_, err := out.Write(sealer.Sum(nil))
@@ -82,7 +91,8 @@ func (b *Bucket) upload(ctx context.Context, positions, blocks run, hurry bool) 
 	if err != nil {
 		return v, fmt.Errorf("upload %s: %w", name, err)
 	}
-	b.listed = b.listed.with(v)
+	b.index.spoilt.Remove(name)
+	b.found(v)
 	b.Logger.Debug("uploaded a volume", "name", name, "bytes", v.bytes)
 	return v, nil
 }

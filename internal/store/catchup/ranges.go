@@ -20,6 +20,15 @@ func (r Ranges) With(more archive.Range) Ranges { return add(r, more) }
 // Without returns what is in these and not in others.
 func (r Ranges) Without(others Ranges) Ranges { return without(r, others) }
 
+// Within returns what is both in these and in others.
+func (r Ranges) Within(others Ranges) Ranges { return intersect(r, others) }
+
+// Hull returns the least range that covers these.
+func (r Ranges) Hull() archive.Range { return hull(r) }
+
+// Count returns how many numbers these have.
+func (r Ranges) Count() uint64 { return count(r) }
+
 // Held returns the blocks whose reports are whole.
 func (r *Reports) Held() Ranges {
 	r.mu.Lock()
@@ -29,3 +38,10 @@ func (r *Reports) Held() Ranges {
 
 // Missing returns the holes that are worth filling.
 func (r *Reports) Missing() []archive.Range { return r.missing() }
+
+// Mending returns those of them that damage has made.
+func (r *Reports) Mending() Ranges {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mending()
+}

@@ -81,6 +81,7 @@ func (r *Reports) loadVolumes(settled map[wal.Loc]bool) {
 	}
 	r.apart = common([][]span{spans}, 1)
 	r.held = common([][]span{r.held, r.apart}, 1)
+	r.damaged = Union(slices.Concat(r.damaged, r.feed.LostBlocks()))
 }
 
 // stubsOf returns the stubs of a feed's own disk, from a position on.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"io"
+	"slices"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/history"
@@ -23,7 +24,7 @@ func OpenFollowed(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLo
 	r := newReports(log, feed, g, onLoss)
 	r.current = true
 	r.loadVolumes(nil)
-	r.top = max(hull(r.held).To, 1) - 1
+	r.top = max(hull(r.held).To, hull(r.damaged).To, 1) - 1
 	feed.SetReports(r)
 	return &Followed{r, r.storer(0)}
 }
@@ -33,7 +34,19 @@ func (f *Followed) Want(blocks archive.Range) []archive.Range {
 	f.mu.Lock()
 	f.top, f.floor = max(f.top, blocks.To-1), max(f.floor, blocks.From)
 	f.mu.Unlock()
-	return intersect(f.missing(), []span{blocks})
+	return intersect(f.missing(), f.Mending().With(blocks))
+}
+
+// Overdue reports whether the draft has blocks in the older half of the window. A crash
+// takes the draft, and a start fetches again only what is in the window.
+func (f *Followed) Overdue() bool {
+	if f.retain == 0 || f.undurable() == 0 {
+		return false
+	}
+	newer := f.Spared(f.retain / 2)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.unsealed, func(p place) bool { return p.From < newer })
 }
 
 // Import stores what a copy proves of some blocks. The copy may have gaps. See history.Importer for strict.

@@ -91,6 +91,8 @@ func (r *Reports) dropPruned() {
 	gone, floor := r.needing(first, pruned.Position), max(r.floor, pruned.Height)
 	if r.retain > 0 && 0 < first && first <= r.log.PrunedBelow() {
 		floor = max(floor, r.stretch(0).To, hull(gone).To)
+	} else if first > r.log.PrunedBelow() {
+		r.damaged = Union(slices.Concat(r.damaged, gone))
 	}
 	if r.log.Size() >= r.retain { // Or else the setting has risen.
 		gone = add(gone, span{To: min(pruned.Height, r.due)})

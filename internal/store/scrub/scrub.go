@@ -105,6 +105,9 @@ func Open(config Config) (*Scrubber, error) {
 	for i := 0; err == nil && i < len(gaps); i++ {
 		_, err = s.found(gaps[i])
 	}
+	if config.Archive.Vanished() && s.state.Found == s.saved.Found { // No pass would meet a file that is gone.
+		s.state.Found++
+	}
 	return s, err
 }
 
@@ -144,8 +147,9 @@ func (s *Scrubber) Run(ctx context.Context) {
 	}
 }
 
-func rateFor(logBytes wal.Loc) rate.Limit {
-	return rate.Limit(min(max(float64(logBytes)/passTime.Seconds(), minRate), maxRate))
+// RateFor returns the bytes a second at which to scrub so many.
+func RateFor(bytes int64) rate.Limit {
+	return rate.Limit(min(max(float64(bytes)/passTime.Seconds(), minRate), maxRate))
 }
 
 func (s *Scrubber) step(ctx context.Context) error {
@@ -154,7 +158,7 @@ func (s *Scrubber) step(ctx context.Context) error {
 		return err
 	}
 	first := log.First()
-	s.limiter.SetLimit(rateFor(wal.Loc(log.Size())))
+	s.limiter.SetLimit(RateFor(log.Size()))
 	from := max(s.state.Next, first)
 	next, err := log.Scrub(from, min(from+stepBytes, s.state.Goal), func(bytes int) error {
 		s.read.Add(uint64(bytes))

@@ -119,8 +119,8 @@ func TestDamageIsRememberedThroughACrashAndCountedOnce(t *testing.T) {
 }
 
 func TestALongLogIsReadFasterUpToALimit(t *testing.T) {
-	if rateFor(0) != minRate || rateFor(864e9) != 1e7 || rateFor(1e13) != maxRate {
-		t.Error(rateFor(0), rateFor(864e9), rateFor(1e13))
+	if RateFor(0) != minRate || RateFor(864e9) != 1e7 || RateFor(1e13) != maxRate {
+		t.Error(RateFor(0), RateFor(864e9), RateFor(1e13))
 	}
 }
 

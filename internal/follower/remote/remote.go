@@ -1,0 +1,81 @@
+// Package remote fetches history from other nodes' doors, as any client may.
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/store/history"
+	"tidewater/protocol"
+)
+
+// copyTime bounds the download of one copy of reports.
+const copyTime = time.Minute
+
+var errNoNode = errors.New("no other node has a door")
+
+// Nodes is safe for concurrent use.
+type Nodes struct {
+	genesis *protocol.Genesis
+	urls    func() []string
+	web     http.Client
+	turn    atomic.Uint64
+}
+
+// New connects to nobody. It calls urls for each fetch, since the committee may change.
+func New(genesis *protocol.Genesis, urls func() []string) *Nodes {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	return &Nodes{genesis: genesis, urls: urls, web: http.Client{Transport: transport, Timeout: copyTime,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
+}
+
+// Follow is a client's Follow by block, on connections of its own.
+func (n *Nodes) Follow(ctx context.Context, from uint64, take func(*protocol.Proven) error) error {
+	urls := n.urls()
+	if len(urls) == 0 {
+		return errNoNode
+	}
+	session, err := client.New(client.Config{Genesis: n.genesis.Keeping(nil), Relays: urls, ByBlock: true})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return session.Follow(ctx, from, take)
+}
+
+// Reports gives take one node's copy of the blocks in [from, to] after another, until it stores something.
+// It offers a copy that lacks checkpoints only if none has a better one: see history.Importer for strict.
+func (n *Nodes) Reports(ctx context.Context, from, to uint64, take func(source io.Reader, strict bool) (bool, error)) (stored bool, err error) {
+	urls, err := n.urls(), errNoNode
+	for try, tries := 0, len(urls); try < tries && !stored; try++ {
+		url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(urls[n.turn.Add(1)%uint64(len(urls))], "/"), from, to)
+		stored, err = n.download(ctx, url, func(source io.Reader) (bool, error) { return take(source, try < len(urls)) })
+		if errors.Is(err, history.ErrSparse) {
+			tries = 2 * len(urls)
+		}
+	}
+	return stored, err
+}
+
+func (n *Nodes) download(ctx context.Context, url string, take func(io.Reader) (bool, error)) (stored bool, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil { // err may quote part of a password
+		return false, errors.New("a node's URL is not valid")
+	}
+	response, err := n.web.Do(request)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return false, fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
+	}
+	return take(response.Body)
+}
