@@ -74,6 +74,9 @@ func (f *Filter) Answer(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if reason := f.desk.Unready(); reason != "" && q.backward && q.position > f.index.coverage().To { // old calls would pass for the latest
+		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+	}
 	waiting, cancel := context.WithTimeout(r.Context(), protocol.AccountWait)
 	defer cancel()
 	for {

@@ -177,3 +177,15 @@ func FuzzAccountPage(f *testing.F) {
 		}
 	})
 }
+
+func TestAFollowerThatIsBehindListsBackwardOnlyFromWhatItHas(t *testing.T) {
+	network, want := feed(t, 1)
+	f := New(NewIndex(0, IndexSize), network.Archive, idleDesk("catching up"))
+	f.indexAll()
+	if _, err := f.ask("before", 1001); protocol.CodeOf(err) != protocol.CodeBehind {
+		t.Errorf("past its last position, the error is %v", err)
+	}
+	if page := must(f.ask("before", 1000)); page.Calls[0].Receipt.Entry.Position != want[len(want)-1] {
+		t.Errorf("the latest call is at %d", page.Calls[0].Receipt.Entry.Position)
+	}
+}
