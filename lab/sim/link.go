@@ -24,8 +24,12 @@ func (p *process) link(d *door.Door) *doorLink {
 // Hand implements deskapi.Desk.
 func (l *doorLink) Hand(batch *deskapi.Batch) {
 	if l.process.now < l.heldUntil {
+		items := slices.Clone(batch.Items)
+		for i := range items {
+			items[i].Body = slices.Clone(items[i].Body)
+		}
 		l.onTheWay = append(l.onTheWay, &deskapi.Batch{Sent: batch.Sent, Pending: batch.Pending,
-			Events: slices.Clone(batch.Events), Items: slices.Clone(batch.Items), IDs: slices.Clone(batch.IDs)})
+			Events: slices.Clone(batch.Events), Items: items, IDs: slices.Clone(batch.IDs)})
 		return
 	}
 	for _, held := range l.onTheWay {
