@@ -31,8 +31,11 @@ type Chain struct {
 	time    atomic.Int64
 }
 
-// Close closes the database.
-func (c *Chain) Close() error { return errors.Join(c.states.TrieDB().Close(), c.db.Close()) }
+// Close closes the database. All later reads fail.
+func (c *Chain) Close() error {
+	c.store.fail(errors.New("the rollup's store is closed"))
+	return errors.Join(c.states.TrieDB().Close(), c.db.Close())
+}
 
 // Config returns the rules of the EVM.
 func (c *Chain) Config() *params.ChainConfig { return c.headers.Config() }
