@@ -2,6 +2,7 @@ package follower
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"tidewater/client"
 	"tidewater/internal/door/desk"
@@ -48,14 +49,21 @@ func (f *follower) forward(frame *desk.Frame) {
 		case waits:
 		}
 	}
-	f.send(frame.Client, toAll, items[toAll])
-	f.send(frame.Client, toNearest, items[toNearest])
+	f.send(frame, toAll, items[toAll])
+	f.send(frame, toNearest, items[toNearest])
 	frame.Client.Refuse(refusals)
 }
 
 // send takes transactions or one bundle, and gives each outcome to all who await it.
-func (f *follower) send(sender *desk.Client, way route, items []deskapi.Item) {
+func (f *follower) send(frame *desk.Frame, way route, items []deskapi.Item) {
+	if len(items) == 0 {
+		return
+	}
 	var batch client.Batch
+	var open atomic.Int64
+	open.Store(int64(len(items)))
+	sender := frame.Client
+	end, taken := f.copies.outbound.take(f.now(), frame.Source, items)
 	refs := make([]protocol.Ref, len(items))
 	for i, item := range items {
 		if refs[i], batch.Bundle = item.Ref, item.Body.Bundle(); batch.Bundle == nil {
@@ -64,6 +72,9 @@ func (f *follower) send(sender *desk.Client, way route, items []deskapi.Item) {
 	}
 	batch.Done = func(outcomes []client.Outcome) {
 		outcomes = outcomes[:min(len(outcomes), len(refs))] // a bundle's first call stands for all
+		if open.Add(-int64(len(outcomes))) == 0 && taken {
+			end()
+		}
 		for i := range outcomes {
 			for _, other := range f.copies.end(routed{refs[outcomes[i].Index], way}) {
 				f.passBack(other, outcomes[i:i+1])
@@ -76,7 +87,7 @@ func (f *follower) send(sender *desk.Client, way route, items []deskapi.Item) {
 			batch.To = append(batch.To, upstream)
 		}
 	}
-	if f.client.Send(batch) != nil {
+	if !taken || f.client.Send(batch) != nil {
 		outcomes := make([]client.Outcome, len(items))
 		for i, item := range items {
 			outcomes[i] = client.Outcome{Index: i, ID: item.ID, Err: protocol.CodeBusy.Err()}

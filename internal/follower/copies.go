@@ -22,8 +22,10 @@ const (
 	noRoom
 )
 
-// copies knows who awaits each copy that is on its way. The zero value is ready.
+// copies knows who awaits each copy that is on its way, and who pays for it. The zero value is ready.
 type copies struct {
+	outbound outbound
+
 	mu      sync.Mutex
 	senders map[routed][]*desk.Client
 	waiting int
