@@ -99,6 +99,7 @@ type Door struct {
 	calls      sync.RWMutex
 	stopping   <-chan struct{}
 	longBodies *semaphore.Weighted
+	posts      *posts
 }
 
 // New returns a Door, which refuses all until Join.
@@ -115,6 +116,7 @@ func New(config Config) *Door {
 		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, maxOutlets), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
 	}
 	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
+	d.posts = newPosts(config.Memory, secret)
 	for range loops + 1 {
 		d.trays = append(d.trays, &tray{chains: admit.NewChains(max(config.Limits.Sightings/sightingsPerChain, leastChains), secret)})
 	}

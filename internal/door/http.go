@@ -41,7 +41,7 @@ func (d *Door) routes() http.Handler {
 			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
 			w.Header().Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
-		case isRead(r) && !d.meters.call(d.meters.key(addressOf(r)), d.config.Now()):
+		case isRead(r) && !d.meters.call(d.meters.key(addressOf(r)), d.config.Now(), frameCost):
 			answer.Error(w, errManyCalls)
 		case badQuery != nil:
 			answer.Error(w, badQuery)
@@ -67,6 +67,11 @@ func addressOf(r *http.Request) netip.Addr {
 	return address.Addr()
 }
 
+// setAddress sets what deskapi.AddressOf gives.
+func (d *Door) setAddress(r *http.Request) {
+	r.Header.Set(deskapi.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
+}
+
 // awaitDesk holds a new stream back while the door is cut off, so that its client finds another
 // door quicker. It reports whether the door has a desk that speaks.
 func (d *Door) awaitDesk(ctx context.Context) bool {
@@ -88,7 +93,7 @@ func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
 		answer.Error(w, errNoDesk)
 		return
 	}
-	r.Header.Set(deskapi.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
+	d.setAddress(r)
 	r.Header.Set(deskapi.StreamsHeader, strconv.FormatInt(d.open.Load(), 10))
 	r.Header.Set(deskapi.UnchunkedHeader, strconv.FormatBool(!r.ProtoAtLeast(1, 1)))
 	d.config.Calls.ServeHTTP(w, r)

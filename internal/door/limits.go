@@ -91,6 +91,8 @@ const (
 	itemCost   = 2  // of a repeat, an invalid transaction, an ID to watch, or a kilobyte of nonsense
 	siftCost   = 1  // of a transaction that the sieve catches
 	followCost = 200
+	// receiptCost is for each call of a bundle that an address posts again.
+	receiptCost = 80
 	// wastedBytes of refused bulk cost 1. So a stream wastes less in a second than an account may send.
 	wastedBytes = 16
 	// forgeryCost is for each transaction of the batch that was spoilt.
@@ -142,6 +144,13 @@ const (
 	jsonRoom = 1 << 10
 	// maxLongBodies bounds the bundles being read over HTTP that are longer than any transaction, and so keeps them to about 64 MiB.
 	maxLongBodies = 64
+	// Past maxDeserted posts that wait though their callers have stopped sending, the oldest ends with a timeout.
+	maxDeserted = 2048
+	// The receipts of over shortAnswer calls need one of maxLongAnswers places, and take up to 200 kB while they are sent.
+	shortAnswer    = 64
+	maxLongAnswers = 1024
+	// Both limits fall in proportion below postsMemory.
+	postsMemory = 2 << 30
 	// requestTimeout is how long an HTTP request may take to arrive.
 	requestTimeout = 10 * time.Second
 )

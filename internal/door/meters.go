@@ -73,13 +73,13 @@ func (m *meters) owes(s *Stream, now time.Duration) bool {
 }
 
 // call charges an address for an HTTP call, and reports whether it may be made.
-func (m *meters) call(address uint32, now time.Duration) bool {
+func (m *meters) call(address uint32, now time.Duration, cost int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now = m.advance(now); m.addressOwes(address, now) {
 		return false
 	}
-	m.fine(address, now, frameCost)
+	m.fine(address, now, cost)
 	return true
 }
 

@@ -41,6 +41,9 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 		if sub.bundle, err = d.readUnit(r.Body, "bundle", protocol.MaxBundleSize, tooLarge); err != nil {
 			return sub, err
 		}
+		if len(sub.bundle) >= protocol.BundleHeaderSize && !d.affordsPost(r, sub.bundle.Header()) {
+			return sub, errManyCalls
+		}
 		return sub, g.ValidateBundle(sub.bundle)
 	}
 	tooLarge := protocol.Errorf(protocol.CodeTooLarge, "the payload may have at most %d bytes", g.Params.MaxPayload)
@@ -58,15 +61,6 @@ func (sub *submission) frame(network protocol.Hash) ([]byte, protocol.ID) {
 	return (&protocol.Submit{Receipts: sub.wait > 0, Forward: sub.forward, Txs: []protocol.Tx{sub.tx}}).AppendFrame(nil), sub.tx.ID(network)
 }
 
-// answerWith gives a bundle the receipt of each call.
-func (sub *submission) answerWith(proven *protocol.Proven) (any, error) {
-	if sub.bundle == nil {
-		return proven.Receipt(0)
-	}
-	receipts, err := proven.Receipts()
-	return map[string][]protocol.Receipt{"receipts": receipts}, err
-}
-
 // serveSubmission says in the answer what a forwarded transaction gives up. No default could
 // be fair: that takes sending to every operator, which only the caller can do.
 func (d *Door) serveSubmission(w http.ResponseWriter, r *http.Request) {
@@ -74,11 +68,17 @@ func (d *Door) serveSubmission(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Tidewater-Fairness", "none: this node saw the transaction first; for a fair position, send it to every operator at once with forward=false")
 		w.Header().Set("Access-Control-Expose-Headers", "Tidewater-Fairness")
 	}
-	answer.Call(d.postSubmission).ServeHTTP(w, r)
+	body, err := d.postSubmission(w, r)
+	if receipts, bundled := body.(*protocol.BundleReceipts); bundled {
+		d.posts.sendReceipts(w, r, receipts)
+		return
+	}
+	answer.Call(func(*http.Request) (any, error) { return body, err }).ServeHTTP(w, r)
 }
 
 // postSubmission takes the path of a frame, on a stream that lasts for the call.
-func (d *Door) postSubmission(r *http.Request) (any, error) {
+func (d *Door) postSubmission(w http.ResponseWriter, r *http.Request) (any, error) {
+	d.setAddress(r)
 	sub, err := d.readSubmission(r)
 	if err != nil {
 		d.refusals.Count([]protocol.Refusal{{Code: protocol.CodeOf(err)}})
@@ -92,19 +92,10 @@ func (d *Door) postSubmission(r *http.Request) (any, error) {
 	defer s.Closed(nil)
 	frame, id := sub.frame(d.network)
 	s.Read(frame, read)
+	sub.tx, sub.bundle = nil, nil // no limit counts them while the call waits
 
-	confirmed := c.confirmed
-	if sub.wait > 0 {
-		confirmed = nil
-	}
-	// The request's context will not do: it ends when a caller shuts only its sending side.
-	select {
-	case <-confirmed:
-	case <-c.answered:
-	case <-d.stopping:
-		return nil, errStopping
-	case <-time.After(cmp.Or(sub.wait, confirmWait)):
-		return nil, protocol.Errorf(protocol.CodeTimeout, "no receipt yet; it may still come: GET /v1/receipts/%s", id)
+	if err := d.awaitAnswer(w, r, c, id, sub.wait); err != nil {
+		return nil, err
 	}
 	select {
 	case <-c.answered:
@@ -116,7 +107,38 @@ func (d *Door) postSubmission(r *http.Request) (any, error) {
 	if sub.wait == 0 {
 		return answer.WithStatus{Status: http.StatusAccepted, Body: map[string]protocol.ID{"id": id}}, nil
 	}
-	return sub.answerWith(c.receipt)
+	if c.bundle != nil {
+		return c.bundle, nil
+	}
+	return c.receipt.Receipt(0)
+}
+
+// awaitAnswer returns nil once a caller has been answered or confirmed.
+func (d *Door) awaitAnswer(w http.ResponseWriter, r *http.Request, c *caller, id protocol.ID, patience time.Duration) error {
+	confirmed, timeout, silent := c.confirmed, time.After(cmp.Or(patience, confirmWait)), r.Context().Done()
+	if patience > 0 {
+		confirmed = nil
+	}
+	var ousted <-chan struct{}
+	leave := func() {}
+	defer func() { leave() }()
+	for {
+		select {
+		case <-confirmed:
+			return nil
+		case <-c.answered:
+			return nil
+		case <-d.stopping:
+			return errStopping
+		case <-silent: // the caller has gone, or has shut only its sending side
+			silent = nil
+			ousted, leave = d.posts.deserted.Linger(w, r)
+			continue
+		case <-ousted:
+		case <-timeout:
+		}
+		return protocol.Errorf(protocol.CodeTimeout, "no receipt yet; it may still come: GET /v1/receipts/%s", id)
+	}
 }
 
 // caller is the Conn of an HTTP submission. It keeps the first answer.
@@ -125,6 +147,7 @@ type caller struct {
 	once                sync.Once
 	decoder             protocol.StreamDecoder
 	receipt             *protocol.Proven
+	bundle              *protocol.BundleReceipts
 	failure             *protocol.Error
 }
 
@@ -133,30 +156,28 @@ func (c *caller) Send(frames ...[]byte) int {
 		decoded, _ := c.decoder.Decode(frame) // the node has just encoded it
 		switch decoded := decoded.(type) {
 		case *protocol.Receipts:
-			c.answer(&decoded.Proven, nil)
+			c.answer(func() { c.receipt = &decoded.Proven })
 		case *protocol.BundleReceipts:
-			if proven, err := decoded.VerifyProof(); err != nil {
-				c.answer(nil, answer.Coded(err))
-			} else {
-				c.answer(proven, nil)
-			}
+			c.answer(func() { c.bundle = decoded })
 		case *protocol.Refusals:
-			c.answer(nil, decoded.Items[0].Code.Err())
+			c.fail(decoded.Items[0].Code.Err())
 		case *protocol.Error:
-			c.answer(nil, decoded)
+			c.fail(decoded)
 		}
 	}
 	return 0
 }
 
-func (c *caller) answer(receipt *protocol.Proven, failure *protocol.Error) {
+func (c *caller) fail(failure *protocol.Error) { c.answer(func() { c.failure = failure }) }
+
+func (c *caller) answer(keep func()) {
 	c.once.Do(func() {
-		c.receipt, c.failure = receipt, failure
+		keep()
 		close(c.answered)
 	})
 }
 
-func (c *caller) Close(socket.Code, string) { c.answer(nil, errNoDesk) }
+func (c *caller) Close(socket.Code, string) { c.fail(errNoDesk) }
 func (c *caller) Backlog() int              { return 0 }
 func (c *caller) Behind() time.Duration     { return 0 }
 func (c *caller) Pause()                    {}

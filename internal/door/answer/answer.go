@@ -5,6 +5,7 @@ package answer
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -50,13 +51,28 @@ func JSON(w http.ResponseWriter, status int, body any) {
 		Error(w, err)
 		return
 	}
+	beginJSON(w, status, int64(len(text))+1)
+	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
+}
+
+// LongJSON sends what write makes, without holding it all. It calls write twice, since the length comes first.
+func LongJSON(w http.ResponseWriter, write func(io.Writer) error) {
+	trial := counter{pause: func() error { return nil }}
+	if err := write(&trial); err != nil {
+		Error(w, err)
+		return
+	}
+	beginJSON(w, http.StatusOK, trial.bytes)
+	_ = write(w) // it fails only if the client has gone
+}
+
+func beginJSON(w http.ResponseWriter, status int, length int64) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(Timeout))
 	w.Header().Set("Content-Type", "application/json")
 	// A cache may keep a 404 or a 410 unless told not to, and what is missing now may be there in a moment.
 	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
+	w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 	w.WriteHeader(status)
-	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
 }
 
 // ErrorBody is the JSON of a failure.

@@ -57,6 +57,15 @@ func (p *Places) Guard(handler http.Handler) http.Handler {
 	})
 }
 
+// Linger gives a place to a call whose caller may have gone, and so counts as slow. ousted is closed once it has no place.
+func (p *Places) Linger(w http.ResponseWriter, r *http.Request) (ousted <-chan struct{}, leave func()) {
+	own := &place{ResponseWriter: w, places: p, address: deskapi.AddressOf(r), waited: Timeout}
+	if own.ctx, own.oust = context.WithCancel(context.WithoutCancel(r.Context())); !p.enter(own) {
+		own.oust()
+	}
+	return own.ctx.Done(), func() { p.leave(own) }
+}
+
 func (p *Places) enter(newcomer *place) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -1,0 +1,99 @@
+package door_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
+)
+
+func takingBundles(t *testing.T) *sequencer {
+	network := doortest.Start(t, nil)
+	network.SetState(desk.State{Bundles: true})
+	network.Desks[0].SetDoors(nil) // which tells the door
+	network.KeepSealing()
+	return network
+}
+
+func longPost(network *sequencer, nonce uint64) string {
+	bundle := network.SignBundle(nonce, protocol.MaxBundleCalls, network.State().Clock+20*protocol.Second, protocol.ID{})
+	return fmt.Sprintf(`{"bundle": "%x"}`, []byte(bundle))
+}
+
+func TestPostsThatHaveHungUpAreBounded(t *testing.T) {
+	const places = 64
+	network := doortest.Start(t, func(c *door.Config, _ *desk.Config) { c.Memory = places << 20 })
+	body, statuses := bodyOf(network.Sign(1, 8)), make(chan string, 2*places)
+	for range cap(statuses) {
+		answer := postAndShut(t, network, body, 0)
+		go func() {
+			status, _ := answer.ReadString('\n')
+			statuses <- status
+		}()
+	}
+	for _, want := range []string{" 504 ", " 200 "} {
+		for range places {
+			if status := <-statuses; !strings.Contains(status, want) {
+				t.Fatalf("a caller got %q, not%s", status, want)
+			}
+		}
+		doortest.Eventually(t, "it is admitted", func() bool { return want == " 200 " || len(network.Pending()) > 0 })
+		network.Seal()
+	}
+}
+
+func TestAnAddressPaysForTheBundlesThatItPostsAgain(t *testing.T) {
+	network := takingBundles(t)
+	url, body := network.URL()+"/v1/bundles?timeout_ms=1", longPost(network, 1)
+	doortest.Eventually(t, "a repeat is refused", func() bool {
+		var answer struct{ Error struct{ Code protocol.Code } }
+		do(t, http.MethodPost, url, body[:len(body)-4]+`"}`, &answer) // cut short, so that no machine is too slow to overspend
+		return answer.Error.Code == protocol.CodeLimit
+	})
+	if status, _ := do(t, http.MethodPost, network.URL()+"/v1/bundles", longPost(network, 2), nil); status != http.StatusOK {
+		t.Errorf("a new bundle from that address got status %d", status)
+	}
+	get(t, network.URL()+"/v1/status", new(any))
+}
+
+func TestASlowReaderOfReceiptsKeepsLittleMemory(t *testing.T) {
+	const readers = 16
+	network := takingBundles(t)
+	body := longPost(network, 1)
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	begin := func() bool {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(network.URL(), "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		_ = conn.(*net.TCPConn).SetReadBuffer(4 << 10)
+		fmt.Fprintf(conn, "POST /v1/bundles HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		status, _ := bufio.NewReader(conn).ReadString('\n')
+		time.Sleep(50 * time.Millisecond) // repeats have a rate
+		return strings.Contains(status, " 200 ")
+	}
+	doortest.Eventually(t, "the bundle is ordered", begin)
+	before := live()
+	for range readers {
+		doortest.Eventually(t, "an answer begins", begin)
+	}
+	if each := (live() - before) / readers; each > 512<<10 {
+		t.Errorf("each reader keeps %d bytes", each)
+	}
+}
