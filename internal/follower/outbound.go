@@ -23,11 +23,15 @@ const (
 	rememberedRefs = 1 << 16
 )
 
-// repeatRate counts calls and KiB, with repeatFrameCost for each frame. It is under half of what an
+// repeatRate counts calls. It is under half of what an
 // upstream door allows a connection, since all of a follower's clients would wait while that was in debt.
 var repeatRate = budget.Rate{PerSecond: 50_000, Burst: 200_000}
 
-const repeatFrameCost = 10
+// As at a door, a frame costs as much as repeatFrameCost calls, and repeatBulkBytes of bulk as much as one.
+const (
+	repeatFrameCost = 10
+	repeatBulkBytes = 32
+)
 
 // outbound shares the way upstream among senders. A bundle can wait there for all its lifetime. The zero value is ready.
 type outbound struct {
@@ -50,7 +54,7 @@ func (o *outbound) take(now time.Duration, source *desk.Source, items []deskapi.
 	bytes, repeated := outboundOverhead, 0
 	for _, item := range items {
 		if bytes += max(len(item.Body), item.Body.Calls()*outboundCallBytes); o.sent.Contains(item.Ref) {
-			repeated += item.Body.Calls() + len(item.Body)>>10
+			repeated += item.Body.Calls() + deskapi.Bulk(item.Body.Calls(), len(item.Body))/repeatBulkBytes
 		}
 	}
 	if !o.hasRoom(source, bytes) || repeated > 0 && !o.repeats.Take(repeatRate, now, repeatFrameCost+repeated) {

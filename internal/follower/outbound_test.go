@@ -58,3 +58,15 @@ func TestRepeatsGoUpstreamOnlyAtTheirRate(t *testing.T) {
 		t.Errorf("%d repeats passed at once, or a new bundle or a later repeat did not", passed)
 	}
 }
+
+func TestRepeatsOfLargePayloadsAreChargedForTheirBytes(t *testing.T) {
+	o, bytes := new(outbound), 0
+	items := []deskapi.Item{{Body: protocol.Unit(doortest.Start(t, nil).Sign(1, 4000))}}
+	for end, taken := o.take(0, new(desk.Source), items); taken; end, taken = o.take(0, new(desk.Source), items) {
+		end()
+		bytes += len(items[0].Body)
+	}
+	if bytes == 0 || bytes > 8<<20 { // half of what puts a connection in debt
+		t.Errorf("%d bytes of repeats passed at once", bytes)
+	}
+}
