@@ -1,0 +1,49 @@
+# What a cut owes
+
+## The problem
+
+A cut owed each lane what 2f+1 of its tips at or above the watermark acknowledged. A lying leader picks those n-f tips, and only 2f+1 need be honest. So one honest tip with stale acks [let it hide f lanes](bug-liar-beside-a-laggard.md).
+
+## Options
+
+Only the last was built here.
+
+| Option | Verdict |
+|---|---|
+| A lane that cannot list does not advance its frontier | A model reviewer's trial stopped the attack beside a joiner. It needs a test for each way of being behind, and a threshold for slow links. With f dead, a join stops all ordering. |
+| Voters blame a leader whose cuts trail what they hold | Another timer, and the cancel is lost before it fires. |
+| A cut owes what any one tip acknowledges | It would cover 2f laggards. But a liar's tip that is owed itself, and acknowledges what does not exist, would stop every cut. |
+| **A cut owes what f+1 tips acknowledge** | Kept. It covers f liars and f laggards, and never asks why they lag. |
+
+It needs no edition. Only the vote applies it: the ledger, a join and the audit take any certified cut. An earlier release votes for every cut of this one. Its own cuts can be refused when it lacks a segment that f+1 to 2f tips acknowledge, and it then loses its seat.
+
+With f+1, f liars and one slow operator could make an honest leader wait for a lane that only they hold. So a leader that lacks a lane restrains only the tips beyond f. The watermark then waits only for what f+1 honest operators hold, as before.
+
+By reading, f liars and one operator that has not yet put a lane Out can now force cuts to take that lane. That was not played.
+
+## Cost
+
+`go test ./lab/sim -run Study -study -v` simulates 21 operators on the world map under a light load, with no packet loss. These are p50 and p99 of one seed. Heavy load and lossy links were not measured.
+
+| Case | 2f+1 | f+1 |
+|---|---|---|
+| die | 450ms, 940ms | 450ms, 940ms |
+| disk of a voter | 335ms, 360ms | 335ms, 360ms |
+| disk of the leader | 335ms, 360ms | 335ms, 360ms |
+| equivocate | 345ms, 375ms | 345ms, 375ms |
+| equivocate leading | 365ms, 700ms | 365ms, 700ms |
+| healthy | 330ms, 355ms | 330ms, 355ms |
+| slow leader | 335ms, 355ms | 335ms, 355ms |
+| swap 15 s | 470ms, 1.825s | 470ms, 1.825s |
+| swap 3 s | 470ms, 1.82s | 470ms, 1.82s |
+| swap 5.5 s | 470ms, 1.835s | 470ms, 1.835s |
+| tease | 345ms, 505ms | 345ms, 505ms |
+
+## Left for edition 7
+
+With more than f honest operators behind, two holes remain. `TestLiarsBesideMoreThanFLaggardsHideNoLaneAndBeatNoCancel` shows the first. Neither design is built.
+
+1. At most f tips are both honest and current, so a lane can be hidden again. Let a tip count towards the settled time only as far as it has heard: the (n-f)-th highest frontier that it acknowledges, and at most its own. Liars can be among those that it heard, so this needs the second rule too. Receipts would go on, and only takers would wait, by about a network delay when all is well.
+2. A cancel that only f+1 to 2f lanes list has no key, so the settled time passes it even with nothing hidden. Hold the settled time under the (f+1)-th lowest stamp of every pending unit. That stamp is no earlier than an honest one. A unit whose body is lost must first stop counting, or it would hold takers for good.
+
+Both hold the settled time back, so the stages that follow an outage must be able to span blocks.
