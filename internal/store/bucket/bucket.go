@@ -81,6 +81,7 @@ type Bucket struct {
 	mu            sync.Mutex
 	listed        cover // It has all that is confirmed, or about to be, so Upload never writes over such a volume.
 	doubted       cover // What the place has lost or spoilt, and has not been found to have since.
+	unread        cover // What unreadable volumes have, and no other has been found to have since.
 	confirmations []*confirmation
 	confirmed     cover // What those have.
 	forgone       cover
@@ -117,7 +118,7 @@ func (b *Bucket) Attach(ctx context.Context, feed *archive.Archive, reports *cat
 	}
 	var err error
 	if b.secret, err = loadSecret(b.FS, b.Dir); err != nil {
-		b.Logger.Warn("the bucket's seal cannot be saved, so the next start will upload some volumes again", "error", err)
+		b.Logger.Warn("the bucket's seal cannot be read or saved, so some volumes will be uploaded twice", "error", err)
 	}
 	b.feed, b.reports = feed, reports
 	_ = b.loadEntrusted() // Each save tries again, and says why it cannot.

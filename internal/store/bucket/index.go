@@ -26,7 +26,7 @@ const (
 	cachedPages = 256
 	// pageLife is how long another node's uploads may go unseen.
 	pageLife = time.Minute
-	// maxSpoilt bounds the names that are remembered as false. The scrub finds any other again.
+	// maxSpoilt bounds the names that are remembered as false, and as unreadable. The scrub finds any other again.
 	maxSpoilt = 4096
 )
 
@@ -49,7 +49,8 @@ type index struct {
 	place  Place
 	prefix string
 	pages  *lru.Cache[string, page]
-	spoilt *lru.Cache[string, struct{}]
+	// Spoilt volumes gave wrong bytes. Unreadable ones gave none, while others did.
+	spoilt, unreadable *lru.Cache[string, struct{}]
 	// changes counts uploads, so that a listing which one overtook is not kept.
 	changes atomic.Uint64
 }
@@ -65,7 +66,8 @@ type page struct {
 func newIndex(place Place, network protocol.Hash) *index {
 	pages, _ := lru.New[string, page](cachedPages) // The sizes are positive.
 	spoilt, _ := lru.New[string, struct{}](maxSpoilt)
-	return &index{place: place, prefix: network.String() + "/", pages: pages, spoilt: spoilt}
+	unreadable, _ := lru.New[string, struct{}](maxSpoilt)
+	return &index{place: place, prefix: network.String() + "/", pages: pages, spoilt: spoilt, unreadable: unreadable}
 }
 
 func (x *index) nameOf(v volume) string {
@@ -80,6 +82,20 @@ func (x *index) isSpoilt(v volume) bool { return x.spoilt.Len() > 0 && x.spoilt.
 // sound leaves out the volumes that have proved false.
 func (x *index) sound(volumes []volume) []volume {
 	return slices.DeleteFunc(slices.Clone(volumes), x.isSpoilt)
+}
+
+func (x *index) isUnusable(v volume) bool {
+	return x.isSpoilt(v) || x.unreadable.Len() > 0 && x.unreadable.Contains(x.nameOf(v))
+}
+
+// usable leaves out the unreadable volumes too.
+func (x *index) usable(volumes []volume) []volume {
+	return slices.DeleteFunc(slices.Clone(volumes), x.isUnusable)
+}
+
+func (x *index) acquit(v volume) {
+	x.spoilt.Remove(x.nameOf(v))
+	x.unreadable.Remove(x.nameOf(v))
 }
 
 // lists asks the place itself whether it has a volume, at its size.
@@ -207,24 +223,24 @@ func (by axis) claimed(volumes []volume) catchup.Ranges {
 	return catchup.Union(ranges)
 }
 
-// holding returns volumes that claim to have a position or a block, with any that have proved false last.
-// It looks on until it has a sound one, since many names of other volumes may come first.
+// holding returns volumes that claim to have a position or a block, with any unusable ones last.
+// It looks on until it has a usable one, since many names of other volumes may come first.
 func (x *index) holding(ctx context.Context, by axis, n uint64) ([]volume, error) {
 	_, p, err := x.seek(ctx, func(v volume) bool { return by.end(v) > n })
 	if err != nil {
 		return nil, err
 	}
-	var sound, spoilt []volume
+	var usable, others []volume
 	err = x.readOn(ctx, p, func(volumes []volume) bool {
 		near := true
 		for _, v := range volumes {
-			if near = by.end(v) <= n+by.reach; has(by.of(v), n) && x.isSpoilt(v) {
-				spoilt = append(spoilt, v)
+			if near = by.end(v) <= n+by.reach; has(by.of(v), n) && x.isUnusable(v) {
+				others = append(others, v)
 			} else if has(by.of(v), n) {
-				sound = append(sound, v)
+				usable = append(usable, v)
 			}
 		}
-		return near && len(sound) == 0
+		return near && len(usable) == 0
 	})
-	return append(sound, spoilt...), err
+	return append(usable, others...), err
 }

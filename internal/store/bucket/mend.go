@@ -24,7 +24,7 @@ type Upstream interface {
 }
 
 // gaps returns what neither the place nor the disk is known to have, and the node is not fetching for its disk.
-// The place ought to have owed. Wanted adds the older gaps, which earlier disks left.
+// The place ought to have owed. Wanted adds the older gaps, which earlier disks left, and what needs a spare copy.
 func (b *Bucket) gaps() (owed, wanted cover) {
 	if !b.surveyed() {
 		return cover{}, cover{}
@@ -40,7 +40,7 @@ func (b *Bucket) gaps() (owed, wanted cover) {
 		if first := b.firstBlock.Load(); by.name == byBlock.name && first > 0 {
 			whole.From = min(whole.From, first)
 		}
-		*by.in(&owed), *by.in(&wanted) = all.Without(there), all.With(whole).Without(there)
+		*by.in(&owed), *by.in(&wanted) = all.Without(there), all.With(whole).Without(there.Without(*by.in(&b.unread)))
 	}
 	return owed.without(holes).without(held), wanted.without(holes).without(held)
 }
@@ -57,7 +57,7 @@ func (b *Bucket) Mend(ctx context.Context, upstream Upstream) (more bool, err er
 		}
 		gap := gaps[0]
 		listed, err := b.index.holding(ctx, by, gap.From)
-		if listed = b.index.sound(listed); err == nil && len(listed) == 0 {
+		if listed = b.index.usable(listed); err == nil && len(listed) == 0 {
 			listed, err = b.mendGap(ctx, upstream, by, &gap)
 		}
 		if refused, ok := errors.AsType[refusal](err); ok && ctx.Err() == nil {
@@ -86,7 +86,7 @@ func (b *Bucket) mendGap(ctx context.Context, upstream Upstream, by axis, gap *a
 	if err != nil {
 		return nil, err
 	}
-	if rest := (catchup.Ranges{*gap}).Without(by.claimed(b.index.sound(p.volumes))); len(rest) > 0 {
+	if rest := (catchup.Ranges{*gap}).Without(by.claimed(b.index.usable(p.volumes))); len(rest) > 0 {
 		gap.To = rest[0].To
 	}
 	parcel, fetch := &catchup.Parcel{Genesis: b.Genesis, Room: min(int(b.volumeBytes()), catchup.MaxParcelBytes)}, fetchPositions

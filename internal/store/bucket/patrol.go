@@ -2,21 +2,8 @@ package bucket
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"tidewater/internal/store/catchup"
-	"tidewater/internal/store/history"
-	"tidewater/internal/store/scrub"
-	"tidewater/internal/wait"
-	"tidewater/protocol"
-)
-
-const (
-	// unreadableTries is after how many failures in a row a volume that is still listed counts as lost.
-	unreadableTries = 3
-	// scrubSaveInterval bounds the progress that a restart loses.
-	scrubSaveInterval = time.Minute
 )
 
 // patrol is one pass over the names.
@@ -64,68 +51,4 @@ func (b *Bucket) recall(volumes []volume) {
 	for _, by := range axes {
 		b.entrust(by, by.claimed(volumes).Within(catchup.Ranges{{To: b.entrusted[by.name+dueSuffix].Hull().To}})...)
 	}
-}
-
-// scrubbing is one pass over the bytes.
-type scrubbing struct {
-	after    string // The last name that is done with, or empty after a start.
-	failures int
-	savedAt  time.Time
-}
-
-// Scrub reads the next volume whole, so that rot is found while another copy is left. It returns
-// the volume's size, and starts again after the last. Only one goroutine may call it.
-func (b *Bucket) Scrub(ctx context.Context) (bytes int64, err error) {
-	pass := &b.scrubbing
-	if pass.after == "" {
-		pass.after = b.index.nameAt(b.given()[scrubbedList].Hull().To)
-	}
-	p, err := b.index.list(ctx, pass.after)
-	if err != nil {
-		return 0, err
-	} else if len(p.volumes) == 0 {
-		if pass.after = p.end; p.last {
-			pass.after = b.index.prefix
-		}
-		return 0, nil
-	}
-	v := p.volumes[0]
-	switch err = b.verify(ctx, v); {
-	case ctx.Err() != nil:
-		return 0, ctx.Err()
-	case err == nil:
-		b.index.spoilt.Remove(b.index.nameOf(v))
-	case !b.index.isSpoilt(v):
-		if pass.failures++; pass.failures < unreadableTries {
-			return 0, err
-		}
-		b.foundFalse(v, err)
-	}
-	if pass.after, pass.failures = b.index.nameOf(v), 0; time.Since(pass.savedAt) >= scrubSaveInterval {
-		pass.savedAt = time.Now()
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.record(scrubbedList, catchup.Ranges{{To: v.height}})
-	}
-	return v.bytes, nil
-}
-
-// scrubInTime is Scrub at the pace of the disk's.
-func (b *Bucket) scrubInTime(ctx context.Context) (more bool, err error) {
-	began := time.Now()
-	bytes, err := b.Scrub(ctx)
-	wait.Sleep(ctx, time.Duration(float64(bytes)/float64(scrub.RateFor(b.stored.Load()))*float64(time.Second))-time.Since(began))
-	return bytes >= largeChunk, err
-}
-
-// verify checks this node's volume by its seal, and another's by its certificates.
-func (b *Bucket) verify(ctx context.Context, v volume) error {
-	if v.writer == b.secret.writer() {
-		return b.readBack(ctx, v)
-	}
-	b.chunks.forget(b.index.nameOf(v))
-	return b.try(ctx, []volume{v}, largeChunk, func(v volume, opened *catchup.Volume) error {
-		_, err := walkBlocks(opened, v.blocks, func(history.Block) error { return nil })
-		return errors.Join(err, readPages(v, opened, v.positions, func(*protocol.Proven) error { return nil }))
-	})
 }

@@ -44,11 +44,23 @@ func (b *Bucket) try(ctx context.Context, volumes []volume, chunk int64, read fu
 		case from.failure != nil:
 			outcome = b.unreadable(ctx, from.failure)
 		case protocol.CodeOf(err) != protocol.CodePruned:
-			b.foundFalse(v, err)
-			outcome = errUnreadable
+			outcome = b.blame(ctx, v, err)
 		}
 	}
 	return outcome
+}
+
+// blame finds a volume false, unless its writer has replaced it since it was listed.
+func (b *Bucket) blame(ctx context.Context, v volume, fault error) error {
+	if listed, err := b.index.lists(ctx, v); err != nil {
+		return b.unreadable(ctx, err)
+	} else if listed {
+		b.foundFalse(v, fault)
+	} else {
+		b.index.changed(v)
+		b.chunks.forget(b.index.nameOf(v))
+	}
+	return errUnreadable
 }
 
 func (b *Bucket) unreadable(ctx context.Context, err error) error {
@@ -113,4 +125,10 @@ func walkBlocks(opened *catchup.Volume, blocks archive.Range, visit func(history
 		err = errShort
 	}
 	return blocks.From, err
+}
+
+// checkBlocks fails unless a volume has the blocks that its name claims.
+func checkBlocks(v volume, opened *catchup.Volume) error {
+	_, err := walkBlocks(opened, v.blocks, func(history.Block) error { return nil })
+	return err
 }

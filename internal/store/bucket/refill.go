@@ -44,9 +44,11 @@ func (b *Bucket) Refill(ctx context.Context, crowded func() bool) error {
 		rest()
 		err := b.reports.Fill(opened)
 		if last := min(hole.To, v.blocks.To) - 1; err == nil && slices.ContainsFunc(b.reports.Missing(), func(r archive.Range) bool { return has(r, last) }) {
-			return errShort
+			err = errShort
+		} else if err == nil {
+			return nil
 		}
-		return err
+		return cmp.Or(checkBlocks(v, opened), refuse(err)) // The node's own disk may have failed.
 	}))
 }
 

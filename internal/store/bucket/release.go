@@ -95,9 +95,9 @@ func (b *Bucket) doubt(doubted cover) {
 	}
 }
 
-// found is told of a volume that is listed, and not known to be false.
+// found is told of a volume that is listed, and not known to be unusable.
 func (b *Bucket) found(v volume) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.listed, b.doubted = b.listed.with(v), b.doubted.without(cover{}.with(v))
+	b.listed, b.doubted, b.unread = b.listed.with(v), b.doubted.without(cover{}.with(v)), b.unread.without(cover{}.with(v))
 }

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"hash"
 	"io"
+	"io/fs"
 	"path/filepath"
 
 	"tidewater/internal/store/disk"
@@ -21,11 +23,13 @@ const (
 
 type secret []byte
 
-// loadSecret makes a new secret if the folder has none. With an error, that one could not be saved.
+// loadSecret makes a new secret if the folder has none. With an error, it is one for this run alone.
 func loadSecret(fsys disk.FS, dir string) (secret, error) {
 	path, made := filepath.Join(dir, secretFile), []byte(rand.Text())
 	if stored, err := disk.ReadFile(fsys, path, 1024); err == nil && len(stored) >= len(made) {
 		return stored, nil
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrTooLong) {
+		return made, err
 	}
 	return made, disk.Replace(fsys, path, func(w io.Writer) error { _, err := w.Write(made); return err })
 }

@@ -56,3 +56,13 @@ func (b *Bucket) foundFalse(v volume, err error) {
 	}
 	b.doubt(cover{}.with(v))
 }
+
+// foundUnreadable has Upload or Mend make a spare copy of a volume. It does not count as lost.
+func (b *Bucket) foundUnreadable(v volume, err error) {
+	if known, _ := b.index.unreadable.ContainsOrAdd(b.index.nameOf(v), struct{}{}); !known {
+		b.Logger.Warn("the bucket gives other volumes but not this one, so this node will make a spare copy if it can; keep the volume", "error", err)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.listed, b.unread = b.listed.without(cover{}.with(v)), b.unread.with(v)
+}

@@ -50,7 +50,7 @@ func (b *Bucket) startingWith(ctx context.Context, positions, blocks run) (found
 		more, err = b.index.holding(ctx, byBlock, blocks.From)
 		found = append(found, more...)
 	}
-	found = b.index.sound(found)
+	found = b.index.usable(found)
 	for _, v := range found {
 		b.found(v)
 	}
@@ -91,7 +91,7 @@ func (b *Bucket) put(ctx context.Context, v volume, write func(io.Writer) error)
 	if err != nil {
 		return v, fmt.Errorf("upload %s: %w", name, err)
 	}
-	b.index.spoilt.Remove(name)
+	b.index.acquit(v)
 	b.found(v)
 	b.Logger.Debug("uploaded a volume", "name", name, "bytes", v.bytes)
 	return v, nil
