@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"math"
 	"math/big"
@@ -50,6 +51,10 @@ type transactionAPI struct{ g *Gateway }
 
 // SendRawTransaction waits for the outcome, since its answer is the one place where every wallet shows an error.
 func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (common.Hash, error) {
+	return inBatch(ctx, raw, a.sendAndWait)
+}
+
+func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Hash, error) {
 	soonest := time.Now().Add(shortestSend)
 	ctx, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
@@ -63,6 +68,9 @@ func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Byte
 		case <-s.done:
 			err = s.err
 		case <-ctx.Done(): // still pending
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // a caller that has hung up gets no hash
+				err = s.adopt()
+			}
 		}
 	}
 	if err != nil { // another copy may have been executed
@@ -98,17 +106,11 @@ func (a transactionAPI) GetTransactionByHash(hash common.Hash) (object, error) {
 	return describe(a.g.chain, tx, header, index)
 }
 
-// GetTransactionReceipt fails for a transaction that this gateway took and could not get executed, so that no wallet waits for ever.
+// GetTransactionReceipt gives null for a transaction that failed, as Ethereum does. An error would end a program that uses ethers.
 func (a transactionAPI) GetTransactionReceipt(hash common.Hash) (object, error) {
-	header, pending, err := a.g.locate(hash)
-	if err != nil {
+	header, _, err := a.g.locate(hash)
+	if header == nil || err != nil {
 		return nil, err
-	}
-	if header == nil {
-		if why, ok := a.g.failures.Peek(hash); ok && why.ours && pending == nil {
-			return nil, why
-		}
-		return nil, nil
 	}
 	tx, index, err := a.g.chain.Transaction(header, hash)
 	if err != nil {

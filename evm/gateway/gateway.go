@@ -63,11 +63,13 @@ type Gateway struct {
 type user struct {
 	open, openBytes uint64 // under the gateway's lock
 
-	mu      sync.Mutex
-	key     *protocol.PrivateKey
-	stream  Stream
-	sent    map[uint64]*submission        // by nonce, until the outcome
-	waiting map[*submission]chan struct{} // for lower nonces; each is closed when its turn may have come
+	mu        sync.Mutex
+	key       *protocol.PrivateKey
+	stream    Stream
+	sent      map[uint64]*submission        // by nonce, until the outcome
+	waiting   map[*submission]chan struct{} // for lower nonces; each is closed when its turn may have come
+	lost      map[uint64]*failure           // the nonces of sent that must be sent again, and why
+	resending bool                          // keepResending is running
 }
 
 // submission is a transaction that has no outcome yet.
@@ -77,6 +79,8 @@ type submission struct {
 	user *user
 	done chan struct{}
 	err  error // set before done closes
+
+	resendUntil time.Time // under the user's lock
 }
 
 // failure is why a transaction was not executed.
@@ -158,7 +162,7 @@ func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submissi
 	}
 	u := g.users[from]
 	if u == nil {
-		u = &user{sent: map[uint64]*submission{}, waiting: map[*submission]chan struct{}{}}
+		u = &user{sent: map[uint64]*submission{}, waiting: map[*submission]chan struct{}{}, lost: map[uint64]*failure{}}
 		g.users[from] = u
 	}
 	if u.open >= maxOpenOfUser || u.openBytes+size > maxOpenBytesOfUser {
@@ -176,6 +180,9 @@ func (g *Gateway) sendInTurn(s *submission) error {
 	u, nonce := s.user, s.tx.Nonce()
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if err := g.resend(u, s.from); err != nil {
+		return err
+	}
 	for {
 		next, err := g.nextNonce(s.from, u.sent)
 		switch {
@@ -225,12 +232,13 @@ func (g *Gateway) send(s *submission) error {
 	}
 	if _, err := u.stream.Send(func(outcomes []client.Outcome) {
 		if err := outcomes[0].Err; err != nil { // they share a bundle, and so its fate
-			go g.end(s, unordered(err))
+			go g.lose(s, unordered(err))
 		}
 	}, calls...); err != nil {
 		return err
 	}
 	u.sent[s.tx.Nonce()] = s
+	delete(u.lost, s.tx.Nonce())
 	u.wake(s.tx.Nonce())
 	return nil
 }
@@ -288,9 +296,13 @@ func (g *Gateway) pendingNonce(from common.Address) (uint64, error) {
 
 // end gives a submission its outcome, unless it has one, and frees its nonce.
 func (g *Gateway) end(s *submission, why *failure) {
+	s.user.mu.Lock()
+	defer s.user.mu.Unlock()
+	g.endLocked(s, why)
+}
+
+func (g *Gateway) endLocked(s *submission, why *failure) {
 	u, hash := s.user, s.tx.Hash()
-	u.mu.Lock()
-	defer u.mu.Unlock()
 	if s.ended() {
 		return
 	}
@@ -301,6 +313,7 @@ func (g *Gateway) end(s *submission, why *failure) {
 	}
 	if u.sent[s.tx.Nonce()] == s {
 		delete(u.sent, s.tx.Nonce())
+		delete(u.lost, s.tx.Nonce())
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -348,9 +361,13 @@ func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
 		if outcome.Skipped != nil {
 			why = &failure{Status: "skipped", Reason: outcome.Skipped.Error(), Position: new(outcome.Position)}
 		}
-		if s := g.find(outcome.Hash); s != nil && (why == nil || s.carriedBy(outcome.Account)) {
+		s := g.find(outcome.Hash)
+		switch decides := s != nil && (why == nil || s.carriedBy(outcome.Account)); {
+		case decides && errors.Is(outcome.Skipped, core.ErrNonceTooHigh): // a lower nonce was lost
+			g.lose(s, why)
+		case decides:
 			g.end(s, why)
-		} else if why != nil {
+		case why != nil:
 			if known, ok := g.failures.Peek(outcome.Hash); !ok || !known.ours {
 				g.failures.Add(outcome.Hash, why)
 			}

@@ -128,8 +128,10 @@ func TestANeverReachesItsUserAndTouchesNoOther(t *testing.T) {
 	}
 	lost.done([]client.Outcome{{Err: fmt.Errorf("lost: %w", client.ErrNever)}})
 	r.wantError(<-answer, "never: lost")
-	_, err := transactionAPI{r.Gateway}.GetTransactionReceipt(lost.tx.Hash())
-	r.wantError(err, "never: lost")
+	r.wantError(must(statusAPI{r.Gateway}.GetTransactionStatus(lost.tx.Hash())).(*failure), "never: lost")
+	if got := r.ask(fmt.Sprintf("eth_getTransactionReceipt %q", lost.tx.Hash())); got != "null" {
+		t.Fatalf("its receipt is %s", got)
+	}
 	r.wantNonce(alice, 0)
 	r.wantNonce(bob, 1)
 

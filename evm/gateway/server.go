@@ -26,7 +26,7 @@ func (g *Gateway) Handler() (http.Handler, error) {
 		server.RegisterName("eth", transactionAPI{g}), server.RegisterName("eth", stateAPI{g}), server.RegisterName("eth", blockAPI{g.view}),
 		server.RegisterName("eth", newLogAPI(g.view)), server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}),
 		server.RegisterName("web3", web3API{}))
-	plain, sockets := cors.AllowAll().Handler(server), server.WebsocketHandler([]string{"*"})
+	plain, sockets := cors.AllowAll().Handler(withBatch(server)), server.WebsocketHandler([]string{"*"})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 			sockets.ServeHTTP(w, r)

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// A wallet that has been given a hash only polls for the receipt, and can be told of no failure. So
+// the gateway sends such a transaction again whenever its copy is lost, as Ethereum's pools do.
+const resendEvery, resendFor = time.Second, 10 * time.Minute
+
+// adopt makes the gateway resend s from now on. If s has just ended, it returns the outcome.
+func (s *submission) adopt() error {
+	s.user.mu.Lock()
+	defer s.user.mu.Unlock()
+	s.resendUntil = time.Now().Add(resendFor)
+	return s.err
+}
+
+// lose is told that a copy of s came to nothing, although another may succeed.
+func (g *Gateway) lose(s *submission, why *failure) {
+	u := s.user
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if s.ended() || time.Now().After(s.resendUntil) {
+		g.endLocked(s, why)
+		return
+	}
+	if u.lost[s.tx.Nonce()] = why; !u.resending {
+		u.resending = true
+		go g.keepResending(u, s.from)
+	}
+}
+
+func (g *Gateway) keepResending(u *user, from common.Address) {
+	for again := true; again; {
+		time.Sleep(resendEvery)
+		u.mu.Lock()
+		_ = g.resend(u, from) // what is not sent stays lost
+		again = len(u.lost) > 0
+		u.resending = again
+		u.mu.Unlock()
+	}
+}
+
+// resend sends a user's lost transactions in the order of their nonces, up to any
+// gap, and ends those whose time is up. The caller holds the user's lock.
+func (g *Gateway) resend(u *user, from common.Address) error {
+	for nonce, why := range u.lost {
+		if s := u.sent[nonce]; time.Now().After(s.resendUntil) {
+			g.endLocked(s, why)
+		}
+	}
+	if len(u.lost) == 0 {
+		return nil
+	}
+	gap, err := g.nextNonce(from, u.sent)
+	for _, nonce := range slices.Sorted(maps.Keys(u.lost)) {
+		if err == nil && nonce < gap {
+			err = g.send(u.sent[nonce])
+		}
+	}
+	return err
+}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core"
+
+	"tidewater/client"
+	"tidewater/evm/rollup"
+)
+
+// withFakeTime runs a test in which waits take no time.
+func withFakeTime(t *testing.T, test func(*testing.T, *rig)) {
+	outer := newRig(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{t: t, sent: make(chan sent, maxBatch)}
+		r.Gateway = New(outer.chain, outer.clock, 4096, func() (Stream, error) { return &stream{r}, nil })
+		test(t, r)
+	})
+}
+
+// hashGiven sends one of alice's transactions, which has no outcome by the time that she gets its hash.
+func (r *rig) hashGiven(nonce uint64) sent {
+	must(0, <-r.call(r.transfer(alice, nonce)))
+	return <-r.sent
+}
+
+func TestWhatIsLostAfterItsHashWasGivenIsSentAgainInOrder(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		first, second := r.hashGiven(0), r.hashGiven(1)
+		for round, then := range []func(){
+			func() { time.Sleep(2 * resendEvery) },
+			func() { must(r.submit(t.Context(), r.transfer(alice, 2))) },
+		} {
+			r.Saved(1, []rollup.Outcome{{Hash: second.tx.Hash(), Account: second.account, Skipped: core.ErrNonceTooHigh}})
+			first.done([]client.Outcome{{Err: client.ErrNever}})
+			synctest.Wait()
+			r.wantNonce(alice, 2)
+			if then(); len(r.sent) != 2+round {
+				t.Fatalf("in round %d, %d were sent", round, len(r.sent))
+			}
+			for nonce := range uint64(2 + round) {
+				if got := (<-r.sent).tx.Nonce(); got != nonce {
+					t.Fatalf("nonce %d left in place of %d", got, nonce)
+				}
+			}
+		}
+		if time.Sleep(resendFor); len(r.sent) > 0 {
+			t.Fatal("what is on its way was sent again")
+		}
+	})
+}
+
+func TestResendingEndsInTime(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		lost := r.hashGiven(0)
+		r.refusal = errors.New("not sent: busy")
+		lost.done([]client.Outcome{{Err: client.ErrNever}})
+		for _, want := range []string{"pending", "never"} {
+			time.Sleep(resendFor * 2 / 3)
+			if got := fmt.Sprint(must(statusAPI{r.Gateway}.GetTransactionStatus(lost.tx.Hash()))); !strings.Contains(got, want) {
+				t.Fatalf("its status is %s, and not %s", got, want)
+			}
+		}
+		r.wantNonce(alice, 0)
+	})
+}

@@ -1,0 +1,23 @@
+# The gateway ended an ethers program, and served its batches one send at a time
+
+**Found by** a model tester, with an unchanged ethers on real processes.
+
+## A failure after the hash
+
+A gateway was cut off for 11 s. It gave the hash after 8 s, and the copy later ended as never. `eth_getTransactionReceipt` reported that as an error. ethers polls outside the caller's promise, so Node died despite `try` and `catch`.
+
+The receipt is now null, as on Ethereum. That alone would leave the wallet waiting for ever. So once the gateway has given a hash, it keeps the nonce and resends lost copies in order, each second for 10 minutes. That includes later nonces that were skipped behind a lost one.
+
+**Cost.** A program that read the failure from the receipt must ask `tidewater_getTransactionStatus`. A transaction can execute up to 10 minutes after its hash was given.
+
+**Tests.** `evm/gateway/resend_test.go`, and `TestANeverReachesItsUserAndTouchesNoOther`.
+
+## Batches
+
+go-ethereum makes a batch's calls in turn, and each send waits for its block. A hundred wallets on one provider waited 30 s, and 24 timed out.
+
+The first send of an HTTP batch now starts all the others. Splitting the batch into requests would have repeated go-ethereum's checks, limits and order of answers. Starting the sends before the first call would have sent those of a batch that is then refused.
+
+Batches over WebSocket still run in turn, since go-ethereum's handler shows no message there. ethers makes none on a WebSocket.
+
+**Test.** `TestTheSendsOfABatchWaitSideBySide`.
