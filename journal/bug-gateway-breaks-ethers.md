@@ -12,6 +12,10 @@ The receipt is now null, as on Ethereum. That alone would leave the wallet waiti
 
 **Tests.** `evm/gateway/resend_test.go`, and `TestANeverReachesItsUserAndTouchesNoOther`.
 
+## Behind, with a copy on its way
+
+A model tester found that a gateway which was behind answered a resend with `not sent`, and the receipt call with null, although its first copy had been executed. `submit` made its checks before it looked for that copy, and `locate` skipped the test of being behind for anything pending. Both now go the other way round. `TestAGatewayThatIsBehindDeniesNothingThatItSent` shows it.
+
 ## Batches
 
 go-ethereum makes a batch's calls in turn, and each send waits for its block. A hundred wallets on one provider waited 30 s, and 24 timed out.

@@ -84,9 +84,8 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 
 // locate returns the header of a transaction's block, or else the transaction if it is pending here, or neither.
 func (g *Gateway) locate(hash common.Hash) (header *types.Header, pending *types.Transaction, err error) {
-	if pending = g.Known(hash); pending == nil { // first, as it may be executed meanwhile
-		header, err = g.byTransaction(hash)
-	} else if header, err = g.chain.HeaderOfTransaction(hash); header != nil || err != nil {
+	pending = g.Known(hash) // first, as it may be executed meanwhile
+	if header, err = g.byTransaction(hash); header != nil || err != nil {
 		pending = nil
 	}
 	return header, pending, err

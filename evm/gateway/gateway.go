@@ -107,6 +107,9 @@ func New(chain *rollup.Chain, clock func() protocol.Stamp, maxPayload int, newSt
 // submit checks a transaction, and sends it after the sender's lower nonces. If
 // the transaction is already pending, submit returns the existing submission.
 func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submission, error) {
+	if s := g.find(tx.Hash()); s != nil { // before any check, whose "not sent" would be false
+		return s, nil
+	}
 	if err := g.checking.Acquire(ctx, 1); err != nil {
 		return nil, errors.New("not sent: the gateway is too busy; try again later")
 	}

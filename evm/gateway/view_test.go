@@ -83,3 +83,18 @@ func TestARangeOfLogsMustLieWithinTheChain(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatIsBehindDeniesNothingThatItSent(t *testing.T) {
+	r := newRig(t)
+	tx := r.transfer(alice, 0)
+	first := must(r.submit(t.Context(), tx))
+	r.now = protocol.SpanOf(maxLag) + 1
+	if again, err := r.submit(t.Context(), tx); again != first {
+		t.Errorf("a resend does not wait for the copy that was sent: %v", err)
+	}
+	for _, method := range []string{"eth_getTransactionReceipt", "eth_getTransactionByHash", "tidewater_getTransactionStatus"} {
+		if got := r.ask(fmt.Sprintf("%s %q", method, tx.Hash())); got != errBehind.Error() {
+			t.Errorf("%s gives %s", method, got)
+		}
+	}
+}
