@@ -88,7 +88,7 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 func (b *book) authorize(entry protocol.Entry, call protocol.Call, o *order, say func(string, ...any)) bool {
 	m, err := grant.Parse(call.Payload)
 	if err == nil {
-		err = b.Keys.Apply(entry, call.Account, m)
+		err = b.applyGrant(entry, call.Account, m)
 	}
 	switch {
 	case errors.Is(err, grant.ErrOtherPayload):
@@ -108,6 +108,16 @@ func (b *book) authorize(entry protocol.Entry, call protocol.Call, o *order, say
 		say("granted %x for %x", m.Key[:4], m.Owner[:4])
 	}
 	return false
+}
+
+var errTraded = errors.New("the key has traded for itself, so grant a fresh one")
+
+// applyGrant refuses to give an owner a key that has an account, since the key could then no longer cancel that account's orders.
+func (b *book) applyGrant(entry protocol.Entry, sender protocol.PublicKey, m *grant.Message) error {
+	if _, err := b.Keys.Owner(entry, m.Key); errors.Is(err, grant.ErrNoGrant) && !m.Revokes() && b.Spent[m.Key] != nil {
+		return errTraded
+	}
+	return b.Keys.Apply(entry, sender, m)
 }
 
 func parse(word string, into *uint64) bool {

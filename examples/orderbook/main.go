@@ -26,9 +26,10 @@ func main() {
 	dir := flag.String("dir", "orderbook-data", "the `folder` for the book, its cursor and its event log")
 	via := flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
 	origin := flag.String("origin", "http://localhost:8000", "the `site` on which passkeys may sign grants; give every copy and every restart the same")
+	keepResults := flag.Bool("keep-results", false, "go on from a folder that an earlier release's rules made")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *genesis, *dir, *origin, strings.FieldsFunc(*via, func(r rune) bool { return r == ',' }))
+	err := run(ctx, *genesis, *dir, *origin, *keepResults, strings.FieldsFunc(*via, func(r rune) bool { return r == ',' }))
 	interrupted := ctx.Err() != nil
 	stop()
 	if !interrupted {
@@ -37,7 +38,7 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, genesisPath, dir, origin string, relays []string) error {
+func run(ctx context.Context, genesisPath, dir, origin string, keepResults bool, relays []string) error {
 	text, err := os.ReadFile(genesisPath)
 	if err != nil {
 		return err
@@ -51,6 +52,12 @@ func run(ctx context.Context, genesisPath, dir, origin string, relays []string) 
 		return err
 	}
 	defer store.close()
+	if err := store.checkRules(keepResults); err != nil {
+		return fmt.Errorf("the state in %s: %w", dir, err)
+	}
+	if err := store.commit(nil); err != nil { // so that the choice is made only once
+		return err
+	}
 	store.Book.Keys.Venue = grant.Venue{Network: genesis.Network(), Name: "orderbook", Origins: []string{origin}, MaxKeys: maxAccounts}
 	network, err := client.Dial(ctx, client.Config{Genesis: genesis, Relays: relays})
 	if err != nil {

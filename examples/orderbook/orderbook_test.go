@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -131,7 +130,8 @@ func TestATakerWaitsForTheSettledTimeThroughARestart(t *testing.T) {
 	}
 }
 
-func TestAGrantedKeyTradesForItsOwnerThroughRestarts(t *testing.T) {
+// grantVectors returns a venue, a key, and that key's grant and revocation.
+func grantVectors() (venue grant.Venue, key protocol.PublicKey, granted, revoked []byte) {
 	var vectors struct {
 		Venue grant.Venue
 		Valid []struct {
@@ -139,21 +139,37 @@ func TestAGrantedKeyTradesForItsOwnerThroughRestarts(t *testing.T) {
 			Payload string
 		}
 	}
-	text, err := os.ReadFile("../../grant/testdata/grants.json")
-	if err := errors.Join(err, json.Unmarshal(text, &vectors)); err != nil {
-		t.Fatal(err)
+	must(0, json.Unmarshal(must(os.ReadFile("../../grant/testdata/grants.json")), &vectors))
+	return vectors.Venue, vectors.Valid[0].Key, must(hex.DecodeString(vectors.Valid[0].Payload)), must(hex.DecodeString(vectors.Valid[1].Payload))
+}
+
+func TestALateGrantStrandsNoOrder(t *testing.T) {
+	venue, key, granted, _ := grantVectors()
+	b, events := book{Keys: grant.Table{Venue: venue}}, new(strings.Builder)
+	for i, payload := range []string{"sell 1 at 9", string(granted), "sell 1 at 9", "cancel 7"} {
+		b.apply(protocol.Entry{Position: uint64(i)}, protocol.Call{Account: key, Nonce: 7, Payload: []byte(payload)}, events)
 	}
-	granted, _ := hex.DecodeString(vectors.Valid[0].Payload)
-	revoked, _ := hex.DecodeString(vectors.Valid[1].Payload)
+	const want = `0 resting 3b6a27bc/7: sell 1 at 9
+1 ignored 3b6a27bc/7: the key has traded for itself, so grant a fresh one
+2 ignored 3b6a27bc/7: that nonce is spent
+3 cancelled 3b6a27bc/7
+`
+	if events.String() != want {
+		t.Errorf("got\n%swant\n%s", events, want)
+	}
+}
+
+func TestAGrantedKeyTradesForItsOwnerThroughRestarts(t *testing.T) {
+	venue, key, granted, revoked := grantVectors()
 	dir := t.TempDir()
 	var events strings.Builder
 	for i, payload := range [][]byte{granted[:60], granted, []byte("buy 1 at 9"), revoked, []byte("cancel 2"), granted} {
-		s, err := openStore(dir, vectors.Venue.Network)
+		s, err := openStore(dir, venue.Network)
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.Book.Keys.Venue = vectors.Venue
-		s.Book.apply(protocol.Entry{Position: uint64(i)}, protocol.Call{Account: vectors.Valid[0].Key, Nonce: uint64(i), Payload: payload}, &events)
+		s.Book.Keys.Venue = venue
+		s.Book.apply(protocol.Entry{Position: uint64(i)}, protocol.Call{Account: key, Nonce: uint64(i), Payload: payload}, &events)
 		if err := s.commit(nil); err != nil {
 			t.Fatal(err)
 		}

@@ -10,6 +10,7 @@ import (
 	"tidewater/protocol"
 )
 
+// stateVersion rises with every change of the book's rules, as well as of the file.
 const stateVersion = 3
 
 // state is saved as one file, so the cursor can never be ahead of the book or
@@ -22,6 +23,8 @@ type state struct {
 	// Logged is the size that the event log had at that point.
 	Logged int64 `json:"logged"`
 	Book   book  `json:"book"`
+	// earlierRules is true of a state that an earlier program saved. A replay would not reach it.
+	earlierRules bool
 }
 
 // summed is a state with its checksum. Before version 3, the file was the bare state.
@@ -61,6 +64,15 @@ func decodeState(text []byte) (state, error) {
 			_ = s.Book.Spent.add(o.Account, o.Nonce) // a refused nonce is as good as spent
 		}
 	}
-	s.Version = stateVersion
+	s.Version, s.earlierRules = stateVersion, s.Version < stateVersion && s.Next > 0
 	return s, nil
+}
+
+// checkRules refuses a state that other rules made, unless the venue has chosen to keep its results.
+func (s *state) checkRules(keepResults bool) error {
+	if s.earlierRules && !keepResults {
+		return fmt.Errorf("earlier rules executed its first %d positions, so a copy that replays the feed may disagree with it: "+
+			"run once with -keep-results and start every other copy from a copy of this folder, or empty it to replay the feed", s.Next)
+	}
+	return nil
 }

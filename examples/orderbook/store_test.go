@@ -42,6 +42,16 @@ func TestALostOrDamagedStateIsRefusedAndCostsNoEvent(t *testing.T) {
 	}
 }
 
+func TestAStateOfEarlierRulesGoesOnOnlyByChoice(t *testing.T) {
+	s := must(decodeState([]byte(`{"version":2,"next":1,"book":{"asks":[{"nonce":1,"quantity":1,"price":9}]}}`)))
+	if s.checkRules(false) == nil || s.checkRules(true) != nil {
+		t.Fatal("it must be refused unless its results are to be kept")
+	}
+	if s = must(decodeState(must(s.encode()))); s.checkRules(false) != nil || len(s.Book.Asks) != 1 {
+		t.Fatalf("once saved, it is %+v", s)
+	}
+}
+
 func FuzzAStateThatOpensCanBeSavedAndOpenedAgain(f *testing.F) {
 	f.Add(must((&state{Version: stateVersion, Book: newBook()}).encode()))
 	f.Add([]byte(`{"version":1,"next":1,"book":{"asks":[{"nonce":1,"quantity":1,"price":9}]}}`))
