@@ -139,11 +139,12 @@ func (b *book) sides(a action) (own, other *[]order) {
 // cancel removes an order. A cancel can overtake its order, so if the
 // order has not come yet, cancel spends its nonce instead.
 func (b *book) cancel(o order, say func(string, ...any)) {
-	if remove(&b.Bids, o.is) || remove(&b.Asks, o.is) || remove(&b.Takers.Held, o.isHeldAs) {
+	switch {
+	case remove(&b.Bids, o.is) || remove(&b.Asks, o.is) || remove(&b.Takers.Held, o.isHeldAs):
 		say("cancelled %v", o)
-	} else if b.Spent.add(o.Account, o.Nonce) == nil {
+	case b.Spent.add(o.Account, o.Nonce) == nil:
 		say("cancelled %v in advance", o)
-	} else {
+	default:
 		say("nothing to cancel at %v", o)
 	}
 }
