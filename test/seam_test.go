@@ -39,7 +39,7 @@ func (r release) crossesTheSeam(t *testing.T) {
 	t.Parallel()
 	n := r.start(t)
 	l, release := startLoad(t, n), n.thisRelease(t)
-	const ready = "Its rules are edition 5. Edition 6 needs the approvals of 4 operators: see tidewater rules --help.\n"
+	const ready = "Its rules are edition 5. Edition 7 needs the approvals of 4 operators: see tidewater rules --help.\n"
 	for began, status := time.Now(), ""; !strings.HasSuffix(status, ready); time.Sleep(100 * time.Millisecond) {
 		if status, _ = run(t, n.dir, "status"); time.Since(began) > 6*time.Minute || r.sameEdition && time.Since(began) > hang {
 			t.Fatalf("status still says:\n%s", status)

@@ -127,6 +127,9 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 		}
 		c.counts.Loaded++
 	}
+	if s.Marked() {
+		c.markVersion(marksVersion)
+	}
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
 	if s.Triage, c.grown = nil, true; c.finalRules.Bundles {

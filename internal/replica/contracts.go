@@ -73,6 +73,7 @@ type listingForExecution interface {
 	// awaitRelays takes the last of the blocks that have just been published.
 	awaitRelays(*consensus.Block)
 	// beginSweep takes what is pending at a published checkpoint and not in the own lane, in the order to list it in.
+	withdrawBodiless([]ownReport, *ledger.Frozen)
 	beginSweep(unreported []swept)
 	// forgetRelays drops all that waits to be relayed or swept, after a jump to a peer's checkpoint.
 	forgetRelays()
@@ -178,3 +179,9 @@ var (
 	pushRate    = budget.Rate{PerSecond: 1 << 20, Burst: 1 << 19}
 	forwardRate = budget.Rate{PerSecond: 8 << 20, Burst: 4 << 20}
 )
+
+// ownReport is one that the ledger counts for the own lane, whoever signed it.
+type ownReport struct {
+	stamp protocol.Stamp
+	unit  int // in what is pending
+}

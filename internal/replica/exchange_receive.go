@@ -27,6 +27,9 @@ type sender struct {
 
 // receive takes a segment in which the link has found what it could, if it has guessed at all.
 func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
+	if xc.premature(&p.Header) {
+		return
+	}
 	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
 		xc.accuse(fork)
 	}
@@ -101,8 +104,11 @@ func (xc *exchange) accept(from int, w *waiting) {
 }
 
 func (xc *exchange) accuse(f *lane.Fork) {
-	if !xc.lanes.Accuse(f) {
+	if xc.premature(&f.Low) || xc.premature(&f.High) || !xc.lanes.Accuse(f) {
 		return
+	}
+	if f.Low.Marked() || f.High.Marked() {
+		xc.markVersion(marksVersion)
 	}
 	xc.Logger.Warn("an operator signed two versions of its lane", "operator", f.Low.Lane, "height", f.Low.Height)
 	xc.recorder.Fork(f)

@@ -14,9 +14,10 @@ import (
 // missing from the lane. It does nothing if a newer checkpoint comes first.
 func (ex *execution) sweepUp(checkpoint *ledger.Checkpoint, pending *ledger.Frozen) {
 	ex.Env.Go(Check, func() Event {
-		unreported := ex.unreported(pending)
+		unreported, keyless := ex.unreported(pending), ex.keyless(pending)
 		return func() {
 			if ex.chain.base == checkpoint {
+				ex.listing.withdrawBodiless(keyless, pending)
 				ex.listing.beginSweep(unreported)
 			}
 		}
@@ -41,6 +42,18 @@ func (ex *execution) unreported(pending *ledger.Frozen) (unreported []swept) {
 	}
 	sortSwept(unreported)
 	return unreported
+}
+
+// keyless returns the own lane's reports of units that have no key. It may run on any goroutine.
+func (ex *execution) keyless(pending *ledger.Frozen) (reports []ownReport) {
+	var stamps []order.Stamp
+	for i := range pending.Slots {
+		if pending.Listers(i) <= 2*ex.Genesis.F() && pending.Reported(ex.Self, i) {
+			stamps = pending.Stamps(i, stamps[:0])
+			reports = append(reports, ownReport{stamps[ex.Self], i})
+		}
+	}
+	return reports
 }
 
 // sweptOf takes each lane's stamp of a transaction, which it reorders.

@@ -103,9 +103,7 @@ func (h host) Broadcast(m consensus.Message) {
 func (h host) Certified(b *consensus.Block) { h.execution.certified(b) }
 
 func (h host) Final(blocks []*consensus.Block, c *protocol.Certificate) {
-	if last := blocks[len(blocks)-1]; last.Edition != 0 && h.Rules.Check(last) == nil {
-		h.finalRules = h.Rules.Of(last, true)
-	}
+	h.noteFinalRules(blocks[len(blocks)-1])
 	h.execution.finalized(blocks, c)
 }
 

@@ -73,6 +73,9 @@ func (l *liar) Seal(w *lane.Writer, horizon protocol.Stamp, acks []uint64) *lane
 	if l.tells(l.acks) {
 		i := l.random.IntN(len(acks))
 		acks[i] = pick(dice{l.random}, 0, acks[i]+1+l.random.Uint64N(1000), 1<<61)
+		if i == 0 {
+			w.Mark(lane.Marks{Lost: horizon})
+		}
 	}
 	if l.tells(l.frontier) {
 		horizon = l.oddStamp(horizon)

@@ -136,6 +136,9 @@ func (j *judge) segment(p *lane.Packed) {
 	if j.machines[p.Lane].twin || j.unaware[p.Lane] {
 		return
 	}
+	if p.Marks.Lost > 0 && j.signers[p.Lane].swaps == 0 && !j.machines[p.Lane].damaged {
+		j.violate(RuleStored, "operator %d withdraws reports, though it has lost no disk", p.Lane)
+	}
 	past := j.signers[p.Lane].segments
 	if past[p.Height] != nil || !chains(past[p.Height-1], &p.Header) || !chains(&p.Header, past[p.Height+1]) {
 		j.violate(RuleConflict, "operator %d forks its lane at height %d", p.Lane, p.Height)

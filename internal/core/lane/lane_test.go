@@ -409,6 +409,8 @@ func FuzzReadPacked(f *testing.F) {
 		f.Add(s.Pack(nil, func(int) pool.Form { return form }))
 	}
 	f.Add((&Fork{s.Header, s.Header}).Append(nil))
+	w.writers[1].Mark(Marks{Lost: start})
+	f.Add(w.writers[1].Seal(start, nothing).Pack(nil, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := protocol.NewReader(data)
 		if fork := ReadFork(r, w.g); r.Err() == nil && fork.Verify(w.g) == nil {

@@ -34,6 +34,8 @@ func Upgraded(height uint64) bool { return height%(1<<termHeightBits) >= Edition
 const (
 	byRefVersion = 1
 	byIDVersion  = 2
+	// withMarks is added to either, if the header has marks.
+	withMarks = 2
 )
 
 // Header is the signed part of a segment.
@@ -50,7 +52,8 @@ type Header struct {
 	// Frontier promises that all later stamps of the lane are above it.
 	Frontier protocol.Stamp
 	// Acks is the height to which the author holds each lane.
-	Acks []uint64
+	Acks  []uint64
+	Marks Marks
 	// Entries is the hash of the segment's entries.
 	Entries   protocol.Hash
 	Signature protocol.Signature
@@ -103,6 +106,9 @@ func (h *Header) appendSigned(b []byte) []byte {
 	if h.ByID {
 		version = byIDVersion
 	}
+	if h.Marked() {
+		version += withMarks
+	}
 	b = append(b, version, byte(h.Lane))
 	b = binary.BigEndian.AppendUint64(b, h.Height)
 	b = append(b, h.Parent[:]...)
@@ -111,16 +117,23 @@ func (h *Header) appendSigned(b []byte) []byte {
 		// Lanes start at heights taken from the clock, so the differences are small.
 		b = binary.AppendVarint(b, int64(ack-h.Height))
 	}
+	if h.Marked() {
+		b = h.Marks.append(b)
+	}
 	return append(b, h.Entries[:]...)
 }
 
 // Append appends h's binary form to b: version and lane (1 byte each), height (8), parent (32),
-// frontier (8), each ack less the height as a signed varint, the entries' hash (32) and the signature (64).
+// frontier (8), each ack less the height as a signed varint, any marks (8 each), the entries' hash (32) and the signature (64).
 func (h *Header) Append(b []byte) []byte { return append(h.appendSigned(b), h.Signature[:]...) }
 
 // ReadHeader reads what Append wrote. It does not check the signature.
 func ReadHeader(r *protocol.Reader, g *protocol.Genesis) Header {
 	version := r.Uint8()
+	marked := version > byIDVersion
+	if marked {
+		version -= withMarks
+	}
 	if version != byRefVersion && version != byIDVersion {
 		r.Fail(errors.New("unknown segment version"))
 	}
@@ -128,6 +141,9 @@ func ReadHeader(r *protocol.Reader, g *protocol.Genesis) Header {
 	h.Acks = make([]uint64, g.N())
 	for i := range h.Acks {
 		h.Acks[i] = min(h.Height+uint64(r.Varint()), maxHeight)
+	}
+	if marked {
+		h.Marks = readMarks(r)
 	}
 	h.Entries, h.Signature = r.Hash(), r.Signature()
 	if h.Lane >= g.N() || h.Height == 0 || h.Height >= maxHeight || h.Frontier < 0 || h.Frontier >= protocol.MaxStamp {

@@ -18,6 +18,7 @@ type Writer struct {
 	stamp   protocol.Stamp // the highest stamp or frontier so far
 	entries []Entry
 	txs     int
+	marks   Marks
 }
 
 // NewWriter returns a writer that will start a lane, unless told of one to resume.
@@ -154,7 +155,7 @@ func (w *Writer) Seal(now protocol.Stamp, acks []uint64) *Segment {
 		txs, calls = txs+len(w.entries[count].Run.Txs), calls+w.entries[count].Run.Calls()
 		count++
 	}
-	h := Header{ByID: !slices.ContainsFunc(w.entries[:count], lacksStubs), Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks}
+	h := Header{ByID: !slices.ContainsFunc(w.entries[:count], lacksStubs), Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks, Marks: w.marks}
 	if count < len(w.entries) {
 		h.Frontier = w.entries[count].Stamp - 1
 	} else {

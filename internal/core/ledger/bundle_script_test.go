@@ -9,7 +9,7 @@ import (
 	"tidewater/protocol"
 )
 
-const bundleEdition = protocol.BaseEdition + 1
+const bundleEdition, marksEdition = protocol.BaseEdition + 1, protocol.BaseEdition + 2
 
 // newBundleScript is for a network that takes bundles from its first block.
 func newBundleScript(config Config, seed uint64) *script {

@@ -18,6 +18,7 @@ const (
 	hasBars    = 1
 	hasNaming  = 2
 	hasHorizon = 4
+	hasMarks   = 8
 
 	checkpointTag = "tidewater/checkpoint"
 )
@@ -92,6 +93,7 @@ func (c *Checkpoint) Result() protocol.Result {
 //	unexpired names that took no position           4, and 32 each
 //	with hasHorizon: settled time, horizon, grace,
 //	next grace, time since, and each lane's lag     8 each
+//	with hasMarks: each lane's mark of a loss       8 each
 //	with hasNaming: the naming, and the copies      8; 4 and that many
 //	the order's snapshot                            the rest
 func (c *Checkpoint) encode() {
@@ -124,6 +126,12 @@ func (c *Checkpoint) encode() {
 			b = binary.BigEndian.AppendUint64(b, uint64(stamp))
 		}
 	}
+	if c.lost != nil {
+		b[0] += hasMarks
+		for _, stamp := range c.lost {
+			b = binary.BigEndian.AppendUint64(b, uint64(stamp))
+		}
+	}
 	if c.naming != 0 {
 		b[0] += hasNaming
 		b = binary.BigEndian.AppendUint64(b, uint64(c.naming))
@@ -139,7 +147,7 @@ func (c *Checkpoint) encode() {
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
 	parts := r.Uint8() - 1
-	if parts > hasBars|hasNaming|hasHorizon {
+	if parts > hasBars|hasNaming|hasHorizon|hasMarks || parts&(hasHorizon|hasMarks) == hasMarks {
 		r.Fail(fmt.Errorf("version %d is unknown", parts+1))
 	}
 	stamp := func() protocol.Stamp {
@@ -173,6 +181,11 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 		c.settled, c.Horizon, c.grace, c.nextGrace, c.sinceGrace = stamp(), stamp(), stamp(), stamp(), stamp()
 		for range c.Block.Cut {
 			c.lags = append(c.lags, stamp())
+		}
+	}
+	if parts&hasMarks != 0 {
+		for range c.Block.Cut {
+			c.lost = append(c.lost, stamp())
 		}
 	}
 	if parts&hasNaming != 0 {

@@ -129,12 +129,13 @@ func (o *Orderer) holdsHorizon() bool {
 	return false
 }
 
-// viable reports whether more than f lanes have listed a bundle by its expiry, or still could.
+// viable reports whether more than f lanes have listed a bundle by its expiry and stand behind that, or still could list it.
 func (o *Orderer) viable(slot order.Slot) bool {
 	expiry, hopes := o.expiryOf(slot), 0
 	o.stamps = o.rule.Stamps(slot, o.stamps[:0])
 	for lane, at := range o.stamps {
-		if o.lags[lane] < o.config.patienceTime && (at <= expiry || o.frontiers[lane] < expiry) {
+		above := o.backsAbove(lane)
+		if backs := at > above || above != order.Missing && o.hasKey(slot); backs && (at <= expiry || o.frontiers[lane] < expiry) {
 			hopes++
 		}
 	}

@@ -24,7 +24,7 @@ type model struct {
 	idsFrom     protocol.Stamp // IDs count from this expiry on, if it is not zero
 
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
-	lags                                  []protocol.Stamp
+	lags, lost                            []protocol.Stamp
 
 	time, settledTime protocol.Stamp // of the last block's entries, and after them
 
@@ -40,7 +40,7 @@ func newModel(config Config, s *script) *model {
 		config: config, facts: s.facts, rule: order.New(config.ruleParams()),
 		slots: map[protocol.Ref]order.Slot{}, out: map[protocol.Ref]bool{}, placed: map[protocol.Ref]bool{},
 		firsts: map[protocol.Ref]map[int]listing{}, died: map[int]int{},
-		frontiers: make([]protocol.Stamp, n), lags: make([]protocol.Stamp, n),
+		frontiers: make([]protocol.Stamp, n), lags: make([]protocol.Stamp, n), lost: make([]protocol.Stamp, n),
 	}
 }
 
@@ -76,6 +76,9 @@ func (m *model) run(step step) {
 			}
 		}
 		m.frontiers[lane] = max(m.frontiers[lane], step.block.Cut[lane].Frontier)
+		if step.block.Edition >= marksEdition {
+			m.lost[lane] = max(m.lost[lane], step.marks[lane].Lost)
+		}
 	}
 	before := m.rule.Watermark()
 	for ended := false; !ended; {
@@ -173,6 +176,9 @@ func (m *model) viable(id protocol.ID) bool {
 	hopes := 0
 	for lane, frontier := range m.frontiers {
 		first, listed := m.firsts[protocol.Ref(id)][lane]
+		if listed && first.at <= m.lost[lane] && len(m.firsts[protocol.Ref(id)]) <= 2*m.config.Genesis.F() {
+			continue
+		}
 		if m.lags[lane] < cmp.Or(m.config.patienceTime, 120*second) && (listed && first.at <= id.UnitExpiry() || frontier < id.UnitExpiry()) {
 			hopes++
 		}

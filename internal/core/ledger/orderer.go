@@ -122,10 +122,11 @@ type orderState struct {
 	naming      Naming
 	settled     protocol.Stamp
 	horizonState
+	lost []protocol.Stamp // each lane's highest Marks.Lost, or nil until the rules take marks
 }
 
 func (s orderState) clone() orderState {
-	s.frontiers, s.lags = slices.Clone(s.frontiers), slices.Clone(s.lags)
+	s.frontiers, s.lags, s.lost = slices.Clone(s.frontiers), slices.Clone(s.lags), slices.Clone(s.lost)
 	return s
 }
 
@@ -150,6 +151,9 @@ func (o *Orderer) Order(in Input) *Ordered {
 	}
 	if out.Rules.Bundles && o.lags == nil {
 		o.beginBundles(out)
+	}
+	if out.Rules.Marks {
+		o.readMarks(in.Segments)
 	}
 	if out.Rules.Bars {
 		o.read(o.skipNameless(o.enforceBars(in.Segments, out), out), out)
@@ -177,7 +181,6 @@ func (o *Orderer) Order(in Input) *Ordered {
 	if out.Rules.Bundles {
 		o.countTime(counted, out.Watermark)
 		o.raiseHorizon(out)
-		out.endsBatch = !o.rule.Owes()
 	} else {
 		o.horizon = out.Watermark
 	}
@@ -186,7 +189,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 		o.abandon(out)
 		out.checkpoint = o.beginCheckpoint(out)
 	}
-	out.Room = o.Room()
+	out.Room, out.endsBatch = o.Room(), out.Rules.Bundles && !o.rule.Owes()
 	return out
 }
 
@@ -267,14 +270,14 @@ func (o *Orderer) drop(slots []order.Slot, out *Ordered) {
 	}
 }
 
-// abandon drops the lonely format 1 IDs that expired long ago. They block nothing
-// and may never get a body, yet each keeps every ID of later expiry remembered.
+// abandon drops the format 1 IDs that expired long ago and may never get a body.
+// Each keeps every ID of later expiry remembered.
 func (o *Orderer) abandon(out *Ordered) {
 	if o.outputs-o.markOutputs < o.config.patience {
 		return
 	}
 	o.drop(o.pendingWhere(func(slot order.Slot) bool {
-		return o.expiryOf(slot) < o.markTime && !o.isBundle(slot) && o.isLonely(slot)
+		return o.expiryOf(slot) < o.markTime && !o.isBundle(slot) && o.mayLackBody(slot)
 	}), out)
 	o.markTime, o.markOutputs = out.Watermark, o.outputs
 }

@@ -43,11 +43,15 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 }
 
 // bundleRiot has both formats, and takes bundles from the start or from a seam. Its lanes lag for long enough to be given up.
+// From seed 30 on, it takes marks too.
 func bundleRiot(t testing.TB, seed uint64, blocks int) (Config, *script) {
 	config := testConfig(t, 5+4*int(seed%3/2), 3*second)
 	config.patienceTime = protocol.Stamp(1+seed%5) * second
 	s := newScript(config, seed)
 	s.stubsFrom, s.bundlesFrom = 1, []uint64{1, 40}[seed%2]
+	if seed >= 30 {
+		s.marksFrom = s.bundlesFrom + 60*(seed/2%2)
+	}
 	s.riot(start, blocks)
 	return config, s
 }
@@ -55,7 +59,7 @@ func bundleRiot(t testing.TB, seed uint64, blocks int) (Config, *script) {
 func TestBundlesMatchTheModel(t *testing.T) {
 	t.Parallel()
 	var outOfTurn, held, diedListed, givenUp int
-	for seed := range uint64(30) {
+	for seed := range uint64(50) {
 		config, s := bundleRiot(t, seed, 400)
 		n, m := newNode(t, config, s), newModel(config, s)
 		for _, step := range s.steps {
@@ -80,7 +84,7 @@ func TestBundlesMatchTheModel(t *testing.T) {
 
 func TestBundlesAreTheSameAfterRestartsAndRewinds(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
+	for seed := range uint64(50) {
 		config, s := bundleRiot(t, seed, 300)
 		config.maxLonely, config.patience = 10<<(seed%7), 20+5*seed
 		runErratically(t, newNode(t, config, s), s, runStraight(t, config, s), seed)

@@ -61,6 +61,7 @@ type step struct {
 	block    *consensus.Block
 	listings [][]listing
 	byID     []bool // by lane
+	marks    []lane.Marks
 }
 
 // script writes a chain of blocks.
@@ -80,6 +81,9 @@ type script struct {
 	bundlesFrom uint64
 	bundles     []protocol.Ref // that a riot has made
 	network     protocol.Hash
+	// The same for the edition of marks. Each lane signs its own in every block.
+	marksFrom uint64
+	marks     [protocol.MaxOperators]lane.Marks
 }
 
 func newScript(config Config, seed uint64) *script {
@@ -125,6 +129,9 @@ func (s *script) cut(frontiers ...protocol.Stamp) step {
 	if s.bundlesFrom != 0 && next.block.Height >= s.bundlesFrom {
 		next.block.Edition = bundleEdition
 	}
+	if next.marks = slices.Clone(s.marks[:len(s.coming)]); s.marksFrom != 0 && next.block.Height >= s.marksFrom {
+		next.block.Edition = marksEdition
+	}
 	for lane, coming := range s.coming {
 		frontier := frontiers[lane%len(frontiers)]
 		slices.SortStableFunc(coming, func(a, b listing) int { return cmp.Compare(a.at, b.at) })
@@ -153,7 +160,7 @@ func (s *script) tipHeight(b *consensus.Block) uint64 {
 // rival returns a script that goes on from the same block in a later view.
 func (s *script) rival(after *consensus.Block) *script {
 	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade, stubsFrom: s.stubsFrom,
-		bundlesFrom: s.bundlesFrom, bundles: slices.Clone(s.bundles), network: s.network}
+		bundlesFrom: s.bundlesFrom, bundles: slices.Clone(s.bundles), network: s.network, marksFrom: s.marksFrom}
 }
 
 // newFrame returns references that are mostly new. Their expiries are near each
@@ -227,7 +234,19 @@ func (s *script) riot(now protocol.Stamp, blocks int) {
 		if stuck := int(s.last.Height / 80); s.bundlesFrom != 0 && stuck%2 == 1 {
 			frontiers[stuck%n] = s.last.Cut[stuck%n].Frontier
 		}
+		if s.marksFrom != 0 {
+			s.drawMarks(now)
+		}
 		s.cut(frontiers...)
+	}
+}
+
+// drawMarks has a lane withdraw its reports now and then.
+func (s *script) drawMarks(now protocol.Stamp) {
+	for i := range s.coming {
+		if s.marks[i] = (lane.Marks{}); s.random.IntN(40) == 0 {
+			s.marks[i].Lost = now - protocol.Stamp(s.random.Int64N(int64(2*second)))
+		}
 	}
 }
 
@@ -302,7 +321,7 @@ func (n *node) runOf(listings []listing) *pool.Run {
 func (n *node) input(s step) Input {
 	in := Input{Block: s.block}
 	for i, listings := range s.listings {
-		segment := &lane.Segment{Header: lane.Header{ByID: s.byID[i], Lane: i, Frontier: s.block.Cut[i].Frontier}}
+		segment := &lane.Segment{Header: lane.Header{ByID: s.byID[i], Lane: i, Frontier: s.block.Cut[i].Frontier, Marks: s.marks[i]}}
 		for from, j := 0, 1; j <= len(listings); j++ {
 			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads || protocol.ID(listings[j-1].ref).InBundle() {
 				run := n.runOf(listings[from:j])

@@ -28,6 +28,8 @@ type Rules struct {
 	SettledTime bool
 	// LongSteps doubles LongestStep.
 	LongSteps bool
+	// Marks lets segments have lane.Marks, and has the ledger heed them. It needs Bundles and SettledTime.
+	Marks bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
@@ -53,6 +55,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, DataVersion: 6},
 }
 
 func (k Book) rows() Book {
@@ -78,6 +81,9 @@ func (k Book) Of(b *consensus.Block, stubs bool) Rules {
 	rules.ByID = stubs
 	return rules
 }
+
+// After returns the rules of the children of a block that has passed Check.
+func (k Book) After(b *consensus.Block) Rules { return k.rows()[Reached(b.NextEdition())-1] }
 
 // Check fails if a block is ordered by an edition that the book lacks, or is the seam to one.
 func (k Book) Check(b *consensus.Block) error { return k.CheckEdition(b.NextEdition()) }

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/rules"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
+)
+
+// Operator 1 lists a bundle that nobody else gets, and loses it. Then operator 2 goes down.
+func TestABodyThatIsLostHoldsNoProofBack(t *testing.T) {
+	t.Parallel()
+	wipe := Fault{Kind: EmptyDisk, Who: []int{1}, At: 3 * second, For: 200 * ms}
+	restart := Fault{Kind: Kill, Who: []int{1}, At: 4 * second, For: 200 * ms}
+	down := Fault{Kind: Kill, Who: []int{2}, At: 13 * second, For: 8 * second}
+	for name, s := range map[string]Scenario{
+		"an empty disk":   story(22*second, wipe, down),
+		"two restarts":    story(22*second, wipe, restart, down),
+		"a replaced seat": seamStory(22*second, Change{At: 3 * second, Replace: []int{1}}, down),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.MaxExpiry = 15 * second
+			direct(t, s, func(w *world) {
+				w.clients.stopped = true
+				w.runUntil(2 * second)
+				w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }
+				bundle := w.signBundle(protocol.ID{}, 12*second, 1, 8, protocol.KeyFromSeed([32]byte{7}))
+				w.admit(bundle, 1)
+				w.runUntil(19 * second)
+				if _, listed := w.judge.reports[1][bundle.ID]; !listed || len(w.judge.positions) > 0 {
+					t.Fatal("the set-up failed")
+				}
+				if pinned := w.judge.pinned(bundle.ID.UnitExpiry() + 1); pinned != "" {
+					t.Error("the network", pinned)
+				}
+				w.network.loses = nil
+			})
+		})
+	}
+}
+
+// marker signs marks whatever the rules.
+type marker struct{ replica.Faithful }
+
+func (marker) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
+	w.Mark(lane.Marks{Lost: 1})
+	return w.Seal(now, acks)
+}
+
+// The last release could read neither such a block, nor a log with such a segment.
+func TestNoMarkIsTakenBeforeItsEdition(t *testing.T) {
+	t.Parallel()
+	w := newWorld(story(10*second), nil)
+	outcome := w.guard(func() {
+		w.begin()
+		for _, m := range w.machines {
+			m.book = rules.Known[:6]
+		}
+		w.runUntil(2 * second)
+		liar, began := w.status(0).Consensus.Leader, w.trueTime()
+		w.machines[liar].process.replica.Author = marker{}
+		w.judge.signers[liar].swaps++ // which excuses the mark
+		w.runUntil(7 * second)
+		if late := began + protocol.Second; w.judge.finalFrontier(liar) > late || w.judge.finalTime() < late {
+			t.Error("a block took a marked segment, or the network stopped")
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}
