@@ -18,7 +18,7 @@ type startCommand struct {
 	config.Settings
 	// MarkNewKey exits, and is not a setting, so that nobody can leave it in a
 	// service unit or a config file.
-	MarkNewKey bool `help:"Declare that the key has never run, and exit. On a new network, run it once by hand if KEY.new is missing or the node cannot remove that file. Never use it for a restore."`
+	MarkNewKey bool `help:"Declare that the key has never run, and exit. On a new network, run it once by hand unless the key is still where keygen made it, on a machine that has not rebooted. Never use it for a restore."`
 	service
 }
 
@@ -47,6 +47,9 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	}
 	settings.PeerListen, settings.ClientListen, settings.Memory = o.PeerListen, cmp.Or(o.ClientListen, config.Off), config.FormatSize(o.Memory)
 	setup := setup{settings: settings.TOML, logger: o.Logger, clientURL: o.Self.ClientURL, certificate: o.TLS, warnings: []string{config.OddName(o.Genesis), o.Leaving()}}
+	if err := settings.CheckNotes(); err != nil {
+		return err
+	}
 	volume, err := settings.CheckVolume()
 	if err != nil {
 		return err
@@ -70,24 +73,21 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		o.Logger.Info("configured", "commit", release.Commit(), "name", o.Self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
 			"peer_listen", o.PeerListen, "client_listen", settings.ClientListen, "door_listen", o.DoorListen, "admin_listen", o.AdminListen,
 			"tls", o.TLS != nil, "retain", settings.Retain, "bucket", settings.Bucket, "memory", settings.Memory)
-		claimed := func() {
-			if err := volume.Note(); err != nil {
-				o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
-			}
-		}
-		keyNote, err := settings.OpenKeyNote(markers, o.Logger)
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		keyNote, err := settings.OpenKeyNote(markers, stop)
 		if err != nil {
 			return err
 		}
-		defer keyNote.Close()
 		tune.Heap(o.Memory)
-		return node.Run(ctx, node.Config{
+		err = node.Run(ctx, node.Config{
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
 			TrustedProxies: o.TrustedProxies, Bucket: o.Bucket,
 			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
-			ReservedRates: o.ReservedRates, KeyNote: keyNote, Claimed: claimed,
+			ReservedRates: o.ReservedRates, KeyNote: keyNote, Claimed: volume.Note,
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})
+		return errors.Join(err, keyNote.Close())
 	})
 }
 

@@ -25,6 +25,7 @@ import (
 type Settings struct {
 	Genesis       string `toml:"genesis,omitempty" env:"TIDEWATER_GENESIS" placeholder:"FILE" help:"The genesis file (default genesis.json)."`
 	Key           string `toml:"key,omitempty" env:"TIDEWATER_OPERATOR_KEY" placeholder:"FILE" help:"This operator's private key (default operator.key)."`
+	NotesDir      string `toml:"notes_dir,omitempty" env:"TIDEWATER_NOTES_DIR" placeholder:"DIR" help:"A lasting, writable folder apart from the data, for the notes that expose an old or unmounted disk (default: the key's folder)."`
 	DataDir       string `toml:"data_dir,omitempty" env:"TIDEWATER_DATA_DIR" placeholder:"DIR" help:"Where the log is kept (default data)."`
 	PeerListen    string `toml:"peer_listen,omitempty" env:"TIDEWATER_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where other operators connect (default: the port in the genesis)."`
 	ClientListen  string `toml:"client_listen,omitempty" env:"TIDEWATER_CLIENT_LISTEN" placeholder:"HOST:PORT" help:"Where clients connect (default: the port in the genesis), or off if they use only separate doors."`
@@ -61,6 +62,7 @@ func Load(path string, overrides Settings) (Settings, error) {
 	settings := Settings{
 		Genesis:       cmp.Or(overrides.Genesis, beside(file.Genesis), beside("genesis.json")),
 		Key:           cmp.Or(overrides.Key, beside(file.Key), beside("operator.key")),
+		NotesDir:      cmp.Or(overrides.NotesDir, beside(file.NotesDir)),
 		DataDir:       cmp.Or(overrides.DataDir, beside(file.DataDir), UsualDataDir(path)),
 		PeerListen:    cmp.Or(overrides.PeerListen, file.PeerListen),
 		ClientListen:  cmp.Or(overrides.ClientListen, file.ClientListen),

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"time"
 
 	"tidewater/internal/store/disk"
@@ -15,23 +14,25 @@ const (
 	maxKeyNoteBytes = 16 << 10
 )
 
-// KeyNote keeps the last report that an operator signed in a file beside its key, where it
+// KeyNote keeps the last report that an operator signed among its notes, where it
 // is found whatever has become of the data. It is a replica.KeyNote.
 type KeyNote struct {
 	Markers
 	name       string
-	logger     *slog.Logger
+	failed     func()
+	err        error
 	last       []byte
 	next       chan []byte
 	stop, done chan struct{}
 }
 
-// OpenKeyNote reads the file, and writes it once a second until Close.
-func (s Settings) OpenKeyNote(markers Markers, logger *slog.Logger) (*KeyNote, error) {
-	w := &KeyNote{Markers: markers, name: s.Key + ".signed", logger: logger, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
+// OpenKeyNote reads the file, and writes it once a second until Close. If a write fails it
+// calls failed, which must stop the operator, and Close gives the cause.
+func (s Settings) OpenKeyNote(markers Markers, failed func()) (*KeyNote, error) {
+	w := &KeyNote{Markers: markers, name: s.signedNote(), failed: failed, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
 	var err error
 	if w.last, err = disk.ReadFile(disk.OS{}, w.name, maxKeyNoteBytes); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("key: %w", err)
+		return nil, fmt.Errorf("notes_dir: %w", err)
 	}
 	go w.run()
 	return w, nil
@@ -50,14 +51,15 @@ func (w *KeyNote) Keep(header []byte) {
 }
 
 // Close writes the last that Keep was given.
-func (w *KeyNote) Close() {
+func (w *KeyNote) Close() error {
 	close(w.stop)
 	<-w.done
+	return w.err
 }
 
 func (w *KeyNote) run() {
 	defer close(w.done)
-	for failed := false; ; {
+	for {
 		var header []byte
 		select {
 		case header = <-w.next:
@@ -67,11 +69,10 @@ func (w *KeyNote) run() {
 			}
 			continue
 		}
-		err := replaceFile(w.name, header)
-		if err != nil && !failed {
-			w.logger.Warn("the key's folder cannot be written, so only its peers can tell a later start that its disk is empty or old", "error", err)
+		if w.err = writeNote(w.name, header); w.err != nil {
+			w.failed()
+			return
 		}
-		failed = err != nil
 		select {
 		case <-time.After(keyNoteInterval):
 		case <-w.stop:

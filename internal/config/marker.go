@@ -1,11 +1,13 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,24 +17,48 @@ import (
 
 // A marker is a file that says that a key has never run. Only such a key may help to make a
 // network's first block, so keys that come back from a backup begin no second history.
-// It holds the public key, or nothing.
+// It holds the public key and then its own origin, which no copy shares. One made by hand is empty.
 const markerSuffix = ".new"
 
-// readMarker returns the key that a marker names, if it names one. Any other file is no marker.
-func readMarker(path string) (named *protocol.PublicKey, _ error) {
+// origin tells a file from its copies. The machine's boot tells it from itself in an image of the disk.
+type origin struct {
+	inode uint64
+	born  time.Time
+	boot  string
+}
+
+func (o origin) String() string {
+	return fmt.Sprintf("version 2 inode %d born %d boot %s", o.inode, o.born.UnixNano(), o.boot)
+}
+
+// readMarker returns the key and the origin that a marker names, if any. Any other file is no marker.
+func readMarker(path string) (key *protocol.PublicKey, origin string, _ error) {
 	text, err := ReadText(path)
-	if text = bytes.TrimSpace(text); err != nil || len(text) == 0 {
-		return nil, err
+	words := strings.Fields(string(text))
+	if err != nil || len(words) == 0 {
+		return nil, "", err
 	}
-	named = new(protocol.PublicKey)
-	if named.UnmarshalText(text) != nil {
-		return nil, fmt.Errorf("%s is not the marker of a new key", path)
+	key = new(protocol.PublicKey)
+	if key.UnmarshalText([]byte(words[0])) != nil {
+		return nil, "", fmt.Errorf("%s is not the marker of a new key", path)
 	}
-	return named, nil
+	return key, strings.Join(words[1:], " "), nil
 }
 
 func writeMarker(path string, key protocol.PublicKey) error {
-	return replaceFile(path, fmt.Appendln(nil, key))
+	path = behindLinks(path)
+	file, err := os.CreateTemp(filepath.Dir(path), ".marker")
+	if err != nil {
+		return err
+	}
+	origin, err := originOf(file.Name())
+	if err == nil {
+		_, err = fmt.Fprintf(file, "%v\n%v\n", key, origin)
+	}
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return moveFile(file.Name(), path)
 }
 
 // dataMarker is where MarkNewKey writes, since the key's folder may be read-only.
@@ -40,6 +66,11 @@ func (s Settings) dataMarker() string { return filepath.Join(s.DataDir, "key"+ma
 
 // MarkNewKey records a person's word that key has never run, and returns the marker's path.
 func (s Settings) MarkNewKey(key protocol.PublicKey) (string, error) {
+	if _, err := os.Stat(s.signedNote()); err == nil {
+		return "", fmt.Errorf("%s shows that this operator has run, and a second history would give out its positions again; only for a network with a new name, delete that file first", s.signedNote())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
 	if err := (disk.OS{}).MkdirAll(s.DataDir); err != nil {
 		return "", fmt.Errorf("data_dir: %w", err)
 	}
@@ -68,17 +99,36 @@ func (s Settings) FindMarkers(key protocol.PublicKey) (markers Markers, warnings
 }
 
 func checkMarker(path string, key protocol.PublicKey) error {
-	named, err := readMarker(path)
+	named, origin, err := readMarker(path)
 	if err != nil {
 		return err
 	}
 	if named != nil && *named != key {
 		return fmt.Errorf("%s is the marker of another key", path)
 	}
+	if err := checkOrigin(path, origin); err != nil {
+		return err
+	}
 	// A marker that cannot be removed would declare the key new after every
 	// restore.
 	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
 		return fmt.Errorf("the node could not remove the marker %s (%w)", path, err)
+	}
+	return nil
+}
+
+func checkOrigin(path, named string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	actual, err := originOf(path)
+	if err != nil {
+		return err
+	}
+	// A restored file was last written before it was born.
+	if byHand := info.Size() == 0 && !info.ModTime().Before(actual.born); !byHand && named != actual.String() {
+		return fmt.Errorf("the marker %s may come from a backup: it is a copy, or is older than this release or the machine's last boot", path)
 	}
 	return nil
 }
@@ -89,9 +139,21 @@ func (m Markers) NeverRan() bool { return len(m) > 0 }
 // MarkRun removes the markers durably.
 func (m Markers) MarkRun() error {
 	for _, path := range m {
-		if err := removeFile(path); err != nil {
+		if err := spendMarker(path); err != nil {
 			return fmt.Errorf("the key may not sign while it has a marker: %w", err)
 		}
 	}
 	return nil
+}
+
+// spendMarker also spoils the file under its other names, as in a backup made of hard links.
+func spendMarker(path string) error {
+	file, err := openIfHardLinked(path)
+	if file != nil {
+		err = errors.Join(file.Truncate(int64(len(protocol.PublicKey{}.String()))), file.Sync(), file.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return removeFile(path)
 }

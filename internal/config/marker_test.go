@@ -1,9 +1,11 @@
 package config
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestOnlyItsOwnMarkerCallsAKeyNew(t *testing.T) {
@@ -22,6 +24,33 @@ func TestOnlyItsOwnMarkerCallsAKeyNew(t *testing.T) {
 		"from a backup, and keygen is tried again": {func(t *testing.T) {
 			must(t, os.Remove("key.new"))
 			wantError(t, WriteKey("key", testKey(1)), "already exists")
+		}, false, ""},
+		"a copy": {func(t *testing.T) {
+			must(t, os.CopyFS("../backup", os.DirFS(".")))
+			t.Chdir("../backup")
+		}, false, "may come from a backup"},
+		"a hard link, after the key has run": {func(t *testing.T) {
+			must(t, os.Link("key.new", "backup"))
+			must(t, Markers{"key.new"}.MarkRun())
+			must(t, os.Rename("backup", "key.new"))
+		}, false, "may come from a backup"},
+		"an image of the disk": {func(t *testing.T) {
+			earlier, err := originOf("key.new")
+			must(t, err)
+			earlier.boot = "another"
+			must(t, os.WriteFile("key.new", fmt.Appendln(nil, testKey(1).Public(), earlier), 0o600))
+		}, false, "may come from a backup"},
+		"of the last release": {func(t *testing.T) {
+			must(t, os.WriteFile("key.new", fmt.Appendln(nil, testKey(1).Public()), 0o600))
+		}, false, "may come from a backup"},
+		"empty, and restored": {func(t *testing.T) {
+			must(t, os.Truncate("key.new", 0))
+			must(t, os.Chtimes("key.new", time.Time{}, time.Unix(-1, 0)))
+		}, false, "may come from a backup"},
+		"marked by hand after a run": {func(t *testing.T) {
+			must(t, os.Rename("key.new", "key.signed"))
+			_, err := settings.MarkNewKey(testKey(1).Public())
+			wantError(t, err, "has run")
 		}, false, ""},
 		"marked by hand": {func(t *testing.T) {
 			must(t, os.Remove("key.new"))

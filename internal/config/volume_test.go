@@ -22,7 +22,7 @@ func TestOnlyAVolumeThatIsNotMountedStopsAStart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			note := filepath.Join(t.TempDir(), "note")
-			before, now := Volume{note, "/mnt/disk1/data", "/mnt/disk1"}, Volume{note, test.dir, test.mount}
+			before, now := Volume{note: note, dir: "/mnt/disk1/data", mount: "/mnt/disk1"}, Volume{note: note, dir: test.dir, mount: test.mount}
 			must(t, before.check())
 			must(t, before.Note())
 			if test.refused {
@@ -31,9 +31,45 @@ func TestOnlyAVolumeThatIsNotMountedStopsAStart(t *testing.T) {
 			}
 			must(t, now.check())
 			must(t, now.Note())
-			must(t, Volume{note, "/other", "/"}.check())
+			must(t, Volume{note: note, dir: "/other", mount: "/"}.check())
 		})
 	}
+}
+
+func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
+	const dir = "/var/lib/tide water"
+	for name, test := range map[string]struct {
+		before, now string
+		refused     bool
+	}{
+		"the bare mount point":         {"8:16 /", "8:1 /var/lib/tidewater", true},
+		"a folder below a mount point": {"8:16 /data", "8:1 /mnt/disk/data", true},
+		"a bind mount within one disk": {"8:1 /srv/disk", "8:1 /var/lib/tidewater", true},
+		"a new disk":                   {"8:16 /data", "8:32 /data", false},
+		"a disk of its own":            {"8:1 /var/lib/tidewater", "8:16 /", false},
+		"the root's disk, as it was":   {"8:1 /var/lib/tidewater", "8:1 /var/lib/tidewater", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			note := filepath.Join(t.TempDir(), "note")
+			bound := func(source string) Volume {
+				table := "1 0 0:5 / / rw - overlay overlay rw\n2 1 " + source + ` /var/lib/tide\040water rw - ext4 disk rw` + "\n3 1 8:1 /other /var/lib/tide rw - ext4 disk rw\n"
+				return Volume{note: note, dir: dir, mount: dir, target: dir, place: placeIn(table, dir)}
+			}
+			must(t, bound(test.before).Note())
+			if err := bound(test.now).check(); test.refused {
+				wantError(t, err, "which is not mounted")
+			} else {
+				must(t, err)
+			}
+		})
+	}
+}
+
+func TestTheLastReleasesNoteOfAVolumeStillGuardsIt(t *testing.T) {
+	note := filepath.Join(t.TempDir(), "note")
+	must(t, os.WriteFile(note, []byte("/mnt/data\n/mnt\n"), 0o600))
+	must(t, Volume{note, "/mnt/data", "/mnt", "/mnt/data", "/data"}.check())
+	wantError(t, Volume{note, "/mnt/data", "/", "/mnt/data", "/mnt/data"}.check(), "the volume at /mnt")
 }
 
 // /dev is a volume on every system that Tidewater runs on.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ func TestAnOperatorLeavesAloneTheFeedOfAnotherNetwork(t *testing.T) {
 	var err error
 	config.Genesis, err = protocol.NewGenesis(protocol.Genesis{Name: "another", Operators: config.Genesis.Operators})
 	n.must(err)
-	config.Claimed = func() { t.Fatal("it claimed the folder") }
+	config.Claimed = func() error { return errors.New("it claimed the folder") }
 	if err := Run(n.ctx, config); err == nil || !strings.Contains(err.Error(), "the feed of another network") {
 		t.Fatalf("it ended with %v", err)
 	}

@@ -49,7 +49,7 @@ type Config struct {
 	KeyNote replica.KeyNote
 	DataDir string
 	// Claimed, if set, is called once DataDir has proved to be this operator's.
-	Claimed func()
+	Claimed func() error
 	// The addresses to listen on. All but PeerListen may be empty, to serve nothing.
 	PeerListen, ClientListen, DoorListen, AdminListen string
 	// DoorKeys goes with DoorListen: see doorlink.CoreConfig.
@@ -178,7 +178,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	if n.Claimed != nil {
-		n.Claimed()
+		if err := n.Claimed(); err != nil {
+			return err
+		}
 	}
 	if err := n.run(running); err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 // A first start that waits for an operator says so each awaitedInterval.
 const awaitedInterval = 5 * time.Second
 
-const keyNotNew = "waiting for a peer that has the history: its own disk is empty, and its key has no marker to say that it never ran. " +
+const keyNotNew = "waiting for a peer that has the history: its own disk is empty, and its key has no marker to say that it never ran, or only one that was copied or predates a reboot. " +
 	"If the network has run, bring back the operators' data, or make a genesis under a new name. " +
 	"Only if it never has, run tidewater start --mark-new-key once, and restart the node"
 
