@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ type Nodes struct {
 	urls    func() []string
 	web     http.Client
 	turn    atomic.Uint64
+	hung    sync.Map // by URL: whether its last download ran out of time
 }
 
 // New connects to nobody. It calls urls for each fetch, since the committee may change.
@@ -53,15 +55,32 @@ func (n *Nodes) Follow(ctx context.Context, from uint64, take func(*protocol.Pro
 // Reports gives take one node's copy of the blocks in [from, to] after another, until it stores something.
 // It offers a copy that lacks checkpoints only if none has a better one: see history.Importer for strict.
 func (n *Nodes) Reports(ctx context.Context, from, to uint64, take func(source io.Reader, strict bool) (bool, error)) (stored bool, err error) {
-	urls, err := n.urls(), errNoNode
+	urls, err := n.inTurn(), errNoNode
 	for try, tries := 0, len(urls); try < tries && !stored; try++ {
-		url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(urls[n.turn.Add(1)%uint64(len(urls))], "/"), from, to)
+		node := urls[try%len(urls)]
+		url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(node, "/"), from, to)
 		stored, err = n.download(ctx, url, func(source io.Reader) (bool, error) { return take(source, try < len(urls)) })
+		n.hung.Store(node, errors.Is(err, context.DeadlineExceeded))
 		if errors.Is(err, history.ErrSparse) {
 			tries = 2 * len(urls)
 		}
 	}
 	return stored, err
+}
+
+// inTurn returns the nodes, beginning with another each time. Those that hung come last.
+func (n *Nodes) inTurn() []string {
+	var prompt, hung []string
+	urls, turn := n.urls(), n.turn.Add(1)
+	for i := range uint64(len(urls)) {
+		url := urls[(turn+i)%uint64(len(urls))]
+		if late, _ := n.hung.Load(url); late == true {
+			hung = append(hung, url)
+		} else {
+			prompt = append(prompt, url)
+		}
+	}
+	return append(prompt, hung...)
 }
 
 func (n *Nodes) download(ctx context.Context, url string, take func(io.Reader) (bool, error)) (stored bool, err error) {

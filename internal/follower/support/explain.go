@@ -136,7 +136,7 @@ func (e *Explainer) plan(ids []protocol.ID) (*plan, error) {
 
 // top returns the last block whose reports are held.
 func (e *Explainer) top() (top protocol.Result, err error) {
-	height, _ := e.Reports.Top()
+	height := e.Reports.Last()
 	err = e.Reports.Walk(height, height, func(b history.Block) error {
 		if b.Certificate != nil {
 			top = b.Certificate.Result

@@ -37,6 +37,13 @@ func (f *Followed) Want(blocks archive.Range) []archive.Range {
 	return intersect(f.missing(), f.Mending().With(blocks))
 }
 
+// Last returns the last block whose reports are held, or 0. Top may be a later one that is only wanted.
+func (f *Followed) Last() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return max(hull(f.held).To, 1) - 1
+}
+
 // Overdue reports whether the draft has blocks in the older half of the window. A crash
 // takes the draft, and a start fetches again only what is in the window.
 func (f *Followed) Overdue() bool {

@@ -308,6 +308,9 @@ func TestAFollowerTakesWhatACopyWithGapsProves(t *testing.T) {
 	if check(t, err); !stored || h.log.End() != end || !slices.Equal(f.Want(wanted), []span{{From: 1, To: 5}, {From: 13, To: 21}}) {
 		t.Errorf("it lacks %v, and has logged %d bytes", f.Want(wanted), h.log.End()-end)
 	}
+	if f.Want(span{From: 1, To: 99}); f.Last() != 30 {
+		t.Errorf("the last block that it holds is %d", f.Last())
+	}
 	h.Reports = f.Reports
 	h.holds(slices.Concat(blocks[4:12], blocks[20:30]))
 }

@@ -2,6 +2,7 @@
 import { expiryOf } from "../src/bundle/header.js";
 import { messageOf } from "../src/errors.js";
 import type { Found } from "../src/found.js";
+import type { NeverProof } from "../src/never.js";
 import { sleep } from "../src/wait.js";
 import { Follower, unless } from "./follower.js";
 import { plot } from "./plot.js";
@@ -48,28 +49,35 @@ async function listCalls(follower: Follower, out: Element, account: string): Pro
   await step();
 }
 
-/** Returns an ordered call, or else the ID for which the follower has none. */
-async function lookUp(follower: Follower, text: string): Promise<Found | string> {
-  if (!/^\d{1,15}$/.test(text)) {
-    const id = hexOf(text, "a position, or an ID");
-    return await follower.find(id).catch(unless("not_found")) ?? id;
-  }
+/** An ID with no position, and the proof if it can get none. */
+interface Unplaced {
+  id: string;
+  proof: NeverProof | undefined;
+}
+
+async function outcomeOf(follower: Follower, id: string): Promise<Found | Unplaced> {
+  const unplaced = async () => ({ id, proof: await follower.never(id).catch(unless("timeout")) });
+  // The second not_found means that the call has just been ordered.
+  return await follower.find(id).catch(unless("not_found")) ?? await unplaced().catch(unless("not_found")) ?? follower.find(id);
+}
+
+async function lookUp(follower: Follower, text: string): Promise<Found | Unplaced> {
+  if (!/^\d{1,15}$/.test(text)) return outcomeOf(follower, hexOf(text, "a position, or an ID"));
   const found = await follower.at(Number(text)).catch(unless("not_found"));
   if (!found) throw new Error(`The follower has no position ${text} yet.`);
   return found;
 }
 
-/** Shows what is known of an ID with no position, and reports whether that is final. */
-async function showUnplaced(follower: Follower, out: Element, id: string): Promise<boolean> {
-  const proof = await follower.never(id).catch(unless("timeout")), expiry = expiryOf(id);
+function showUnplaced(follower: Follower, out: Element, { id, proof }: Unplaced): void {
+  const expiry = expiryOf(id);
   if (proof) {
     const verdict = `This browser verified ${proof.statements.length} operators' statements that it has no position, and can get none.`;
-    out.append(element("h2", "Never ordered"), element("p", `${id} expired at ${utc(expiry)}. ${verdict} A mistyped ID gets this answer too.`));
+    out.append(element("h2", "Never ordered"), element("p", `${id} expired at ${utc(expiry)}. ${verdict}`));
+    out.append(warning("A mistyped ID gets this answer too, and so does a receipt's ref. Search for a receipt by its id or position."));
   } else {
     out.append(element("h2", "Not known yet"), element("p", `${id} expires at ${utc(expiry)}. It may still be ordered, so ask again after that.`));
     if (expiry > Date.now() + 2 * follower.genesis.maxExpiryMs) out.append(warning("That expiry is too far ahead for a real ID. Is this an account?"));
   }
-  return proof !== undefined;
 }
 
 async function showReports(follower: Follower, out: Element, ids: string[]): Promise<void> {
@@ -85,16 +93,16 @@ async function showReports(follower: Follower, out: Element, ids: string[]): Pro
 
 async function explain(follower: Follower, out: Element, texts: string[]): Promise<void> {
   const answers = await Promise.all(texts.map((text) => lookUp(follower, text)));
-  const ids = answers.map((answer) => (typeof answer === "string" ? answer : answer.receipt.entry.id));
+  const ids = answers.map((answer) => ("proof" in answer ? answer.id : answer.receipt.entry.id));
   if (ids[0] === ids[1]) throw new Error("Those are the same call.");
-  const placed = answers.filter((answer) => typeof answer !== "string").sort((a, b) => a.receipt.entry.position - b.receipt.entry.position);
+  const placed = answers.filter((answer) => "receipt" in answer).sort((a, b) => a.receipt.entry.position - b.receipt.entry.position);
   placed.forEach((found, index) => {
     out.append(element("h2", `${placed.length === 2 ? `${"AB".charAt(index)}: ordered` : "Ordered"} at position ${found.receipt.entry.position}`), details(found));
   });
-  let final = true;
-  for (const answer of answers) if (typeof answer === "string") final = await showUnplaced(follower, out, answer);
+  const unplaced = answers.filter((answer) => "proof" in answer);
+  for (const answer of unplaced) showUnplaced(follower, out, answer);
   if (ids.length === 2 && placed.length < 2) out.append(warning("Only two ordered calls can be compared."));
-  else if (final) await showReports(follower, out, ids);
+  else if (unplaced.every(({ proof }) => proof)) await showReports(follower, out, ids);
 }
 
 let searching = new AbortController();
@@ -109,9 +117,10 @@ function search(): void {
     if (!isSecureContext) throw new Error("Open this page by HTTPS or on localhost. Elsewhere, browsers cannot verify signatures.");
     const follower = await Follower.open(signal);
     document.querySelector("footer")?.replaceChildren(`Network ${follower.genesis.network}`);
-    if (!follower.status.serving) out.append(warning("This follower is behind the network, and may lack the latest calls."));
+    if (!follower.status.serving) out.append(warning("At this search, the follower was behind or the network had stopped. The latest calls may be missing."));
     if (field("account")) await listCalls(follower, out, hexOf(field("account"), "an account"));
     else if (calls.length > 0) await explain(follower, out, calls);
+    else if (query.size > 0) throw new Error("Enter an account, an ID or a position.");
   });
 }
 
@@ -119,7 +128,8 @@ for (const form of document.forms) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const fields = Array.from(form.querySelectorAll("input"), ({ name, value }) => [name, value]);
-    history.pushState(null, "", `#${new URLSearchParams(fields).toString()}`);
+    const fragment = `#${new URLSearchParams(fields).toString()}`;
+    if (fragment !== location.hash) history.pushState(null, "", fragment);
     search();
   };
 }

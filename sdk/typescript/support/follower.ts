@@ -27,17 +27,32 @@ export const unless = (...codes: ErrorCode[]) => (error: unknown): undefined => 
   if (!(error instanceof TidewaterError && codes.includes(error.code))) throw error;
 };
 
+/** The follower ends an audit after a minute. */
+const LOOKUP_MS = 15_000, AUDIT_MS = 70_000;
+
+async function ask(path: string, search: AbortSignal, limitMs = LOOKUP_MS): Promise<unknown> {
+  const late = new AbortController(), timer = setTimeout(() => { late.abort(); }, limitMs);
+  try {
+    return await get(home, `/v1/${path}`, AbortSignal.any([search, late.signal]));
+  } catch (error) {
+    if (late.signal.aborted) throw new TidewaterError("timeout", `the follower gave no answer in ${limitMs / 1000} s; search again`);
+    throw error instanceof TypeError ? new Error("The follower cannot be reached. Search again once it runs.") : error;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
 export class Follower {
   private constructor(readonly genesis: Genesis, readonly status: Status, readonly signal: AbortSignal) {}
 
   /** Each search opens its own, and so gets the latest committee. */
   static async open(signal: AbortSignal): Promise<Follower> {
-    const [genesis, status] = await Promise.all([get(home, "/v1/genesis", signal), get(home, "/v1/status", signal)]);
+    const [genesis, status] = await Promise.all([ask("genesis", signal), ask("status", signal)]);
     return new Follower(Genesis.parse(genesis), status as Status, signal);
   }
 
   #get(path: string): Promise<unknown> {
-    return get(home, `/v1/${path}`, this.signal);
+    return ask(path, this.signal);
   }
 
   async at(position: number): Promise<Found> {
@@ -59,6 +74,6 @@ export class Follower {
   }
 
   async explain(ids: string[]): Promise<Explained> {
-    return await this.#get(`explanations/${ids.join("/")}`) as Explained;
+    return await ask(`explanations/${ids.join("/")}`, this.signal, AUDIT_MS) as Explained;
   }
 }

@@ -16,11 +16,11 @@ export const utc = (ms: number): string => new Date(ms).toISOString().replace("T
 
 const timeOf = ({ receipt }: Found) => utc(Number(BigInt(receipt.entry.time) / 10_000n));
 
-/** Spells out characters that are invisible or reorder others, so that a payload cannot use them to pass for another. */
+/** Spells out characters that are invisible, reorder others or pile up, so that a payload cannot use them to pass for another. */
 function payloadOf({ transaction: { payload } }: Found): string {
   try {
     const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(payload);
-    return text.replace(/[\\\p{C}\p{Zl}\p{Zp}\p{DI}]/gu, (odd) => `\\u{${(odd.codePointAt(0) ?? 0).toString(16)}}`);
+    return text.replace(/[\\\p{C}\p{Zl}\p{Zp}\p{DI}]|(?<=\p{M}{2})\p{M}/gu, (odd) => `\\u{${(odd.codePointAt(0) ?? 0).toString(16)}}`);
   } catch {
     return `\\hex{${toHex(payload)}}`;
   }

@@ -149,6 +149,46 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     }
   });
 
+  await t.test("going back shows each result under its own search", async () => {
+    await ask({ call: unsent.id });
+    await ask({ call: receipts[1].entry.id });
+    await page.goto(`${follower}/v1/status`);
+    await Promise.all([page.waitForURL(/support/), page.evaluate("history.go(-2)")]);
+    assert.match(await shown(), /Never ordered/);
+    assert.equal(await page.inputValue("[name=call]"), unsent.id);
+  });
+
+  await t.test("a call that is ordered during the search is shown", async () => {
+    const denial = await (await fetch(`${follower}/v1/transactions/${unsent.id}`)).json();
+    await page.route(/transactions/, (route) => route.fulfill({ status: 404, json: denial }), { times: 1 });
+    assert.match(await ask({ call: receipts[1].entry.id }), /Ordered at position 1/);
+  });
+
+  await t.test("a payload is drawn in the order of its bytes, and within its cell", async () => {
+    const { entry } = await stream.submit({ signer: other, payload: `\u05d0 10 99 e${"\u0301".repeat(40)}` });
+    await eventually("the follower has it", async () => (await fetch(`${follower}/v1/positions/${entry.position}`)).ok);
+    assert.match(await ask({ account: other.account }), /e\u0301{2}(\\u\{301\}){38}/);
+    const lefts = await page.getByText("10 99").evaluate((cell) => [0, 2, 5].map((at) => {
+      const range = cell.ownerDocument.createRange();
+      range.setStart(cell.firstChild, at);
+      range.setEnd(cell.firstChild, at + 1);
+      return range.getBoundingClientRect().left;
+    }));
+    assert.deepEqual(lefts, lefts.toSorted((a, b) => a - b));
+  });
+
+  await t.test("a follower that is stopped or silent is named as the cause", async () => {
+    const cutOff = await browser.newPage(), alert = cutOff.getByRole("alert");
+    await cutOff.clock.install();
+    await cutOff.route(/v1/, (route) => route.abort());
+    await cutOff.goto(`${follower}/support/#call=1`);
+    assert.match(await alert.innerText(), /cannot be reached/);
+    await cutOff.route(/v1/, () => undefined);
+    await cutOff.reload();
+    await cutOff.clock.runFor(20_000);
+    assert.match(await alert.innerText(), /no answer/);
+  });
+
   await t.test("it says what is no longer kept", async () => {
     await visit(late);
     assert.match(await ask({ call: last }), /Ordered at position.*no longer kept/s);
