@@ -62,7 +62,7 @@ type Venue struct {
 	Name string
 	// Origins are the sites on which passkeys may sign, such as "https://trade.example".
 	Origins []string
-	// MaxKeys is how many grants and revocations fill a Table. Zero means a million.
+	// MaxKeys is how many grants and revocations a Table takes from owners that are not opened. Zero means a million.
 	MaxKeys int
 }
 

@@ -9,6 +9,9 @@ import (
 
 const defaultMaxKeys = 1_000_000
 
+// KeysOfOwner is how many keys an owner may grant or revoke once the venue has opened it.
+const KeysOfOwner = 1000
+
 // Why a key may not trade for an owner.
 var (
 	ErrNoGrant = errors.New("the key has no grant")
@@ -19,19 +22,37 @@ var (
 var (
 	errSender = errors.New("a grant must be sent by the key that it names")
 	errTaken  = errors.New("the key belongs to another owner")
-	errFull   = errors.New("the venue takes no more keys")
+	errFull   = errors.New("the venue takes no more keys from owners that it has not opened")
+	errQuota  = errors.New("the owner may grant no more keys")
 )
 
 // Table says whom each key trades for. It depends only on its Venue and the feed, so all copies agree.
 // Save its JSON with your cursor, and set Venue again on loading. It is not safe for concurrent use.
 //
-// It forgets nothing, so no replay can undo a revocation. Owners cost nothing to make, so a
-// real venue applies only the messages of owners who have paid.
+// It forgets nothing, so no replay can undo a revocation. Owners cost nothing to make,
+// so strangers can use up the room that they share. Open each owner who pays, which gives it room of its own.
 type Table struct {
 	Venue  Venue                        `json:"-"`
 	Grants map[protocol.PublicKey]Terms `json:"grants,omitempty"`
 	// Revoked holds "OWNER/KEY", in hex.
 	Revoked map[string]bool `json:"revoked,omitempty"`
+	// Opened counts the keys that each owner has named since it was opened. Past KeysOfOwner, all its keys are revoked.
+	Opened map[protocol.PublicKey]int `json:"opened,omitempty"`
+	// Unshared counts the grants and revocations of opened owners.
+	Unshared int `json:"unshared,omitempty"`
+}
+
+// Open gives an owner room for KeysOfOwner keys, which nobody else can use up. Every copy must call it at the same
+// position, such as that of the owner's first deposit. An opened owner can always revoke: with no room left, its
+// revocation of a key that the table lacks revokes all its keys. It must send again any that was refused before.
+func (t *Table) Open(owner protocol.PublicKey) { put(&t.Opened, owner, t.Opened[owner]) }
+
+func (t *Table) size() int { return len(t.Grants) + len(t.Revoked) }
+
+// names reports whether the table has a grant or a revocation of m's key by m's owner.
+func (t *Table) names(m *Message) bool {
+	terms, known := t.Grants[m.Key]
+	return known && terms.Owner == m.Owner || t.Revoked[pair(m.Owner, m.Key)]
 }
 
 // Terms are a key's owner, and the latest expiry that it was given.
@@ -54,10 +75,20 @@ func (t *Table) Apply(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 	if err := m.Verify(t.Venue); err != nil {
 		return err
 	}
-	if m.Revokes() {
+	_, opened := t.Opened[m.Owner]
+	if opened && !t.names(m) {
+		t.Opened[m.Owner]++
+	}
+	before := t.size()
+	switch {
+	case t.Opened[m.Owner] > KeysOfOwner:
+	case m.Revokes():
 		put(&t.Revoked, pair(m.Owner, m.Key), true)
-	} else {
+	default:
 		put(&t.Grants, m.Key, Terms{m.Owner, max(m.Expiry, t.Grants[m.Key].Expiry)})
+	}
+	if opened {
+		t.Unshared += t.size() - before
 	}
 	return nil
 }
@@ -73,11 +104,13 @@ func put[K comparable, V any](table *map[K]V, key K, value V) {
 func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Message) error {
 	terms, known := t.Grants[m.Key]
 	owned := known && terms.Owner == m.Owner
-	switch {
-	case !owned && len(t.Grants)+len(t.Revoked) >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
+	switch named, opened := t.Opened[m.Owner]; {
+	case !opened && !owned && t.size()-t.Unshared >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
 		return errFull
 	case m.Revokes():
 		return nil
+	case named >= KeysOfOwner && !t.names(m):
+		return errQuota
 	case sender != m.Key:
 		return errSender
 	case known && !owned:
@@ -101,7 +134,7 @@ func (t *Table) Owner(entry protocol.Entry, key protocol.PublicKey) (protocol.Pu
 
 func (t *Table) inForce(entry protocol.Entry, key protocol.PublicKey, terms Terms) error {
 	switch {
-	case t.Revoked[pair(terms.Owner, key)]:
+	case t.Revoked[pair(terms.Owner, key)] || t.Opened[terms.Owner] > KeysOfOwner:
 		return ErrRevoked
 	case entry.Time >= terms.Expiry:
 		return ErrExpired

@@ -58,6 +58,15 @@ func fails(key byte, time protocol.Stamp, want error) step {
 	}
 }
 
+// opensA opens owner A, and uses up all but some of its room.
+func opensA(room int) step {
+	return func(_ *testing.T, table *Table) {
+		account := walletAccount(wallet('A').PubKey())
+		table.Open(account)
+		table.Opened[account] += KeysOfOwner - room
+	}
+}
+
 func TestTable(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"a grant ends at its expiry":       {fails('k', 1, ErrNoGrant), grants('A', 'k', 5, nil), trades('k', 4, 'A'), fails('k', 5, ErrExpired)},
@@ -74,6 +83,12 @@ func TestTable(t *testing.T) {
 		"filling the table saves no thief": {grants('A', 'k', 5, nil), revokes('B', 'x', nil), grants('B', 'y', 5, nil), grants('A', 'k', 6, nil),
 			revokes('A', 'k', nil), fails('k', 1, ErrRevoked), revokes('A', 'l', errFull), grants('A', 'l', 5, errFull),
 			fails('l', 1, ErrNoGrant), trades('y', 1, 'B')},
+		"strangers cannot shut out an opened owner": {revokes('B', 'w', nil), revokes('B', 'x', nil), revokes('B', 'y', nil), opensA(KeysOfOwner),
+			grants('A', 'k', 5, nil), revokes('A', 'l', nil), grants('A', 'l', 5, ErrRevoked), trades('k', 1, 'A')},
+		"an opened owner uses only its own room": {opensA(3), grants('A', 'k', 5, nil), grants('A', 'l', 5, nil), revokes('A', 'l', nil), revokes('A', 'm', nil),
+			opensA(KeysOfOwner), grants('A', 'n', 5, errQuota), grants('A', 'k', 9, nil), revokes('A', 'm', nil), trades('k', 8, 'A'), grants('B', 'y', 5, nil)},
+		"an owner with no room can still revoke": {opensA(1), grants('A', 'k', 5, nil), sends('z', 'B', 'A', 'l', 0, errSignature), trades('k', 1, 'A'),
+			revokes('A', 'l', nil), grants('A', 'l', 5, errQuota), fails('k', 1, ErrRevoked), grants('A', 'k', 9, ErrRevoked)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			saved := []byte("{}")

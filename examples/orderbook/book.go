@@ -38,6 +38,8 @@ type book struct {
 	Asks []order `json:"asks"`
 	// Spent has the nonces that can place no more orders.
 	Spent spent `json:"spent,omitempty"`
+	// Guests is like Spent, for the accounts that it has no room for.
+	Guests spent `json:"guests,omitempty"`
 	// Takers has the orders that would have traded as they came, and their cancels.
 	Takers client.Delay[action] `json:"takers"`
 	// Time is that of the last entry.
@@ -59,7 +61,7 @@ func sayer(entry protocol.Entry, events io.Writer) func(string, ...any) {
 // never an error.
 func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer) {
 	b.settle(entry.Settled(), events)
-	b.Time = entry.Time
+	b.advance(entry.Time)
 	say, o := sayer(entry, events), order{Account: call.Account, Nonce: call.Nonce}
 	if !b.authorize(entry, call, &o, say) {
 		return
@@ -73,7 +75,7 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 		// Ignore it then, and leave its nonce free for a replacement.
 		if entry.Time > entry.ID.UnitExpiry() {
 			say("ignored %v: it has expired", o)
-		} else if err := b.Spent.add(o.Account, o.Nonce); err != nil {
+		} else if err := b.spend(o); err != nil {
 			say("ignored %v: %v", o, err)
 		} else {
 			b.take(entry, action{Verb: words[0], Order: o}, say)
@@ -114,7 +116,7 @@ var errTraded = errors.New("the key has traded for itself, so grant a fresh one"
 
 // applyGrant refuses to give an owner a key that has an account, since the key could then no longer cancel that account's orders.
 func (b *book) applyGrant(entry protocol.Entry, sender protocol.PublicKey, m *grant.Message) error {
-	if _, err := b.Keys.Owner(entry, m.Key); errors.Is(err, grant.ErrNoGrant) && !m.Revokes() && b.Spent[m.Key] != nil {
+	if _, err := b.Keys.Owner(entry, m.Key); errors.Is(err, grant.ErrNoGrant) && !m.Revokes() && b.hasAccount(m.Key) {
 		return errTraded
 	}
 	return b.Keys.Apply(entry, sender, m)
@@ -142,7 +144,7 @@ func (b *book) cancel(o order, say func(string, ...any)) {
 	switch {
 	case remove(&b.Bids, o.is) || remove(&b.Asks, o.is) || remove(&b.Takers.Held, o.isHeldAs):
 		say("cancelled %v", o)
-	case b.Spent.add(o.Account, o.Nonce) == nil:
+	case b.spend(o) == nil:
 		say("cancelled %v in advance", o)
 	default:
 		say("nothing to cancel at %v", o)
@@ -155,17 +157,18 @@ func remove[T any](from *[]T, match func(T) bool) bool {
 	return len(*from) < before
 }
 
-// rest puts an order that crosses no other on its side.
+// rest puts an order that crosses no other on its side. A full side drops its worst order.
 func (b *book) rest(a action, say func(string, ...any)) {
 	own, _ := b.sides(a)
-	if len(*own) >= maxResting {
-		say("dropped %v: the book is full", a.Order)
-		return
-	}
 	at := slices.IndexFunc(*own, a.beats)
 	if at < 0 {
 		at = len(*own)
 	}
-	*own = slices.Insert(*own, at, a.Order)
-	say("resting %v: %s %d at %d", a.Order, a.Verb, a.Order.Quantity, a.Order.Price)
+	if *own = slices.Insert(*own, at, a.Order); at < maxResting {
+		say("resting %v: %s %d at %d", a.Order, a.Verb, a.Order.Quantity, a.Order.Price)
+	}
+	if len(*own) > maxResting {
+		say("dropped %v: the book is full", (*own)[maxResting])
+		*own = (*own)[:maxResting]
+	}
 }

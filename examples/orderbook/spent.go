@@ -10,15 +10,14 @@ import (
 const (
 	// nonceWindow is how many later orders and cancels of its account may overtake an order.
 	nonceWindow = 128
-	// An account is never forgotten, since that would free its nonces. Keys cost nothing,
-	// so a real exchange opens an account only for a deposit.
+	// maxAccounts bounds a book's first accounts, and also its guests.
 	maxAccounts = 10_000
 )
 
 var (
 	errSpent       = errors.New("that nonce is spent")
 	errNonceTooLow = errors.New("that nonce is too far below the account's latest")
-	errNoRoom      = errors.New("the book takes no more accounts")
+	errNoRoom      = errors.New("the book takes no more accounts for now")
 )
 
 // spent holds each account's highest spent nonces, in rising order. Once there are
@@ -26,7 +25,7 @@ var (
 // replacement is recognised however late it is signed.
 type spent map[protocol.PublicKey][]uint64
 
-// add spends a nonce, or says why it cannot be spent, now or ever.
+// add spends a nonce, or says why it cannot be spent.
 func (s *spent) add(account protocol.PublicKey, nonce uint64) error {
 	nonces, known := (*s)[account]
 	at, found := slices.BinarySearch(nonces, nonce)
