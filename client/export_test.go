@@ -42,12 +42,8 @@ func Sleep(c *Client, d time.Duration) {
 	}
 }
 
-// JumpWallClock leaves c as if the wall clock had just jumped, and had put c's reading of the operators' clocks so far wrong.
-func JumpWallClock(c *Client, jump, wrong time.Duration) {
-	c.jumps.Add(-int64(jump))
-	now := time.Now()
-	c.sender.SetClock(c.sender.Clock(now.Add(wrong)), now)
-}
+// JumpWallClock leaves c as if the wall clock had just jumped against the monotonic clock.
+func JumpWallClock(c *Client, jump time.Duration) { c.jumps.Add(-int64(jump)) }
 
 // Refusers returns how many nodes have sent a refusal.
 func Refusers(c *Client) (count int) {

@@ -143,7 +143,7 @@ func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
 	b, c := f.bundle, f.bundle.chain
 	expiry := s.expiry(c, now)
 	if !b.alone {
-		b.after, expiry = c.after, max(expiry, c.expiry)
+		b.after = c.after
 	}
 	id, _ := b.draft.Link(max(min(expiry, protocol.MaxStamp), b.after.UnitExpiry()), b.after) // both are in range
 	f.name(id)

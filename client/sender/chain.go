@@ -21,6 +21,7 @@ const DefaultLifetime = 2 * time.Second
 
 var (
 	errNoWay  = NotSent(errors.New("no node can be reached"))
+	errNoTime = NotSent(errors.New("no node has confirmed this machine's clock, which has jumped"))
 	errBehind = NotSent(protocol.Errorf(protocol.CodeBusy, "earlier calls of the stream are overdue, and new ones would expire behind them"))
 )
 
@@ -30,8 +31,7 @@ type Chain struct {
 	// it should reach them.
 	Lifetime time.Duration
 
-	after  protocol.ID    // the last bundle, unless that is known to be decided
-	expiry protocol.Stamp // the last bundle's
+	after protocol.ID // the last bundle, unless that is known to be decided
 	// The bundles from first to last are not known to be decided.
 	first, last *Flight
 	broken      bool      // one has died, and those may follow it
@@ -82,7 +82,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 // blocked reports whether a chain waits for a bundle that is not listed: it has died or is refused, or the agreed
 // time has passed it by more than any cycle explains, or has stood still for longer than operators admit anything.
 func (s *Sender) blocked(c *Chain, life, waited time.Duration) bool {
-	passed := s.view.time - s.view.reach - protocol.StampOf(c.first.created)
+	passed := s.view.time - s.view.reach - s.stopwatch(c.first.created)
 	refused := c.hole != nil && s.queue.busy() || s.open >= advice.WindowFloor && s.widely(c.first, c.first.items[0].shedders)
 	return c.broken || refused || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Params.Deadline) || waited > life+protocol.MaxLag.Duration()
 }
@@ -97,10 +97,13 @@ func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.T
 		return errNoWay
 	case now.Before(c.disabled):
 		return NotSent(protocol.CodeNotEnabled.Err())
-	case s.skew.Abs() > MaxSkew:
+	case !s.clock.compared:
+		s.Refresh(now)
+		return errNoTime
+	case s.clock.skew.Abs() > MaxSkew:
 		// They would expire on the way, or could be held back for longer than their owner meant.
 		s.Refresh(now)
-		return NotSent(fmt.Errorf("this machine's clock is off by %v from the nodes'", s.skew.Round(time.Second)))
+		return NotSent(fmt.Errorf("this machine's clock is off by %v from the nodes'", s.clock.skew.Round(time.Second)))
 	}
 	return nil
 }
@@ -124,7 +127,7 @@ func (s *Sender) expiry(c *Chain, now time.Time) protocol.Stamp {
 
 // extend makes f the last. One whose receipts nobody awaits tells nothing of the chain's health.
 func (c *Chain) extend(f *Flight) {
-	c.after, c.expiry = f.items[0].id, f.lastExpiry
+	c.after = f.items[0].id
 	if f.bundle.chained = !f.unasked; f.unasked {
 		return
 	}

@@ -42,7 +42,7 @@ func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
 	if min(now.Sub(w.spoke), now.Sub(f.asked)-w.roundTrip) > w.head.Period()+lateAfter {
 		w.probe(now)
 	}
-	passed := w.head.Time > protocol.StampOf(f.sent)+s.view.reach+forwardingSlack
+	passed := w.head.Time > s.stopwatch(f.sent)+s.view.reach+forwardingSlack
 	if f.late || w.speaking(now) && !passed && now.Sub(f.sent) < alarmAfter {
 		return
 	}
@@ -86,7 +86,7 @@ func (s *Sender) chase(f *Flight, now time.Time) {
 	}
 	// Frames are ordered as they were sent, so a receipt for a later one tells sooner than the heartbeats.
 	skipped := !f.roaming && !f.awaiting && !f.inLine() && f.doubts == 0 && f.sent.Before(f.watcher.answered)
-	overdue := skipped || s.view.time > protocol.StampOf(f.sent)+s.view.reach+orderingSlack
+	overdue := skipped || s.view.time > s.stopwatch(f.sent)+s.view.reach+orderingSlack
 	waited := now.Sub(f.asked)
 	if f.doubts > s.genesis.F() || waited < f.watcher.roundTrip+doubtBackoff<<min(f.doubts, maxDoublings) || (!overdue && waited < blindWait) {
 		return

@@ -1,75 +1,167 @@
 package sender
 
 import (
-	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/protocol"
 )
 
+// Every clock is kept as its lead over the stopwatch, which nobody can set.
+
 // MaxSkew is how wrong this machine's clock must be for an error to say so.
 const MaxSkew = time.Second
 
-// clockDoubt is how long Heads must go on saying that a node's clock has gone back, before that is believed.
-const clockDoubt = 2 * time.Second
+const (
+	// clockDoubt is how long the program must run, with no break over maxBreak,
+	// before it believes that a node's clock has gone back.
+	clockDoubt = 2 * time.Second
+	maxBreak   = MaxSkew / 2
+	// A node's clock loses at most one part in slewParts against the stopwatch.
+	slewParts = 100
+)
 
-// hear records a Head. It ignores a step back of the node's clock for
-// clockDoubt. A Head that was queued while this program paused has an old
-// clock, by which an idle client would sign calls that have already expired.
-func (h *health) hear(head *protocol.Head, now time.Time) {
-	clock := head.Clock
-	if expected := h.clock + protocol.SpanOf(now.Sub(h.heard)); !h.head.Ready || clock >= expected-protocol.SpanOf(MaxSkew) {
-		h.doubted = time.Time{}
-	} else if h.doubted = cmp.Or(h.doubted, now); now.Sub(h.doubted) < clockDoubt {
-		clock = expected
-	}
-	h.head, h.heard, h.clock = *head, now, clock
+// stopwatch is the monotonic clock, set by the wall clock as the Sender began.
+func (s *Sender) stopwatch(now time.Time) protocol.Stamp {
+	return protocol.StampOf(s.began.Add(now.Sub(s.began)))
 }
 
-// measureClock measures this machine's clock against the nodes' median. The
-// client adopts the median only if it comes from at least 2f+1 operators. A
-// lying clock could otherwise lengthen the life of signed calls, which a relay
-// could then send when it liked.
-func (s *Sender) measureClock() {
-	var space [protocol.MaxOperators]protocol.Stamp
-	offsets := space[:0]
+// reading is what the client knows of one node's clock.
+type reading struct {
+	lead protocol.Stamp
+	// sure means that it is from a ready node. One that is not ready may have just woken, with an old clock.
+	sure bool
+	// While the node's Heads seem old, the program has run from doubted until awake. Otherwise both are zero.
+	doubted, awake time.Time
+}
+
+// hear records a Head. A Head can be late but never early, so a clock that
+// seems to have gone back is not believed at once. The Head may have waited out
+// a pause of this program, which would then sign calls that have expired.
+func (l *link) hear(head *protocol.Head, now time.Time) {
+	lead, r := head.Clock-l.sender.stopwatch(now), &l.clock
+	switch {
+	case !r.sure:
+		*r = reading{lead: lead, sure: head.Ready}
+	case !head.Ready:
+		*r = reading{lead: r.lead, sure: true}
+	case lead >= r.lead-protocol.SpanOf(MaxSkew):
+		*r = reading{lead: max(lead, r.lead-protocol.SpanOf(now.Sub(l.heard)/slewParts)), sure: true}
+	case r.doubt(now):
+		*r = reading{lead: lead, sure: true}
+	}
+	l.head, l.heard = *head, now
+}
+
+// doubt notes that the program is running. It reports whether it has run for long enough to have read every old Head.
+func (r *reading) doubt(now time.Time) bool {
+	if now.Sub(r.awake) > maxBreak {
+		r.doubted = now
+	}
+	r.awake = now
+	return now.Sub(r.doubted) >= clockDoubt
+}
+
+// settleDoubts asks for the Heads that will end doubts, and reports whether any doubt is open.
+func (s *Sender) settleDoubts(now time.Time) (open bool) {
 	for _, l := range s.links {
-		if l.up && l.head.Ready {
-			offsets = append(offsets, l.clock-protocol.StampOf(l.heard))
+		if s.Doubts(l.number) {
+			if open = true; l.clock.doubt(now) {
+				l.probe(now)
+			}
 		}
 	}
-	if len(offsets) == 0 {
-		return
-	}
-	slices.Sort(offsets)
-	median := offsets[len(offsets)/2]
-	if !s.config.Relayed && len(offsets) > 2*s.genesis.F() {
-		s.offset.Store(int64(median))
-	}
-	s.skew = (protocol.Stamp(s.offset.Load()) - median).Duration()
+	return open
 }
 
-// AskTheTime probes the nodes whose last Head came before since, and counts them.
-func (s *Sender) AskTheTime(since, now time.Time) (old int) {
+// Doubts reports whether a node's clock seems to have gone back. Sweeps are then due, even with no call open.
+func (s *Sender) Doubts(node int) bool {
+	return s.links[node].up && !s.links[node].clock.doubted.IsZero()
+}
+
+// clock is the time by which the client signs.
+type clock struct {
+	lead  atomic.Int64 // a Stamp
+	given atomic.Bool  // by SetClock
+	// The wall clock last jumped against the stopwatch at jumped. byStopwatch is
+	// the lead if the stopwatch was right, and byWall if the wall clock was.
+	jumped              time.Time
+	byStopwatch, byWall protocol.Stamp
+	// compared means that a node has given its time since. skew is how far the client was ahead of it.
+	compared bool
+	skew     time.Duration
+}
+
+// medianLead returns the median of the clocks that were heard since the last jump, and counts them.
+func (s *Sender) medianLead(onlyReady bool) (protocol.Stamp, int) {
+	var space [protocol.MaxOperators]protocol.Stamp
+	leads := space[:0]
+	for _, l := range s.links {
+		if l.up && (l.head.Ready || !onlyReady) && !l.heard.Before(s.clock.jumped) {
+			leads = append(leads, l.clock.lead)
+		}
+	}
+	if len(leads) == 0 {
+		return 0, 0
+	}
+	slices.Sort(leads)
+	return leads[len(leads)/2], len(leads)
+}
+
+// measureClock adopts the nodes' median clock, if it comes from at least 2f+1
+// operators. A lying clock could otherwise lengthen the life of signed calls,
+// which a relay could then send when it liked. So fewer nodes, or relays, only
+// choose between this machine's two clocks.
+func (s *Sender) measureClock() {
+	c := &s.clock
+	median, count := s.medianLead(true)
+	if !s.config.Relayed && count > 2*s.genesis.F() {
+		c.byStopwatch, c.byWall = median, median
+	} else if !s.config.Relayed || count == 0 {
+		median, count = s.medianLead(false)
+	}
+	lead := c.byWall
+	if count > 0 && (c.byStopwatch-median).Duration().Abs() < (lead-median).Duration().Abs() {
+		lead = c.byStopwatch
+	}
+	if !c.given.Load() && (count > 0 || !c.compared) {
+		c.lead.Store(int64(lead))
+	}
+	if count > 0 {
+		c.compared, c.skew = true, (protocol.Stamp(c.lead.Load()) - median).Duration()
+	}
+}
+
+// AskTheTime probes the nodes whose last Head came before since. It reports whether too many of them are left.
+func (s *Sender) AskTheTime(since, now time.Time) bool {
+	old := 0
 	for _, l := range s.links {
 		if l.up && l.heard.Before(since) {
 			l.probe(now)
 			old++
 		}
 	}
-	return old
+	return old > s.genesis.F() || old > 0 && old == s.up.count()
 }
 
-// SetClock gives the operators' time at now. Operators' Heads override it, but
-// relays' Heads do not. It is safe for concurrent use.
+// Jumped says that the wall clock has moved against the monotonic clock. Heads from before since no longer count.
+func (s *Sender) Jumped(by time.Duration, since time.Time) {
+	c := &s.clock
+	c.jumped, c.compared, c.skew = since, false, 0
+	c.byStopwatch, c.byWall = protocol.Stamp(c.lead.Load()), c.byWall+protocol.SpanOf(by)
+	s.measureClock()
+}
+
+// SetClock gives the operators' time at now, in place of what the nodes say. It is safe for concurrent use.
 func (s *Sender) SetClock(clock protocol.Stamp, now time.Time) {
-	s.offset.Store(int64(clock - protocol.StampOf(now)))
+	s.clock.given.Store(true)
+	s.clock.lead.Store(int64(clock - s.stopwatch(now)))
 }
 
 // Clock returns the operators' time at now. It is safe for concurrent use.
 func (s *Sender) Clock(now time.Time) protocol.Stamp {
-	return protocol.StampOf(now) + protocol.Stamp(s.offset.Load())
+	return s.stopwatch(now) + protocol.Stamp(s.clock.lead.Load())
 }
 
 // AboutTheClock reports whether a code is a verdict on an expiry.

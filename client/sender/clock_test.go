@@ -1,26 +1,88 @@
 package sender
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidewater/protocol"
 )
 
-func TestHeadsThatWaitedOutAPauseLeaveTheClockRight(t *testing.T) {
-	var h health
-	began := time.Now()
-	for _, step := range []struct{ heard, says, want time.Duration }{
-		{0, 0, 0},
-		{20 * time.Second, time.Second, 20 * time.Second}, // the program has slept
-		{20 * time.Second, 2 * time.Second, 20 * time.Second},
-		{30 * time.Second, 30 * time.Second, 30 * time.Second},
-		{31 * time.Second, time.Second, 31 * time.Second}, // the node's clock is set back
-		{33 * time.Second, 3 * time.Second, 3 * time.Second},
-	} {
-		h.hear(&protocol.Head{Ready: true, Clock: protocol.SpanOf(step.says)}, began.Add(step.heard))
-		if got := h.clock.Duration(); got != step.want {
-			t.Errorf("after %+v it reads %v", step, got)
+// say has every node send a Head whose clock is so far ahead of the stage's.
+func (s *stage) say(ready bool, ahead time.Duration) {
+	for node := range s.links {
+		s.Hear(node, &protocol.Head{Ready: ready, Clock: protocol.StampOf(s.now.Add(ahead))}, s.now)
+		s.Spoke(node, s.now)
+	}
+}
+
+func (s *stage) wantClock(ahead time.Duration) {
+	s.t.Helper()
+	if got := (s.Clock(s.now) - protocol.StampOf(s.now)).Duration(); (got - ahead).Abs() > 20*time.Millisecond {
+		s.t.Fatalf("the clock is %v ahead, want %v", got, ahead)
+	}
+}
+
+func TestHeadsThatWaitedOutPausesLeaveTheClockRight(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	for _, pause := range []time.Duration{900 * time.Millisecond, 20 * time.Second, 6 * time.Second, 6 * time.Second, time.Hour} {
+		s.now = s.now.Add(pause)
+		s.say(true, -pause)
+		s.Sweep(s.now)
+		s.say(true, protocol.Heartbeat-pause)
+		s.wantClock(0)
+	}
+}
+
+func TestAnIdleClientLearnsThatTheClocksWereSetBack(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.say(true, -30*time.Second)
+	s.wantClock(0)
+	for range clockDoubt / SweepEvery {
+		if s.now = s.now.Add(SweepEvery); !s.Sweep(s.now) {
+			t.Fatal("it stopped sweeping")
 		}
+	}
+	if s.links[0].probed.IsZero() {
+		t.Fatal("it did not ask again")
+	}
+	s.say(true, -30*time.Second)
+	if s.wantClock(-30 * time.Second); s.Sweep(s.now) {
+		t.Error("it goes on sweeping")
+	}
+}
+
+func TestAWrongClockSignsNothingInAnOutage(t *testing.T) {
+	s := &stage{t: t, now: time.Now()}
+	s.Sender = New(Config{Genesis: committee(t, 5), Nodes: 5}, nowhere{}, s.now)
+	for node := range 3 {
+		s.Up(node, Greeting{Head: protocol.Head{Clock: protocol.StampOf(s.now.Add(-50 * time.Second))}, Heard: s.now}, s.now)
+	}
+	if err := s.AdmitUrgent(new(Chain), nil, s.now); !errors.Is(err, ErrNotSent) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARelayOnlyChoosesBetweenThisMachinesClocks(t *testing.T) {
+	for name, story := range map[string]struct {
+		says, want time.Duration
+		admitted   bool
+	}{
+		"the wall clock was set": {0, 0, true},
+		"the machine slept":      {time.Hour, time.Hour, true},
+		"the relay lies":         {time.Minute, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 5, Config{Relayed: true})
+			s.now = s.now.Add(time.Second)
+			if s.Jumped(time.Hour, s.now); s.AdmitUrgent(new(Chain), nil, s.now) == nil {
+				t.Error("it signs by a clock that nobody has confirmed")
+			}
+			s.say(true, story.says)
+			s.wantClock(story.want)
+			if err := s.AdmitUrgent(new(Chain), nil, s.now); (err == nil) != story.admitted {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

@@ -32,13 +32,12 @@ type health struct {
 	bias      time.Duration
 
 	head       protocol.Head
-	heard      time.Time      // when head came
-	clock      protocol.Stamp // the node's, then
-	doubted    time.Time      // since when its Heads have seemed old, or zero
-	asked      time.Time      // when it was asked for, or would have been
-	spoke      time.Time      // when any frame last did
-	probed     time.Time      // when it was sent a probe that it has not answered, or zero
-	unanswered int            // frames written since it spoke
+	heard      time.Time // when head came
+	clock      reading
+	asked      time.Time // when it was asked for, or would have been
+	spoke      time.Time // when any frame last did
+	probed     time.Time // when it was sent a probe that it has not answered, or zero
+	unanswered int       // frames written since it spoke
 	// advice is the rate that it last asked of each account, or zero.
 	advice  float32
 	cutback protocol.Cutback
@@ -87,7 +86,7 @@ type view struct {
 	ready int // how many nodes say that they are
 	size  uint64
 	time  protocol.Stamp
-	// reach turns the local time of a send into the time, on the operators'
+	// reach turns the stopwatch's time of a send into the time, on the operators'
 	// clocks, by which most of them have it.
 	reach protocol.Stamp
 }
@@ -111,7 +110,7 @@ func (s *Sender) look() (v view) {
 		}
 		if l.up {
 			sizes, times = append(sizes, l.head.Size), append(times, l.head.Time)
-			reaches = append(reaches, l.head.Clock-protocol.StampOf(l.heard)+protocol.SpanOf(l.roundTrip))
+			reaches = append(reaches, l.head.Clock-s.stopwatch(l.heard)+protocol.SpanOf(l.roundTrip))
 		}
 	}
 	k := len(sizes) - s.Vouchers()

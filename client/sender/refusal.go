@@ -252,7 +252,7 @@ func (s *Sender) refusal(it *item, code protocol.Code) error {
 		}
 		code = protocol.CodeInternal
 	}
-	return &RefusedError{Code: code, Count: it.answers.count(), skew: s.skew}
+	return &RefusedError{Code: code, Count: it.answers.count(), skew: s.clock.skew}
 }
 
 // noReceipt says why it ends with neither a receipt nor a refusal.

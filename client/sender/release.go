@@ -87,7 +87,7 @@ func (s *Sender) jams(f *Flight, now time.Time) bool {
 // by then. Without this, an overload would keep the item open until it expired,
 // and every later call would be refused behind it.
 func (s *Sender) endStall(f *Flight, now time.Time) {
-	if f.stalls < maxStalls || now.Sub(f.sent) <= refusalGrace || s.view.time <= protocol.StampOf(f.sent.Add(-refusalGrace))+s.view.reach {
+	if f.stalls < maxStalls || now.Sub(f.sent) <= refusalGrace || s.view.time <= s.stopwatch(f.sent.Add(-refusalGrace))+s.view.reach {
 		return
 	}
 	for i := range f.items {

@@ -1,10 +1,6 @@
 package sender
 
-import (
-	"time"
-
-	"tidewater/protocol"
-)
+import "time"
 
 const (
 	// A forwarded frame that was refused or lost goes to another node after quickRetry.
@@ -26,7 +22,7 @@ const (
 func (s *Sender) swallowed(f *Flight, now time.Time) bool {
 	return f.roaming && !s.config.Relayed && f.lastExpiry > s.Clock(now) && f.refusals == nil && f.doubts > 0 && s.source != nil &&
 		f.carrier != nil && f.carrier.carried(f.sent) && now.Sub(f.sent) > quickRetry &&
-		s.view.time > protocol.StampOf(f.sent)+s.view.reach+forwardingSlack
+		s.view.time > s.stopwatch(f.sent)+s.view.reach+forwardingSlack
 }
 
 func (s *Sender) retryDue(f *Flight, now time.Time) bool {

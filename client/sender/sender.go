@@ -13,7 +13,6 @@ package sender
 import (
 	"cmp"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"tidewater/protocol"
@@ -91,8 +90,7 @@ type Sender struct {
 	copies      uint64                          // counts the frames written
 	reviewed    time.Time                       // when the items' contested marks were set
 
-	offset atomic.Int64  // the operators' clocks less this machine's, as a Stamp
-	skew   time.Duration // by which Clock is ahead of what the nodes say
+	clock clock
 
 	regrouped bool      // all but f have been up since writes were last held
 	heldUntil time.Time // no link writes before then

@@ -28,14 +28,14 @@ const (
 )
 
 // Sweep looks after open flights: it asks other nodes for missing receipts, sends again what may be lost,
-// and gives up on what has expired. It reports whether any is still open, and so whether another sweep is due.
+// and gives up on what has expired. It reports whether another sweep is due.
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
 	s.resumeWatches(now)
-	q := &s.queue
+	q, doubting := &s.queue, s.settleDoubts(now)
 	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}
-		return q.oldest != nil
+		return q.oldest != nil || doubting
 	}
 	if s.source != nil && !s.source.healthy(now, s.view) {
 		s.chooseSource(now)
@@ -57,7 +57,7 @@ func (s *Sender) Sweep(now time.Time) bool {
 		}
 	}
 	q.unswept = next
-	return q.oldest != nil
+	return q.oldest != nil || doubting
 }
 
 // visit does what is due for f, and returns how much work that was.
@@ -114,7 +114,7 @@ func (s *Sender) pursue(f *Flight, now time.Time) {
 func (s *Sender) untroubled(f *Flight, now time.Time) bool {
 	return f.created.After(s.upset) && f.created.After(s.answered) &&
 		now.Sub(f.created) < min(protocol.Heartbeat, s.config.Patience) &&
-		s.view.time <= protocol.StampOf(f.created)+s.view.reach+orderingSlack
+		s.view.time <= s.stopwatch(f.created)+s.view.reach+orderingSlack
 }
 
 // giveUp ends the items of f that are long expired, widely refused or overtaken.

@@ -60,7 +60,7 @@ func (s *Sender) leaveTurn(it *item) {
 // must have sent the transaction. A relay's clock may only make that rarer, or
 // the relay could turn off the OutOfOrder marks.
 func (s *Sender) orderedBefore(f *Flight, entry *protocol.Entry) bool {
-	return entry.Time < f.born-protocol.SpanOf(max(s.skew, 0))-repeatSlack
+	return entry.Time < f.born-protocol.SpanOf(max(s.clock.skew, 0))-repeatSlack
 }
 
 // place notes the position of an open item, and reports whether it keeps the order of the client's calls.

@@ -3,8 +3,8 @@
 // has expired, and much of it expires too. A chain therefore signs nothing behind one that it knows of.
 import { Draft } from "./bundle/draft.js";
 import { toHex } from "./bytes.js";
+import { MAX_SKEW_MS } from "./clock.js";
 import { type ErrorCode, messageOf, notSent, type TidewaterError } from "./errors.js";
-import type { Jumps } from "./jumps.js";
 import { Key } from "./keys.js";
 import { ADVICE_LIFE_MS, type Nodes } from "./nodes.js";
 import type { Outcome, Parcel } from "./parcel.js";
@@ -13,8 +13,6 @@ import type { Sender } from "./sender.js";
 import type { Share } from "./throttle.js";
 import { WINDOW_FLOOR } from "./window.js";
 
-/** With a clock that is further off, calls would expire on the way, or could be held back for longer than their owner meant. */
-const MAX_SKEW_MS = 1000;
 /** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
 const LOOK_MS = 1;
 /** Operators admit nothing once the agreed time trails by about so much. */
@@ -36,22 +34,19 @@ export class Chain {
   /** When calls were last offered. */
   #askedAt = 0;
   #linking: Promise<void> = Promise.resolve();
-  #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number; lagMs: number } | undefined;
+  #look: { at: number; outlook: Outlook; connected: boolean; doubt: TidewaterError | undefined; lagMs: number } | undefined;
 
-  constructor(private readonly nodes: Nodes, private readonly sender: Sender, private readonly jumps: Jumps, readonly lifetimeMs: number) {}
+  constructor(private readonly nodes: Nodes, private readonly sender: Sender, readonly lifetimeMs: number) {}
 
   /** Counts calls as open, or throws why none of them may be sent. `urgent` ones pass the advice and a chain that is behind. */
   admit(shares: readonly Share[], size: number, urgent: boolean): void {
     const { nodes, sender } = this, now = performance.now();
     if (nodes.closed) throw notSent("closed", "the client was closed");
-    const { outlook, connected, skewMs, lagMs } = this.#lookAround(now);
+    const { outlook, connected, doubt, lagMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!connected) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
     if (now < this.#disabledUntil) throw notSent("not_enabled", "the network does not take bundles yet");
-    if (Math.abs(skewMs) > MAX_SKEW_MS) {
-      nodes.refresh();
-      throw notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
-    }
+    if (doubt) throw doubt;
     if (!urgent) {
       const [first] = this.#open, { restraint } = sender;
       this.#askedAt = now;
@@ -67,7 +62,7 @@ export class Chain {
   send(parcel: Parcel): void {
     this.#linking = parcel.linked = this.#linking.then(async () => {
       await parcel.alone?.order?.linked;
-      await this.jumps.settling();
+      await this.nodes.clock.settling();
       this.#link(parcel);
     });
   }
@@ -133,7 +128,16 @@ export class Chain {
     nodes.attend();
     queueMicrotask(() => (this.#look = undefined));
     const connected = nodes.links.some(({ connection }) => connection), lagMs = nodes.now() + nodes.roundTripMs() - nodes.time();
-    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), connected, skewMs: nodes.skewMs(), lagMs });
+    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), connected, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs });
+  }
+
+  /** Returns an error unless the nodes have confirmed the clock that sets expiries. */
+  #doubtClock(): TidewaterError | undefined {
+    const skewMs = this.nodes.clock.skewMs();
+    if (skewMs !== undefined && Math.abs(skewMs) <= MAX_SKEW_MS) return undefined;
+    this.nodes.refresh();
+    if (skewMs === undefined) return notSent("unreachable", "no node has confirmed this machine's clock, which has jumped");
+    return notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
   }
 
   /** It waits for a bundle that is not listed: that has died or is refused, or the agreed time has long passed it, or stands still. */
@@ -154,8 +158,9 @@ export class Chain {
     else {
       this.#open.add((this.#last = parcel));
     }
+    const doubt = this.#doubtClock();
     // A wallet may never answer.
-    const signing = calls.every(({ signer }) => signer instanceof Key) ? draft.sign(header) : nodes.atMost(lifeMs, draft.sign(header));
+    const signing = doubt ? Promise.resolve(doubt) : calls.every(({ signer }) => signer instanceof Key) ? draft.sign(header) : nodes.atMost(lifeMs, draft.sign(header));
     parcel.left = this.#leave(parcel, signing.catch((cause: unknown) => signingFailure(cause)));
   }
 

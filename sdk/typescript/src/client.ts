@@ -7,7 +7,6 @@ import { type AccountPage, type Found, verifyFound } from "./found.js";
 import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
 import * as json from "./json.js";
-import { Jumps } from "./jumps.js";
 import { Key, type Signer } from "./keys.js";
 import { lookUp } from "./lookup.js";
 import { type Link, Nodes } from "./nodes.js";
@@ -76,14 +75,12 @@ export interface NodeStatus {
 export class Client {
   readonly #nodes: Nodes;
   readonly #sender: Sender;
-  readonly #jumps: Jumps;
   readonly #submits = new Turns();
   readonly #keys = new Turns();
   readonly #accounts = new Turns();
 
   private constructor(readonly genesis: Genesis, options: ClientOptions) {
     this.#nodes = new Nodes(genesis, options.relays);
-    this.#jumps = new Jumps(this.#nodes);
     this.#sender = new Sender(this.#nodes, {
       maxPending: json.whole(options.maxPending ?? 100_000, "maxPending", 1),
       patienceMs: json.whole(options.patienceMs ?? 10_000, "patienceMs"),
@@ -117,7 +114,7 @@ export class Client {
   stream(options: StreamOptions = {}): Stream {
     const { maxExpiryMs } = this.genesis;
     const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(STREAM_LIFETIME_MS, maxExpiryMs >> 1), "lifetimeMs", 1, maxExpiryMs);
-    return new Stream(this.genesis, new Chain(this.#nodes, this.#sender, this.#jumps, lifetimeMs), json.whole(options.gatherMs ?? 1, "gatherMs", 0, maxExpiryMs));
+    return new Stream(this.genesis, new Chain(this.#nodes, this.#sender, lifetimeMs), json.whole(options.gatherMs ?? 1, "gatherMs", 0, maxExpiryMs));
   }
 
   /**
@@ -135,7 +132,7 @@ export class Client {
 
   /**
    * Signs a payload, which may be text, as a format 1 transaction. Calls for one account resolve in the order in which they were made, and so do calls with `Key`s.
-   * The expiry goes by the operators' clocks while 2f+1 are ready. Otherwise, and with relays, it goes by this machine's.
+   * The expiry goes by the operators' clocks once 2f+1 have been ready. Until then, and with relays, it goes by this machine's.
    * After this machine has slept or its clock was set, it first waits for the operators' time: a round trip, and at most a second.
    */
   async sign(signer: Signer, payload: Uint8Array | string, options: SignOptions = {}): Promise<Transaction> {
@@ -144,7 +141,7 @@ export class Client {
     const account = toHex(signer.publicKey), nonce = options.nonce ?? nextNonce(), bytes = typeof payload === "string" ? utf8(payload) : payload;
     const sign = (own: Uint8Array) => Transaction.sign(this.genesis, signer, { payload: own, nonce, expiry: this.#nodes.now() + lifetimeMs });
     // The caller may reuse its bytes meanwhile.
-    const signing = this.#jumps.settling()?.then(sign.bind(undefined, structuredClone(bytes))) ?? sign(bytes);
+    const signing = this.#nodes.clock.settling()?.then(sign.bind(undefined, structuredClone(bytes))) ?? sign(bytes);
     // A wallet may never answer. It holds up only its own account, and only until what it was asked to sign has expired.
     await this.#accounts.take(signer instanceof Key ? this.#keys.take(signing) : this.#nodes.atMost(lifetimeMs, signing), account);
     return signing;

@@ -1,4 +1,5 @@
 import { Address } from "./address.js";
+import { Clock, Reading } from "./clock.js";
 import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import type { ClientFrame, Head, NodeFrame } from "./frames.js";
@@ -27,8 +28,6 @@ const FIRST_PENALTY_MS = 5000, LAST_PENALTY_MS = 300_000;
 const REST_MS = 250;
 /** Time for every node that is up to be dialled again and answer. */
 const REGROUP_MS = 1500;
-/** Heads that put a node's clock back by over the first of these must go on doing so for the second, before they are believed. */
-const SET_BACK_MS = 1000, CLOCK_DOUBT_MS = 2000;
 export const STAMPS_PER_MS = 10_000;
 
 /** Tells a maker from one of a crowd. Whatever one of those does about a late call, tens of thousands do at once. */
@@ -57,8 +56,7 @@ export class Link {
   /** The transactions a second that it asks of each account, on this connection. */
   advice = Infinity;
   cutback = NO_CUTBACK;
-  /** The node's clock less this machine's. */
-  clockOffsetMs = 0;
+  readonly clock = new Reading(() => { this.refresh(); });
   /** When its Heads last began to say that it is ready. */
   readyAt = 0;
   /** When it last said `busy`. */
@@ -68,10 +66,6 @@ export class Link {
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
   #restUntil = 0;
-  /** The node's clock less the stopwatch, and since when its Heads have seemed old. */
-  #leadMs = 0;
-  #doubtedAt: number | undefined;
-  #wasReady = false;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
@@ -119,19 +113,11 @@ export class Link {
     return this.advising && (this.connection?.silenceMs ?? Infinity) < CUTBACK_LIFE_MS;
   }
 
-  /**
-   * Notes a Head. One that waited out a pause of this program has an old clock in it, and may be the
-   * last that an idle client gets: by it, the client would sign what has expired. A node that is not ready may
-   * have just woken, with an old clock too, so that counts only until there is a better one.
-   */
   hear(head: Head): void {
-    const now = (this.heardAt = performance.now()), leadMs = Number(head.clock) / STAMPS_PER_MS - now;
-    if (!this.head?.ready) this.readyAt = now;
-    this.#doubtedAt = this.head?.ready && leadMs < this.#leadMs - SET_BACK_MS ? (this.#doubtedAt ?? now) : undefined;
-    if (this.#doubtedAt === undefined || now - this.#doubtedAt >= CLOCK_DOUBT_MS) this.#leadMs = leadMs;
+    this.heardAt = performance.now();
+    if (!this.head?.ready) this.readyAt = this.heardAt;
     this.head = head;
-    if (head.ready || !this.#wasReady) this.clockOffsetMs = Math.floor(this.#leadMs + now) - Date.now();
-    this.#wasReady ||= head.ready;
+    this.clock.hear(Number(head.clock) / STAMPS_PER_MS, head.ready);
   }
 
   /** Has a Head come soon, or a connection be tried soon. */
@@ -170,7 +156,7 @@ export class Link {
 
   /** By its own word, the network had gone `ms` past a frame that was sent `ageMs` ago. */
   passed(ageMs: number, ms: number): boolean {
-    return this.head !== undefined && Number(this.head.time) / STAMPS_PER_MS - this.clockOffsetMs > Date.now() - ageMs + this.doors.connectMs + ms;
+    return this.head !== undefined && Number(this.head.time) / STAMPS_PER_MS - this.clock.leadMs > performance.now() - ageMs + this.doors.connectMs + ms;
   }
 
   /** It says that it takes no transactions. Were it sent some, it might refuse one, recover, and take the next. */
@@ -204,12 +190,6 @@ export interface Listener {
   lost(link: Link): void;
 }
 
-function forget(link: Link, listener: Listener): void {
-  link.connection = link.head = undefined;
-  [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
-  listener.lost(link);
-}
-
 /** A connection to each node, kept up until `closing` aborts, and the choice of whom to ask. */
 export class Nodes {
   readonly links: readonly Link[];
@@ -219,6 +199,7 @@ export class Nodes {
   readonly faulty: number;
   readonly seats: Seats;
   readonly pace = new Pace();
+  readonly clock: Clock = new Clock(this);
   readonly #closing = new AbortController();
 
   constructor(readonly genesis: Genesis, relays: readonly string[] = []) {
@@ -335,24 +316,15 @@ export class Nodes {
     return rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
   }
 
-  /** Unix milliseconds by the nodes' median clock, or by this machine's while liars could hold the median. */
+  /** Unix milliseconds by the operators' clocks. */
   now(): number {
-    const offsets = this.links.filter(({ head }) => head?.ready).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
-    // A relay could otherwise stretch the life of what is signed, and send it when it likes.
-    const trusted = !this.relayed && offsets.length > 2 * this.faulty;
-    return Date.now() + (trusted ? (offsets[offsets.length >> 1] ?? 0) : 0);
+    return this.clock.now();
   }
 
   /** The end of a sentence that says why more than f nodes are not connected, or nothing. */
   outage(): string {
     const down = this.links.filter(({ connection }) => !connection), [first] = down;
     return first && down.length > this.faulty ? ` (${down.length} of ${this.links.length} nodes are not connected; ${first.doors.home.url}: ${first.problem ?? "no answer"})` : "";
-  }
-
-  /** The nodes' median clock less this machine's. */
-  offsetMs(): number {
-    const offsets = this.links.filter(({ head }) => head).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
-    return offsets[offsets.length >> 1] ?? 0;
   }
 
   /** The median round trip, at most. Connecting takes two or more. */
@@ -363,7 +335,15 @@ export class Nodes {
 
   /** By how much `now` is ahead of what the nodes say. */
   skewMs(): number {
-    return this.now() - Date.now() - this.offsetMs();
+    return this.clock.skewMs() ?? 0;
+  }
+
+  #forget(link: Link, listener: Listener): void {
+    this.clock.measure(); // while this node's clock still counts
+    link.clock.endDoubt();
+    link.connection = link.head = undefined;
+    [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
+    listener.lost(link);
   }
 
   async #keep(link: Link, listener: Listener): Promise<void> {
@@ -382,7 +362,7 @@ export class Nodes {
       } catch (error) {
         link.problem = messageOf(error);
       }
-      forget(link, listener);
+      this.#forget(link, listener);
       await link.pause(pause * (0.5 + Math.random() / 2), signal);
     }
   }
@@ -403,7 +383,7 @@ export class Nodes {
       }
       if (link.doors.current !== successor.route.door) successor.close("its seat has moved");
       next = successor;
-      forget(link, listener);
+      this.#forget(link, listener);
     }
   }
 

@@ -1,31 +1,77 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Jumps } from "../dist/jumps.js";
+import { Clock } from "../dist/clock.js";
 import { Link, STAMPS_PER_MS } from "../dist/nodes.js";
 
-test("Heads that waited out a pause leave the clock right", (t) => {
-  let now = 0;
-  for (const clock of [performance, Date]) t.mock.method(clock, "now", () => now);
-  const link = new Link(undefined);
-  // The program sleeps for 20 s. Later the node's clock is set back by 30 s.
-  for (const [heard, says, offset] of [[0, 0, 0], [20, 1, 0], [20, 2, 0], [30, 30, 0], [31, 1, 0], [33, 3, -30]]) {
-    now = heard * 1000;
-    link.hear({ ready: true, clock: BigInt(says * 1000 * STAMPS_PER_MS) });
-    assert.equal(link.clockOffsetMs, offset * 1000, `at ${heard} s`);
+/** Five nodes that have given the time, and a machine whose clocks only the test moves. */
+function stage(t, relayed = false) {
+  const machine = { now: 1, jump: 0, probes: 0 };
+  t.mock.method(performance, "now", () => machine.now);
+  t.mock.method(Date, "now", () => machine.now + machine.jump);
+  const links = Array.from({ length: 5 }, () => Object.assign(new Link({ connectMs: 0 }), { connection: { probe: () => machine.probes++ } }));
+  const say = (aheadMs, ready = true) => { for (const link of links) link.hear({ ready, clock: BigInt((machine.now + aheadMs) * STAMPS_PER_MS) }); };
+  const clock = new Clock({ faulty: relayed ? 0 : 1, relayed, links });
+  const want = (aheadMs) => assert.ok(Math.abs(clock.now() - machine.now - aheadMs) < 20, `it is ${clock.now() - machine.now} ms ahead, not ${aheadMs}`);
+  t.after(() => { for (const link of links) link.clock.endDoubt(); });
+  say(0);
+  want(0);
+  return { machine, clock, say, want };
+}
+
+test("Heads that waited out pauses leave the clock right", (t) => {
+  const { machine, say, want } = stage(t);
+  for (const pauseMs of [900, 20_000, 6000, 6000, 3_600_000]) {
+    machine.now += pauseMs;
+    say(-pauseMs);
+    say(250 - pauseMs);
+    want(0);
   }
 });
 
+test("an idle client learns that the clocks were set back", (t) => {
+  const { machine, say, want } = stage(t), beats = [];
+  t.mock.method(globalThis, "setInterval", (beat) => void beats.push(beat));
+  say(-30_000);
+  want(0);
+  while (machine.now <= 2000) {
+    machine.now += 100;
+    for (const beat of beats) beat();
+  }
+  assert.equal(machine.probes, 5);
+  say(-30_000);
+  want(-30_000);
+});
+
+test("a step of the wall clock moves no expiry, even in an outage", (t) => {
+  const { machine, say, want } = stage(t);
+  machine.jump = 50_000;
+  want(0);
+  say(0, false);
+  want(0);
+});
+
+for (const [story, saysMs, wantMs] of [["it was set", 0, 0], ["it slept", 3_600_000, 3_600_000], ["the relay lies", 60_000, 0]]) {
+  test(`a relay only chooses between this machine's clocks: ${story}`, async (t) => {
+    const { machine, clock, say, want } = stage(t, true);
+    machine.jump = 3_600_000;
+    const settling = clock.settling();
+    machine.now++;
+    say(saysMs);
+    await settling;
+    want(wantMs);
+    assert.equal(clock.skewMs(), wantMs - saysMs);
+  });
+}
+
 test("after a sleep that killed the connections, one call waits a second for the time", async (t) => {
-  let now = 0, slept = 0, probes = 0;
-  t.mock.method(performance, "now", () => now);
-  t.mock.method(Date, "now", () => now + slept);
-  const jumps = new Jumps({ faulty: 1, links: Array(5).fill({ heardAt: 0, connection: { probe: () => probes++ } }) });
-  now += 60_000;
-  assert.equal(jumps.settling(), undefined);
-  slept = 3_600_000;
-  const settling = jumps.settling();
-  assert.equal(jumps.settling(), settling);
-  now += 1000;
+  const { machine, clock, want } = stage(t);
+  machine.now += 60_000;
+  assert.equal(clock.settling(), undefined);
+  machine.jump = 3_600_000;
+  const settling = clock.settling();
+  assert.equal(clock.settling(), settling);
+  machine.now += 1000;
   await settling;
-  assert.deepEqual([jumps.settling(), probes], [undefined, 5]);
+  assert.deepEqual([clock.settling(), machine.probes, clock.skewMs()], [undefined, 5, undefined]);
+  want(3_600_000);
 });

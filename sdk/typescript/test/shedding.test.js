@@ -28,7 +28,7 @@ function stage(t) {
     }
   };
   hear();
-  return { clock, nodes, sender, written, hear, newStream: () => new Stream(nodes.genesis, new Chain(nodes, sender, { settling() {} }, 2000), 0) };
+  return { clock, nodes, sender, written, hear, newStream: () => new Stream(nodes.genesis, new Chain(nodes, sender, 2000), 0) };
 }
 
 test("only a busy client leaves a silent door at once, and not one that sheds", (t) => {

@@ -7,7 +7,7 @@ from math import inf
 from random import uniform
 from typing import Protocol
 
-from ._clock import stopwatch
+from ._clock import Reading, stopwatch
 from ._doors import Connection, Doors
 from ._errors import TidewaterError
 from ._frames import MAX_ITEMS, Advice, Cutback, DoorList, Frame, Head, watch_frame
@@ -24,9 +24,6 @@ BEAT_MS = 50
 ADVICE_LIFE_MS = 3000
 _CUTBACK_LIFE_MS = 1500
 _FIRST_PENALTY_MS, _LAST_PENALTY_MS = 5000, 300_000
-# The client believes that a node's clock went back by over _SET_BACK_MS only after _CLOCK_DOUBT_MS. The Heads may just
-# have been queued while this program paused.
-_SET_BACK_MS, _CLOCK_DOUBT_MS = 1000, 2000
 
 
 class Listener(Protocol):
@@ -60,17 +57,16 @@ class Link:
         self.doors, self._pace = doors, pace
         self.shed_at = -inf  # when it last said busy
         self.head: Head | None = None  # set while it is connected
-        self.lead_ms = 0.0  # the node's clock less the stopwatch
+        self.clock = Reading(self.refresh)
         self.ready_at = self.avoided_until = self.rest_until = 0.0
         self.problem = "no answer"  # why the last connection ended
         self.asks: dict[bytes, None] = {}  # the IDs of the next Watch
         self.wake = asyncio.Event()  # there may be something to write
         self._advice, self._cutback = inf, Cutback()
         self._heard_at = self._spoke_at = self._probed_at = self._paused_at = 0.0
-        self._doubted_at: float | None = None
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
-        self._probe_due = self._was_ready = False
+        self._probe_due = False
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
@@ -178,6 +174,7 @@ class Link:
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
             self.head, self._cut, self._advice, self._cutback = None, None, inf, Cutback()
             self.asks.clear()
+            self.clock.end_doubt()
             self._end_silence()
             self.doors.fail()
             self.avoid()
@@ -190,13 +187,9 @@ class Link:
         now = self._spoke_at = stopwatch()
         match frame:
             case Head():
-                lead_ms = frame.clock_ms - now
                 if not self.ready:
                     self.ready_at = now
-                self._doubted_at = (self._doubted_at or now) if self.ready and lead_ms < self.lead_ms - _SET_BACK_MS else None
-                # One that is not ready may have just woken, with an old clock. That counts only until there is a better one.
-                if (frame.ready or not self._was_ready) and (self._doubted_at is None or now - self._doubted_at >= _CLOCK_DOUBT_MS):
-                    self.lead_ms, self._was_ready = lead_ms, frame.ready
+                self.clock.hear(frame.clock_ms, frame.ready)
                 self.head, self._heard_at = frame, now
             case Advice(rate):
                 self._advice, self._heard_at = rate, now

@@ -28,6 +28,7 @@ class Nodes:
         self.pace = Pace()
         self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace) for home in homes]
         self.closed = False
+        self._lead_ms: float | None = None  # the operators' clock less the stopwatch
 
     def check_open(self) -> None:
         if self.closed:
@@ -75,14 +76,19 @@ class Nodes:
         asked = [link.cutback(now) for link in self.links]
         return Cutback(sorted(it.usual for it in asked)[-1 - self.faulty], sorted(it.rest for it in asked)[-1 - self.faulty])
 
+    def measure_clock(self) -> None:
+        """Adopts the operators' median clock, unless liars could hold the median."""
+        leads = [link.clock.lead_ms for link in self.links if link.ready]
+        if not self.named and len(leads) > 2 * self.faulty:
+            self._lead_ms = median_high(leads)
+
     def clock_ms(self) -> float:
-        """Returns Unix milliseconds by the operators' median clock, or by this machine's while liars could hold the median."""
-        leads = [link.lead_ms for link in self.links if link.ready]
-        return stopwatch() + median_high(leads) if not self.named and len(leads) > 2 * self.faulty else time() * 1000
+        """Returns Unix milliseconds by the operators' clock, or by this machine's until that has been measured."""
+        return time() * 1000 if self._lead_ms is None else stopwatch() + self._lead_ms
 
     def skew_ms(self) -> float | None:
         """Returns how far `clock_ms` is ahead of what the connected nodes say, if there are any."""
-        leads = [link.lead_ms for link in self.links if link.head]
+        leads = [link.clock.lead_ms for link in self.links if link.head]
         return self.clock_ms() - stopwatch() - median_high(leads) if leads else None
 
     def round_trip_ms(self) -> float:

@@ -6,7 +6,7 @@ from math import inf
 from ._clock import stopwatch
 from ._errors import NotSentError, UnknownOutcomeError
 from ._flight import Flight, Outcome
-from ._frames import Frame, Kind, Moved, Proof, Refusals
+from ._frames import Frame, Head, Kind, Moved, Proof, Refusals
 from ._link import BEAT_MS, HEARTBEAT_MS, Link
 from ._never import NeverError, NeverProof, Statement, shortfall
 from ._nodes import Nodes
@@ -69,6 +69,8 @@ class Sender:
     async def take(self, link: Link, frame: Frame) -> None:
         nodes = self.nodes
         match frame:
+            case Head():
+                nodes.measure_clock()
             case Proof(Kind.BUNDLE_RECEIPTS | Kind.RECEIPTS) as proof:
                 self._take_receipts(link, await nodes.verified(link, lambda: open_receipts(nodes.genesis, proof, self._by_id)))
             case Statement() as statement if any(id in self._by_id for id in statement.ids):

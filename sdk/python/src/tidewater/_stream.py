@@ -4,14 +4,13 @@ from math import inf
 from types import EllipsisType
 
 from . import _bundle as bundle
-from ._clock import stopwatch
+from ._clock import MAX_SKEW_MS, stopwatch
 from ._errors import NotSentError, UnknownOutcomeError, malformed
 from ._flight import Chain, Flight, awaited_of
 from ._receipt import Receipt
 from ._sender import Sender
 
 _MAX_TRIP_MS = 1000
-_MAX_SKEW_MS = 1000  # with a clock that is further off, calls would expire on the way, or live longer than their owner meant
 _UNIT_BYTES = 256  # the longest call that counts as one in a rate
 
 
@@ -97,7 +96,7 @@ class Stream:
         nodes = self._sender.nodes
         if (skew_ms := nodes.skew_ms()) is None:
             return NotSentError("unreachable", nodes.outage())
-        if abs(skew_ms) <= _MAX_SKEW_MS:
+        if abs(skew_ms) <= MAX_SKEW_MS:
             return None
         nodes.refresh()
         return NotSentError("unreachable", f"this machine's clock is off by {skew_ms / 1000:.0f} s from the nodes', and {nodes.outage()}")

@@ -63,7 +63,8 @@ class Sweep:
             self._outbox.ask(flight, more if self._restraint.pay_watches(len(more)) else more[: not flight.watchers])
 
     def _in_time(self, link: Link, flight: Flight) -> bool:
-        return link.head is not None and link.speaking and link.head.time_ms - link.lead_ms <= flight.tried_at + link.doors.connect_ms + _OVERDUE_MS
+        due_at = flight.tried_at + link.doors.connect_ms + _OVERDUE_MS
+        return link.head is not None and link.speaking and link.head.time_ms - link.clock.lead_ms <= due_at
 
     def _resend(self, flight: Flight, chain: Chain, age: float) -> None:
         """A bundle that some operator has admitted is relayed, and one that none has holds up its chain."""

@@ -1,0 +1,34 @@
+# Clients signed wrong expiries after a step of the clock, a pause or an outage
+
+Two model testers found these at 5e0f9c8c.
+
+## How it showed
+
+- A busy Go maker's wall clock was set forward by 50 s. Its Stream had no receipt for 25 s, and calls with 2 s to live were then ordered. A fast clock did the same if the client started in an outage.
+- A maker that was paused for 6 s between rounds lost 19 to 72% of its calls, in all three clients. They had expired before they were signed.
+
+## Causes
+
+- Go and TypeScript kept the operators' time as an offset from the wall clock. Go's gathering timer signed without looking for a jump, and the chain passed the far expiry on to every later bundle.
+- Go compared its clock only with ready nodes, so an outage turned the guard off. TypeScript and Python fell back to the bare wall clock in an outage.
+- Heads that seemed old were believed after 2 s. A second pause counted as those 2 s.
+
+## The fix
+
+All three clients keep each clock as a lead over the monotonic clock, so no path can pick up a step. They keep the last measured lead through an outage. Until there is one, any connected node's clock guards a Stream. A chain inherits an expiry only from a predecessor that is still open.
+
+A Head can be late but never early. So a reading falls by at most 1% of the time since the last Head. A fall of over 1 s opens a doubt, which ends only after the program has run for 2 s with no break over 0.5 s. The client then asks once more, and believes the answer.
+
+After a jump, relays or a few operators choose between the machine's two clocks, and cannot supply a third.
+
+## What was rejected
+
+The tester proposed believing a promptly answered probe. An answer cannot be told from an old Head that is read just after the probe leaves. A new connection would give a Head of known age, but a paused client would then drop all its connections at once.
+
+## Cost and limits
+
+After a jump that no node has yet confirmed, a Stream says "not sent". Format 1's `Sign` works without connections, so it then trusts the wall clock, as before.
+
+## Tests
+
+`client/sender/clock_test.go`, `sdk/typescript/test/clock.test.js` and `sdk/python/tests/test_clock.py` play the same stories.

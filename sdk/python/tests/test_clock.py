@@ -1,0 +1,52 @@
+"""The time by which a client signs. Nothing is connected, and time moves only when a test says so."""
+
+import json
+from unittest import IsolatedAsyncioTestCase
+from unittest.mock import Mock, patch
+
+from tidewater import Genesis
+from tidewater._frames import Head
+from tidewater._nodes import Nodes
+from tidewater._sender import Sender
+
+from .support import shared
+
+
+class ClockTest(IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.now = 0
+        self.enterContext(patch("tidewater._clock.time", monotonic=lambda: self.now / 1000, clock_gettime=lambda _: self.now / 1000))
+        self.nodes = Nodes(Genesis(json.dumps(shared("testdata/vectors.json")["genesis"])), Mock(), [])
+        self.sender = Sender(self.nodes)
+        await self.say(0)
+
+    async def say(self, ahead_ms: int, ready: bool = True) -> None:
+        head = Head(0, 0, self.now + ahead_ms, self.now + ahead_ms, ready)
+        for link in self.nodes.links:
+            link._hear(head)
+            await self.sender.take(link, head)
+
+    def want(self, ahead_ms: int) -> None:
+        self.assertAlmostEqual(self.nodes.clock_ms() - self.now, ahead_ms, delta=20)
+
+    async def test_heads_that_waited_out_pauses_leave_the_clock_right(self) -> None:
+        for pause_ms in 900, 20_000, 6000, 6000, 3_600_000:
+            self.now += pause_ms
+            await self.say(-pause_ms)
+            await self.say(250 - pause_ms)
+            self.want(0)
+
+    async def test_an_idle_client_learns_that_the_clocks_were_set_back(self) -> None:
+        await self.say(-30_000)
+        self.want(0)
+        while self.now < 2000:
+            self.now += 100
+            for link in self.nodes.links:
+                link.clock._beat()
+        self.assertTrue(all(link._probe_due for link in self.nodes.links))
+        await self.say(-30_000)
+        self.want(-30_000)
+
+    async def test_the_wall_clock_moves_no_expiry_in_an_outage(self) -> None:
+        await self.say(0, ready=False)
+        self.want(0)

@@ -1,0 +1,126 @@
+// Every clock is kept as its lead over the stopwatch, which nobody can set. The twin of client/sender/clock.go.
+import type { Head } from "./frames.js";
+import type { Link, Nodes } from "./nodes.js";
+import { sleep } from "./wait.js";
+
+/** With a clock that is further off, calls would expire on the way, or could be held back for longer than their owner meant. */
+export const MAX_SKEW_MS = 1000;
+/** A change of over `JUMP_MS` is a jump. The nodes then have `PATIENCE_MS` to give their time. */
+const JUMP_MS = 100, PATIENCE_MS = 1000;
+/** The program must run for `DOUBT_MS`, with no break over `BREAK_MS`, before it believes that a node's clock has gone back. */
+const DOUBT_MS = 2000, BREAK_MS = 500, BEAT_MS = 100;
+/** A node's clock loses at most one part in so many against the stopwatch. */
+const SLEW_PARTS = 100;
+
+const wallLeadMs = () => Date.now() - performance.now();
+
+/** What the client knows of one node's clock. */
+export class Reading {
+  leadMs = 0;
+  /** It is from a ready node. One that is not ready may have just woken, with an old clock. */
+  #sure = false;
+  #heardAt = 0;
+  /** While the node's Heads seem old, the program has run from `since` until `awakeAt`. */
+  #doubt: { since: number; awakeAt: number; timer: ReturnType<typeof setInterval> } | undefined;
+
+  constructor(private readonly askAgain: () => void) {}
+
+  /**
+   * A Head can be late but never early, so a clock that seems to have gone back is not believed at once. The Head may
+   * have waited out a pause of this program, which would then sign calls that have expired.
+   */
+  hear(clockMs: number, ready: boolean): void {
+    const now = performance.now(), leadMs = clockMs - now, slewMs = (now - this.#heardAt) / SLEW_PARTS;
+    this.#heardAt = now;
+    if (!this.#sure) [this.leadMs, this.#sure] = [leadMs, ready];
+    else if (ready && leadMs >= this.leadMs - MAX_SKEW_MS) this.leadMs = Math.max(leadMs, this.leadMs - slewMs);
+    else if (ready && this.#hasRun()) this.leadMs = leadMs;
+    else if (ready) return;
+    this.endDoubt();
+  }
+
+  endDoubt(): void {
+    clearInterval(this.#doubt?.timer);
+    this.#doubt = undefined;
+  }
+
+  /** Notes that the program is running. It reports whether it has run for long enough to have read every old Head. */
+  #hasRun(): boolean {
+    const now = performance.now();
+    const doubt = (this.#doubt ??= { since: now, awakeAt: now, timer: setInterval(() => { if (this.#hasRun()) this.askAgain(); }, BEAT_MS) });
+    if (now - doubt.awakeAt > BREAK_MS) doubt.since = now;
+    doubt.awakeAt = now;
+    return now - doubt.since >= DOUBT_MS;
+  }
+}
+
+/** The time by which the client signs. */
+export class Clock {
+  #wallLeadMs = wallLeadMs();
+  #leadMs = this.#wallLeadMs;
+  /** The lead if the stopwatch was right about the last jump, and if the wall clock was. */
+  #byStopwatch = this.#leadMs;
+  #byWall = this.#leadMs;
+  /** The Heads from before the last jump. */
+  #old = new Set<Head | undefined>();
+  #skewMs: number | undefined;
+  #asking: Promise<void> | undefined;
+
+  constructor(private readonly nodes: Nodes) {}
+
+  /** Unix milliseconds. */
+  now(): number {
+    this.measure();
+    return Math.floor(performance.now() + this.#leadMs);
+  }
+
+  /** By how much `now` is ahead of what the nodes last said. It is unknown until one speaks, and again after a jump. */
+  skewMs(): number | undefined {
+    this.measure();
+    return this.#skewMs;
+  }
+
+  /**
+   * Returns nothing if `now` may be used at once, and otherwise what to wait for. The wall clock may have jumped against
+   * the stopwatch. After a sleep the wall clock is right, and after it was set the stopwatch is. Only the nodes can tell
+   * which happened, and they send an idle client nothing.
+   */
+  settling(): Promise<void> | undefined {
+    const jumpMs = wallLeadMs() - this.#wallLeadMs;
+    if (!this.#asking && Math.abs(jumpMs) > JUMP_MS) {
+      this.#wallLeadMs += jumpMs;
+      this.#asking = this.#settle(jumpMs).finally(() => (this.#asking = undefined));
+    }
+    return this.#asking;
+  }
+
+  /** If no node answers, the client trusts the wall clock, because a sleep has probably killed the connections. */
+  async #settle(jumpMs: number): Promise<void> {
+    const { links, faulty } = this.nodes, began = performance.now(), old = new Set(links.map(({ head }) => head));
+    for (const link of links) link.connection?.probe(link.patienceMs);
+    while (links.filter(({ head }) => head && old.has(head)).length > faulty && performance.now() - began < PATIENCE_MS) await sleep(2);
+    [this.#old, this.#skewMs, this.#byStopwatch] = [old, undefined, this.#leadMs];
+    this.#byWall += jumpMs;
+  }
+
+  /**
+   * Adopts the nodes' median clock, if it comes from at least 2f+1 operators. A relay could otherwise stretch the life of
+   * what is signed, and send it when it likes. So fewer nodes, or relays, only choose between this machine's two clocks.
+   */
+  measure(): void {
+    const { links, relayed, faulty } = this.nodes;
+    const heard = links.filter(({ head }) => head && !this.#old.has(head)), ready = heard.filter(({ head }) => head?.ready);
+    const enough = ready.length > 2 * faulty, median = medianLead(enough ? ready : heard);
+    if (median === undefined) {
+      if (this.#skewMs === undefined) this.#leadMs = this.#byWall;
+      return;
+    }
+    if (enough && !relayed) this.#byStopwatch = this.#byWall = median;
+    this.#leadMs = Math.abs(this.#byStopwatch - median) < Math.abs(this.#byWall - median) ? this.#byStopwatch : this.#byWall;
+    this.#skewMs = this.#leadMs - median;
+  }
+}
+
+function medianLead(links: Link[]): number | undefined {
+  return links.map(({ clock }) => clock.leadMs).sort((a, b) => a - b)[links.length >> 1];
+}
