@@ -124,7 +124,7 @@ func TestALargeSendIsCutIntoBundlesAndASmallOneNeverIs(t *testing.T) {
 	for _, b := range admitted(t, network, 5) {
 		counts = append(counts, b.Header().CallCount())
 	}
-	if !slices.Equal(counts, []int{1, 1000, 100, 62, 38}) {
+	if !slices.Equal(counts, []int{1, 1000, 100, 63, 37}) {
 		t.Fatalf("the bundles have %v calls", counts)
 	}
 	network.Seal()

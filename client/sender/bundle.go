@@ -45,6 +45,8 @@ type bundle struct {
 	body    protocol.Bundle
 	frame   submitFrame
 
+	// left means that a copy has been written. Two chains can make the very same bundle, so it may be a twin's.
+	left    bool
 	resends int
 	missing bool          // see Chain.noteHole
 	refusal protocol.Code // the last refusal that f+1 nodes gave
@@ -63,11 +65,17 @@ func Size(calls []protocol.UnsignedCall) (size int) {
 	return size
 }
 
-// Fit returns how many of the calls, from the first, are sure to fit in one bundle.
+// Fit returns how many of the calls, from the first, fit in one bundle.
 func Fit(calls []protocol.UnsignedCall) int {
+	calls = calls[:min(len(calls), protocol.MaxBundleCalls)]
 	size := protocol.BundleHeaderSize
-	for i := range calls {
-		if size += Size(calls[i : i+1]); i == protocol.MaxBundleCalls || size > protocol.MaxBundleSize {
+	if size+Size(calls) <= protocol.MaxBundleSize {
+		return len(calls)
+	}
+	accounts := map[protocol.PublicKey]bool{}
+	for i, call := range calls {
+		accounts[call.Key.Public()] = true
+		if size += protocol.CallOverhead + len(call.Payload); size+len(accounts)*protocol.AccountOverhead > protocol.MaxBundleSize {
 			return i
 		}
 	}
@@ -179,7 +187,7 @@ func (s *Sender) Signed(f *Flight, _ time.Time) {
 func (f *Flight) unsigned() bool { return f.bundle != nil && f.bundle.signing }
 
 // unsent reports whether f is a bundle of which nobody else can have a copy.
-func (f *Flight) unsent() bool { return f.bundle != nil && f.bundle.chain != nil && f.wrote == nil }
+func (f *Flight) unsent() bool { return f.bundle != nil && f.bundle.chain != nil && !f.bundle.left }
 
 // heed records why a bundle was refused, once enough nodes agree that one must
 // be honest. A refusal never ends a bundle.

@@ -199,6 +199,9 @@ func (s *Sender) await(it *item) {
 	it.twin, it.newest = table[it.id], true
 	if it.twin != nil {
 		it.twin.newest = false
+		if b := it.flight.bundle; b != nil {
+			b.left = it.twin.flight.bundle.left
+		}
 	}
 	table[it.id] = it
 }

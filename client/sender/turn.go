@@ -109,6 +109,11 @@ func (s *Sender) noteRefuser(it *item, from *link, now time.Time) {
 func (s *Sender) noteCopy(f *Flight, l *link) {
 	if f.wrote == nil {
 		f.wrote = make([]uint64, len(s.links))
+		if f.bundle != nil {
+			for it := s.pending[f.items[0].id]; it != nil; it = it.twin {
+				it.flight.bundle.left = true
+			}
+		}
 	}
 	if f.wrote[l.number] != 0 {
 		for i := range f.items {

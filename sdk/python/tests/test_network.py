@@ -265,6 +265,12 @@ class ProxiedTest(NetworkCase):
                 await wait
             self.assertEqual((caught.exception.ids, caught.exception.code), (ids, "closed"))
 
+    async def test_calls_that_fit_in_a_bundle_are_taken_in_one_send(self) -> None:
+        large = Call(KEY, bytes(3986))
+        self.assertEqual(len(await self.stream.submit(*[large] * 65)), 65)
+        with self.assertRaisesRegex(TidewaterError, "too_large"):
+            self.stream.send(*[large] * 66)
+
     async def test_trap_a_wrong_clock_does_not_stretch_a_calls_life_in_an_outage(self) -> None:
         await asyncio.gather(*(proxy.cut() for proxy in self.proxies[:3]))
         await eventually(lambda: [link.ready for link in self.client._nodes.links] == [False] * 3 + [True] * 2)

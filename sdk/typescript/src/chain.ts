@@ -167,6 +167,7 @@ export class Chain {
   async #leave(parcel: Parcel, signing: Promise<Uint8Array | TidewaterError | undefined>): Promise<boolean> {
     // It would only wait for the expiry of a bundle that nobody has.
     const signed = (await parcel.before?.left) === false ? notSent("not_sent", "the calls that it comes after could not be signed") : await signing;
+    if (this.sender.joinTwin(this, parcel)) return true;
     if (signed instanceof Uint8Array && !this.nodes.closed) {
       this.sender.submitBundle({ chain: this, parcel, bytes: signed });
       return true;

@@ -1,11 +1,13 @@
 // Sees transactions, bundles and awaited IDs through to their outcomes. A retry always carries the same bytes, so it can never take a second position.
 import { expiryOf } from "./bundle/header.js";
+import type { Chain } from "./chain.js";
 import { type ErrorCode, isFinal, NeverError, notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { type Caller, Flight, type Pending, type SignedBundle } from "./flight.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
 import { type NeverStatement, verifyStatement } from "./never.js";
 import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js";
 import { Outbox } from "./outbox.js";
+import type { Parcel } from "./parcel.js";
 import { marked, openReceipts, type Proven, type Receipt } from "./proof.js";
 import { Quest } from "./quest.js";
 import { noteHeld, reachedTooFew } from "./reach.js";
@@ -34,6 +36,8 @@ export class Sender implements Listener, Swept {
   readonly #pending = new Map<string, Pending>();
   /** Awaited IDs are kept apart from `#pending`, because a refusal of the same ID must not end the wait. */
   readonly #awaited = new Map<string, Pending>();
+  /** How each bundle ended that was open as the client closed. */
+  readonly #abandoned = new Map<string, TidewaterError>();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
   #turns = 0;
@@ -64,11 +68,16 @@ export class Sender implements Listener, Swept {
     this.#reservedBytes += bytes;
   }
 
+  /** If another stream has made the very same bundle, this gives a parcel that one's outcome, and returns true. */
+  joinTwin(chain: Chain, parcel: Parcel): boolean {
+    const end = chain.end.bind(chain, parcel), abandoned = this.#abandoned.get(parcel.id);
+    if (abandoned) end(abandoned);
+    return abandoned !== undefined || this.#pending.get(parcel.id)?.callers.add({ resolve: end, reject: end }) !== undefined;
+  }
+
   /** Sends a bundle whose calls are reserved, and tells its chain the outcome. */
   submitBundle(bundle: SignedBundle): void {
     const { chain, parcel } = bundle, { id, expiry } = parcel, end = chain.end.bind(chain, parcel), caller = { resolve: end, reject: end };
-    // Another stream may have made an identical bundle.
-    if (this.#pending.get(id)?.callers.add(caller)) return;
     const flight = Object.assign(new Flight(), { bundle });
     const pending = { id, expiry, callers: new Set<Caller>([caller]), flight, deadline: Infinity, turn: ++this.#turns, question: false };
     flight.add(pending);
@@ -82,7 +91,9 @@ export class Sender implements Listener, Swept {
     const closed = new TidewaterError("closed", "the client was closed before a receipt came");
     for (const pending of [...this.#pending.values(), ...this.#awaited.values()]) {
       const { id, transaction, flight } = pending, unsent = flight.bundle && flight.wrote.size === 0;
-      this.fail(pending, transaction ? closed : unsent ? notSent("closed", "the client was closed") : new UnknownOutcomeError([id], closed));
+      const error = transaction ? closed : unsent ? notSent("closed", "the client was closed") : new UnknownOutcomeError([id], closed);
+      if (flight.bundle) this.#abandoned.set(id, error);
+      this.fail(pending, error);
     }
   }
 

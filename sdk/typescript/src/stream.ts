@@ -87,7 +87,8 @@ export class Stream {
 
   /**
    * Copies calls, sends them after all earlier ones, and returns at once. They take consecutive positions or none, so
-   * they must fit in one bundle. That holds 1,024 calls and 256 KiB, counting each call as its payload plus 110 bytes.
+   * they must fit in one bundle. That holds 1,024 calls and 256 KiB: the payloads, 14 bytes for each call, 96 for each
+   * account, and 88 more.
    *
    * If it throws, no call was sent. If the error has `notSent`, a later try may succeed. That happens in an overload,
    * while earlier calls are overdue, and while no operator can be reached.

@@ -54,6 +54,24 @@ describe("streams", { concurrency: 4 }, () => {
     assert.equal(client.stream().chain.lifetimeMs, 500);
   });
 
+  test("calls that fit in a bundle are taken in one send", async (t) => {
+    const { client } = await connect(t), stream = client.stream(LONG), large = call(new Uint8Array(3986));
+    assert.equal((await stream.submit(Array(65).fill(large))).length, 65);
+    await assert.rejects(stream.submit(Array(66).fill(large)), { code: "too_large" });
+  });
+
+  test("a bundle whose twin has left is not called unsent", async (t) => {
+    const { client, proxies } = await connect(t), [first, second] = [client.stream(LONG), client.stream(LONG)], { nodes } = first.chain, now = nodes.now();
+    Object.assign(nodes, { now: () => now, roundTripMs: () => 0 });
+    keep(proxies);
+    const wallet = { publicKey: key.publicKey, sign: () => new Promise(() => undefined) };
+    const sent = first.send({ ...call(), nonce: 1 }), twin = second.send({ ...call("quote", wallet), nonce: 1 });
+    assert.deepEqual(await twin.ids(), await sent.ids());
+    await eventually("it has left", () => bundlesOf(proxies[0]).length > 0);
+    client.close();
+    await assert.rejects(twin.wait(), UnknownOutcomeError);
+  });
+
   test("calls made together share a bundle, and each has a receipt that verifies in Go", async (t) => {
     const { client, proxies } = await connect(t), stream = client.stream(LONG), other = Key.generate(), payload = Uint8Array.of(1);
     const first = stream.submit({ signer: other, payload, nonce: 5 }), ticket = stream.send([call("a"), call("b")]);

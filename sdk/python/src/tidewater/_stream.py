@@ -46,7 +46,7 @@ class Stream:
         """
         sender, loop = self._sender, asyncio.get_running_loop()
         checked = [bundle.check_call(sender.nodes.genesis, call) for call in calls]
-        size = sum(bundle.ACCOUNT_BYTES + bundle.CALL.size + len(payload) for *_, payload in checked)
+        size = bundle.ACCOUNT_BYTES * len({key.public for key, *_ in checked}) + sum(bundle.CALL.size + len(payload) for *_, payload in checked)
         if not checked or not isinstance(after, Ticket | EllipsisType | None):
             raise malformed("send takes one call or more, and a ticket or None as after")
         if not bundle.fits(len(checked), size):

@@ -22,9 +22,10 @@ export function checkCall(genesis: Genesis, call: UnsignedCall): CheckedCall {
   return { signer, account: signer instanceof Key ? signer.account : toHex(signer.publicKey), nonce: BigInt(nonce), payload };
 }
 
-/** The most that calls add to a bundle, which is if each has an account of its own. */
+/** The most that calls add to a bundle, which is if it has none of their accounts yet. */
 export function mostBytes(calls: readonly CheckedCall[]): number {
-  return calls.reduce((size, { payload }) => size + KEY_SIZE + SIGNATURE_SIZE + CALL_OVERHEAD + payload.length, 0);
+  const accounts = new Set(calls.map(({ account }) => account)).size;
+  return calls.reduce((size, { payload }) => size + CALL_OVERHEAD + payload.length, accounts * (KEY_SIZE + SIGNATURE_SIZE));
 }
 
 /**
