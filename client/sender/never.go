@@ -57,9 +57,10 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	q, passed := f.seeking(), s.view.time > expiry
 	if trails := clock-s.view.time > protocol.MaxLag; !passed || q.reached <= expiry || trails {
 		q.reached, q.since = s.view.time, now
-	} else if now.Sub(q.since) > s.patienceForProof(f) {
-		s.giveUpProof(f, q.reached)
-		return
+	} else if now.Sub(q.since) > s.config.Patience {
+		if s.giveUpProof(f, now.Sub(q.since)); f.open == 0 {
+			return
+		}
 	}
 	nodes, again, upset := len(s.links), now.Sub(q.asked) >= alarmAfter, s.upset.After(q.asked)
 	switch sign := passed || len(q.statements) > 0; {
@@ -84,14 +85,18 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 }
 
-// patienceForProof returns how long to wait for a proof. For a bundle, it adds
-// the time for which a dead lane can hold up the horizon, unless no statement
-// can come.
-func (s *Sender) patienceForProof(f *Flight) time.Duration {
-	if f.bundle == nil || s.config.Relayed || f.bundle.pruned.count() >= s.Vouchers() {
-		return s.config.Patience
+// patienceForProof returns how long to wait for a proof. For a bundle's ID, it adds
+// the time for which a dead lane can hold up the horizon, unless no proof can come.
+func (s *Sender) patienceForProof(it *item) time.Duration {
+	b, q, held := it.flight.bundle, it.flight.quest, protocol.Stamp(0)
+	switch {
+	case s.config.Relayed && len(q.statements[it.id]) > 0: // followers give whole proofs, so these are too few operators
+	case b != nil && b.pruned.count() < s.Vouchers():
+		held = protocol.LanePatience
+	case b == nil && it.id.InBundle() && it.unsure != protocol.CodePruned:
+		held = max(it.id.UnitExpiry()+protocol.LanePatience-q.reached, 0)
 	}
-	return s.config.Patience + protocol.LanePatience.Duration()
+	return s.config.Patience + held.Duration()
 }
 
 // nextExpiry returns the first expiry of its open items.
@@ -114,11 +119,11 @@ func (f *Flight) seeking() *quest {
 
 // giveUpProof ends the wait for what expired before a time that the network passed long ago.
 // The nodes have then pruned that part of the feed, or are followers that pass on no statements.
-func (s *Sender) giveUpProof(f *Flight, before protocol.Stamp) {
+func (s *Sender) giveUpProof(f *Flight, waited time.Duration) {
 	for i := range f.items {
 		var cause error = errNoProof
 		switch it := &f.items[i]; {
-		case it.id.UnitExpiry() >= before:
+		case it.ended, it.id.UnitExpiry() >= f.quest.reached, waited <= s.patienceForProof(it):
 			continue
 		case f.bundle != nil && f.bundle.refusal != 0:
 			cause = fmt.Errorf("%w (they refused it as %v)", errNoProof, f.bundle.refusal)

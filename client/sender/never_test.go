@@ -234,3 +234,25 @@ func TestAChainThroughRelaysGoesOnSoonAfterABlackout(t *testing.T) {
 		t.Error("it still waits for the proof")
 	}
 }
+
+func TestProofsThatComeSlowlyAreAwaitedBehindARelayAndByID(t *testing.T) {
+	for _, relayed := range []bool{false, true} {
+		s := newStage(t, 5, Config{Relayed: relayed})
+		f, err := s.PrepareBundle(Bundle{Chain: new(Chain), Calls: []protocol.UnsignedCall{{Key: protocol.KeyFromSeed([32]byte{})}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		awaiting, _ := s.PrepareAwait([]protocol.ID{s.Link(f, s.now)}, nil)
+		f.Sign()
+		s.Signed(f, s.now)
+		if _, err := s.Start(awaiting, s.now); err != nil {
+			t.Fatal(err)
+		}
+		if s.pass(protocol.LanePatience.Duration()); s.Pending() != 2 {
+			t.Errorf("relayed %v: only %d of 2 are open", relayed, s.Pending())
+		}
+		if s.pass(2 * defaultPatience); s.Pending() != 0 {
+			t.Errorf("relayed %v: the wait has no end", relayed)
+		}
+	}
+}

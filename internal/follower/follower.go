@@ -210,7 +210,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		return nil
 	})
 	every(time.Second, f.archive.Maintain)
-	every(time.Second, f.inquiries.refresh)
+	every(time.Second, f.refreshInquiries)
 	every(time.Second, func() error { return f.refill(ctx) })
 	return group.Wait()
 }

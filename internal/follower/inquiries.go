@@ -3,6 +3,7 @@ package follower
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 
 	"tidewater/client"
@@ -11,14 +12,19 @@ import (
 )
 
 const (
-	// maxInquiries bounds the open inquiries, plus those answered since the last
-	// refresh. It is under half of what the client may watch in a second, so that
-	// inquiries never delay traders' receipts.
+	// maxInquiries bounds the open inquiries, plus those that ended unanswered since
+	// the last refresh. It is under half of what the client may watch in a second, so that
+	// inquiries never delay traders' receipts. An answer earns its watch back.
 	maxInquiries = 2048
+	// maxQueued bounds the inquiries that wait for a place, of 40 bytes each, but for one from each address.
+	// They wait for at most waitRounds refreshes.
+	maxQueued  = 1 << 17
+	waitRounds = 10
 	// Followers in a ring could ask each other for ever about an ID that no
-	// operator answers for. So a follower with several upstreams asks only until
-	// ringMemory after the expiry.
-	ringMemory = 600 * protocol.Second
+	// operator answers for. So once an ID is ringAge past its expiry, a follower that got
+	// no answer does not ask again for at least ringRounds refreshes.
+	ringAge    = 600 * protocol.Second
+	ringRounds = 120
 )
 
 // inquiries are the expired IDs that clients want proofs of. The follower asks
@@ -35,24 +41,75 @@ type inquiries struct {
 	refused  map[uint32]bool
 	reserved map[uint32]int
 	setAside int
+
+	waiting map[uint32][]inquiry // by address, oldest first
+	queued  int
+	round   int // counts the refreshes
+	// unanswered has the IDs that ended so in this span of ringRounds, and in the last.
+	unanswered [2]map[protocol.ID]bool
+}
+
+type inquiry struct {
+	id    protocol.ID
+	asker *asker
 }
 
 // asker is one call of gather.
 type asker struct {
 	address uint32
 	done    func([]desk.Fate)
+	round   int // in which it began to wait
 }
 
 func newInquiries() *inquiries {
 	return &inquiries{open: map[protocol.ID][]*asker{}, held: map[uint32]int{}, spent: map[uint32]int{},
-		refused: map[uint32]bool{}, reserved: map[uint32]int{}}
+		refused: map[uint32]bool{}, reserved: map[uint32]int{}, waiting: map[uint32][]inquiry{}, unanswered: [2]map[protocol.ID]bool{{}, {}}}
+}
+
+// enter opens or queues an inquiry for each ID. It returns the IDs to ask upstream for, and the refusals.
+func (q *inquiries) enter(ids []protocol.ID, a *asker, final protocol.Stamp) (fresh []protocol.ID, refused []desk.Fate) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	a.round = q.round
+	for _, id := range ids {
+		switch own := q.waiting[a.address]; {
+		case id.UnitExpiry() < final-ringAge && (q.unanswered[0][id] || q.unanswered[1][id]):
+			refused = append(refused, desk.Fate{ID: id, Code: protocol.CodeTimeout})
+		case len(own) > 0 && len(own) >= maxQueued-q.queued:
+			refused = append(refused, desk.Fate{ID: id, Code: protocol.CodeLimit})
+		default:
+			q.waiting[a.address], q.queued = append(own, inquiry{id, a}), q.queued+1
+		}
+	}
+	return q.advance(a.address, nil), refused
+}
+
+// advance opens those of an address's waiting inquiries that have room, and appends the new IDs. It needs the lock.
+func (q *inquiries) advance(address uint32, fresh []protocol.ID) []protocol.ID {
+	q.dequeue(address, func(next inquiry) bool {
+		added, first := q.add(next.id, next.asker)
+		if first {
+			fresh = append(fresh, next.id)
+		}
+		return added
+	})
+	return fresh
+}
+
+// dequeue removes an address's oldest waiting inquiries, for as long as take accepts them. It needs the lock.
+func (q *inquiries) dequeue(address uint32, take func(inquiry) bool) {
+	own := q.waiting[address]
+	for len(own) > 0 && take(own[0]) {
+		own[0], own, q.queued = inquiry{}, own[1:], q.queued-1
+	}
+	if q.waiting[address] = own; len(own) == 0 {
+		delete(q.waiting, address)
+	}
 }
 
 // add reports whether there was room, and whether the ID is new. An address
-// gets another place only while it holds fewer than remain free.
+// gets another place only while it holds fewer than remain free. It needs the lock.
 func (q *inquiries) add(id protocol.ID, a *asker) (added, first bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
 	if q.reserved[a.address] > 0 {
 		q.reserved[a.address]--
 		q.setAside--
@@ -68,31 +125,69 @@ func (q *inquiries) add(id protocol.ID, a *asker) (added, first bool) {
 	return true, len(q.open[id]) == 1
 }
 
-// end gives each asker all its fates at once, so that they can share statements.
-func (q *inquiries) end(fates []desk.Fate) {
+// free gives back an address's places. It needs the lock.
+func (q *inquiries) free(address uint32, count int) {
+	if q.total, q.held[address] = q.total-count, q.held[address]-count; q.held[address] == 0 {
+		delete(q.held, address)
+	}
+}
+
+// end gives each asker all its fates at once, so that they can share statements. It returns the IDs to ask upstream for next.
+func (q *inquiries) end(fates []desk.Fate) (fresh []protocol.ID) {
 	byAsker := map[*asker][]desk.Fate{}
+	defer tell(byAsker)
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	for _, fate := range fates {
 		for _, a := range q.open[fate.ID] {
-			byAsker[a] = append(byAsker[a], fate)
-			q.spent[a.address]++
+			if byAsker[a] = append(byAsker[a], fate); fate.Code == 0 {
+				q.free(a.address, 1)
+			} else {
+				q.spent[a.address]++
+				q.unanswered[0][fate.ID] = true
+			}
 		}
 		delete(q.open, fate.ID)
 	}
-	q.mu.Unlock()
+	for a := range byAsker {
+		fresh = q.advance(a.address, fresh)
+	}
+	return fresh
+}
+
+func tell(byAsker map[*asker][]desk.Fate) {
 	for a, own := range byAsker {
 		a.done(own)
 	}
 }
 
-// refresh is called every second.
-func (q *inquiries) refresh() error {
+// refresh is called every second. It returns the IDs to ask upstream for next.
+func (q *inquiries) refresh() (fresh []protocol.ID) {
+	overdue := map[*asker][]desk.Fate{}
+	defer tell(overdue)
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.round++; q.round%ringRounds == 0 {
+		q.unanswered = [2]map[protocol.ID]bool{{}, q.unanswered[0]}
+	}
+	q.reserve()
+	for address := range q.waiting {
+		fresh = q.advance(address, fresh)
+		q.dequeue(address, func(next inquiry) bool {
+			late := q.round-next.asker.round >= waitRounds
+			if late {
+				overdue[next.asker] = append(overdue[next.asker], desk.Fate{ID: next.id, Code: protocol.CodeLimit})
+			}
+			return late
+		})
+	}
+	return fresh
+}
+
+// reserve frees the spent places, and sets some aside for the addresses that lacked one. It needs the lock.
+func (q *inquiries) reserve() {
 	for address, count := range q.spent {
-		if q.total, q.held[address] = q.total-count, q.held[address]-count; q.held[address] == 0 {
-			delete(q.held, address)
-		}
+		q.free(address, count)
 	}
 	clear(q.spent)
 	clear(q.reserved)
@@ -103,45 +198,43 @@ func (q *inquiries) refresh() error {
 		q.setAside += q.reserved[address]
 	}
 	clear(q.refused)
-	return nil
 }
 
 // gather is desk.Config.Gather.
 func (f *follower) gather(address uint32, ids []protocol.ID, done func([]desk.Fate)) {
-	a, forgotten := &asker{address, done}, f.State().Final-ringMemory
-	var fresh []protocol.ID
-	var refused []desk.Fate
-	for _, id := range ids {
-		if len(f.config.Upstreams) > 1 && id.UnitExpiry() < forgotten {
-			refused = append(refused, desk.Fate{ID: id, Code: protocol.CodePruned})
-		} else if added, first := f.inquiries.add(id, a); !added {
-			refused = append(refused, desk.Fate{ID: id, Code: protocol.CodeLimit})
-		} else if first {
-			fresh = append(fresh, id)
-		}
-	}
+	fresh, refused := f.inquiries.enter(ids, &asker{address: address, done: done}, f.State().Final)
 	if len(refused) > 0 {
 		done(refused)
 	}
-	if len(fresh) == 0 {
-		return
-	}
-	ended := func(outcomes []client.Outcome) {
-		fates := make([]desk.Fate, len(outcomes))
-		for i := range outcomes {
-			if fates[i] = fateOf(&outcomes[i]); fates[i].Code != 0 {
-				fates[i].Code = protocol.CodeTimeout
+	f.inquire(fresh)
+}
+
+func (f *follower) refreshInquiries() error {
+	f.inquire(f.inquiries.refresh())
+	return nil
+}
+
+// inquire asks upstream for the IDs of inquiries that have just opened.
+func (f *follower) inquire(fresh []protocol.ID) {
+	for ids := range slices.Chunk(fresh, protocol.MaxFrameItems) {
+		if _, err := f.client.Watch(ids, f.endInquiries); err != nil {
+			outcomes := make([]client.Outcome, len(ids))
+			for i, id := range ids {
+				outcomes[i] = client.Outcome{ID: id, Err: err}
 			}
+			f.endInquiries(outcomes)
 		}
-		f.inquiries.end(fates)
 	}
-	if _, err := f.client.Watch(fresh, ended); err != nil {
-		outcomes := make([]client.Outcome, len(fresh))
-		for i, id := range fresh {
-			outcomes[i] = client.Outcome{ID: id, Err: err}
+}
+
+func (f *follower) endInquiries(outcomes []client.Outcome) {
+	fates := make([]desk.Fate, len(outcomes))
+	for i := range outcomes {
+		if fates[i] = fateOf(&outcomes[i]); fates[i].Code != 0 {
+			fates[i].Code = protocol.CodeTimeout
 		}
-		ended(outcomes)
 	}
+	f.inquire(f.inquiries.end(fates))
 }
 
 func fateOf(outcome *client.Outcome) desk.Fate {

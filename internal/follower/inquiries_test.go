@@ -42,12 +42,12 @@ func TestAClientOfAChainOfFollowersGetsAProofOfNever(t *testing.T) {
 
 func TestOneAddressCannotTakeAllOfAFollowersInquiries(t *testing.T) {
 	q, told := newInquiries(), 0
-	stranger, trader := &asker{1, func(fates []desk.Fate) { told += len(fates) }}, &asker{2, func([]desk.Fate) {}}
+	stranger, trader := &asker{address: 1, done: func(fates []desk.Fate) { told += len(fates) }}, &asker{address: 2, done: func([]desk.Fate) {}}
 	var fates []desk.Fate
 	for i := range maxInquiries {
 		id := protocol.ID{byte(i >> 8), byte(i)}
 		if added, _ := q.add(id, stranger); added {
-			fates = append(fates, desk.Fate{ID: id})
+			fates = append(fates, desk.Fate{ID: id, Code: protocol.CodeTimeout})
 		}
 	}
 	if added, first := q.add(fates[0].ID, trader); len(fates) != maxInquiries/2 || !added || first {
@@ -55,7 +55,7 @@ func TestOneAddressCannotTakeAllOfAFollowersInquiries(t *testing.T) {
 	}
 	q.end(fates)
 	if added, _ := q.add(protocol.ID{}, stranger); added || told != len(fates) {
-		t.Fatalf("%d are answered, and their places are free within the second: %v", told, added)
+		t.Fatalf("%d ended unanswered, and their places are free within the second: %v", told, added)
 	}
 	if _ = q.refresh(); q.total != 0 || len(q.held)+len(q.open) != 0 {
 		t.Errorf("%d places are still held", q.total)
@@ -66,13 +66,13 @@ func TestAFewAddressesCannotStarveAnothersInquiries(t *testing.T) {
 	const strangers = 20
 	q, made := newInquiries(), 0
 	ask := func(address uint32) (fates []desk.Fate) {
-		for a := (&asker{address, func([]desk.Fate) {}}); ; {
+		for a := (&asker{address: address, done: func([]desk.Fate) {}}); ; {
 			made++
 			id := protocol.ID{byte(made >> 8), byte(made)}
 			if added, _ := q.add(id, a); !added {
 				return fates
 			}
-			fates = append(fates, desk.Fate{ID: id})
+			fates = append(fates, desk.Fate{ID: id, Code: protocol.CodeTimeout})
 		}
 	}
 	for second := range 4 {
@@ -86,5 +86,46 @@ func TestAFewAddressesCannotStarveAnothersInquiries(t *testing.T) {
 		}
 		q.end(append(fates, own...))
 		_ = q.refresh()
+	}
+}
+
+func TestABusyTradersInquiriesGoAsFastAsTheyAreAnswered(t *testing.T) {
+	ids := make([]protocol.ID, maxQueued)
+	for i := range ids {
+		ids[i] = protocol.ID{29: byte(i >> 16), byte(i >> 8), byte(i)}
+	}
+	q, told := newInquiries(), map[protocol.Code]int{}
+	fresh, refused := q.enter(ids, &asker{done: func(fates []desk.Fate) { told[fates[0].Code] += len(fates) }}, 0)
+	for range 30 {
+		var fates []desk.Fate
+		for _, id := range fresh {
+			fates = append(fates, desk.Fate{ID: id, Never: new(protocol.NeverProof)})
+		}
+		fresh = q.end(fates)
+	}
+	if told[0] != 30*maxInquiries/2 || len(refused) != maxQueued/2 {
+		t.Fatalf("within one second %d have proofs, and %d were refused", told[0], len(refused))
+	}
+	for range waitRounds {
+		q.refresh()
+	}
+	if told[0]+len(fresh)+told[protocol.CodeLimit] != maxQueued/2 || q.queued+len(q.waiting) != 0 {
+		t.Errorf("once the answers have stopped, %d still wait, and the rest got %v", q.queued, told)
+	}
+}
+
+func TestAnOldIDIsAskedForUnlessItLatelyHadNoAnswer(t *testing.T) {
+	q, ids, a := newInquiries(), []protocol.ID{{}}, &asker{done: func([]desk.Fate) {}}
+	for range 2 {
+		if fresh, _ := q.enter(ids, a, 2*ringAge); len(fresh) != 1 {
+			t.Fatal("it is not asked for")
+		}
+		q.end([]desk.Fate{{Code: protocol.CodeTimeout}})
+		if fresh, refused := q.enter(ids, a, 2*ringAge); len(fresh) != 0 || refused[0].Code != protocol.CodeTimeout {
+			t.Fatal("a ring would go on asking")
+		}
+		for range 2 * ringRounds {
+			q.refresh()
+		}
 	}
 }

@@ -35,6 +35,13 @@ type decided [formats]protocol.Stamp
 
 func (d *decided) has(id protocol.ID) bool { return id.UnitExpiry() < d[formatOf(id)] }
 
+// decided reports whether the client's lookup of an ID need not wait. It needs the desk's lock. A follower
+// leaves statements to the operators, so it asks for them as early in format 1 as for a bundle.
+func (c *Client) decided(id protocol.ID) bool {
+	d := c.line.desk
+	return d.decided.has(id) || c.never && d.config.Gather != nil && id.UnitExpiry() < d.decided[1]
+}
+
 // soonest is a heap of lookups, since one that must wait for the feed may not hold up one that need not.
 type soonest []lookup
 
@@ -66,7 +73,7 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 		return
 	}
 	d := c.line.desk
-	if prompt || l.orElse == protocol.CodeExpired && !d.decided.has(l.id) {
+	if prompt || l.orElse == protocol.CodeExpired && !c.decided(l.id) {
 		if heap.Push(&c.prompt[formatOf(l.id)], l); !c.undecided {
 			c.undecided, d.undecided = true, append(d.undecided, c)
 		}
@@ -81,7 +88,7 @@ func (c *Client) prompted() int { return len(c.prompt[0]) + len(c.prompt[1]) }
 // promptDue returns a heap whose first lookup need wait no longer, or nil. It needs the desk's lock.
 func (c *Client) promptDue() *soonest {
 	for format := range c.prompt {
-		if h := &c.prompt[format]; len(*h) > 0 && c.line.desk.decided.has((*h)[0].id) {
+		if h := &c.prompt[format]; len(*h) > 0 && c.decided((*h)[0].id) {
 			return h
 		}
 	}

@@ -91,3 +91,12 @@ class SheddingTest(TestCase):
 
     def test_what_has_expired_is_asked_about_though_the_budget_is_spent(self) -> None:
         self.assertEqual(self.askings(sheds_until=0), [{0: 3, 1000: 5}] * 2)
+
+    def test_an_awaited_bundle_outlasts_a_held_horizon(self) -> None:
+        flight = Flight()
+        flight.id, flight.expiry = b"\x80" * 32, -1
+        for now, ends in (0, False), (129_000, False), (131_000, True):
+            self.now = now
+            self.hear()
+            self.nodes.measure_clock()
+            self.assertEqual(Sweep(self.nodes, self.sender.outbox, self.sender.restraint).visit(flight) is not None, ends)

@@ -122,6 +122,7 @@ export class Client {
    * with a `NeverError` soon after the expiry. It sends no transaction. Use it after an error that leaves the outcome open.
    * It rejects with an `UnknownOutcomeError` if it is aborted, if the client is closed or full, or if the nodes have given
    * neither answer `patienceMs` after the network passed the expiry, as when they have pruned that part of the feed.
+   * A failed operator can hold up the proof for a bundle's ID, so that gets up to 2 minutes more.
    */
   async outcome(id: string, options: CallOptions = {}): Promise<Receipt> {
     id = json.hex(id, "the ID", 32);

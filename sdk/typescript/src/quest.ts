@@ -1,5 +1,7 @@
 // The search for the proofs of a flight that has expired. The twin of client/sender/never.go.
-import type { Flight } from "./flight.js";
+import { inBundle } from "./bundle/header.js";
+import { fromHex } from "./bytes.js";
+import type { Pending } from "./flight.js";
 import type { Genesis } from "./genesis.js";
 import { type NeverProof, type NeverStatement, shortfall } from "./never.js";
 import type { Nodes } from "./nodes.js";
@@ -10,6 +12,8 @@ const ASK_AGAIN_MS = 1000;
 const SIGNING_MS = 4000;
 /** While the feed trails the clock by more than this, operators may be unable to sign a statement. */
 const MAX_LAG_MS = 2000;
+/** How long a dead lane can hold up the horizon, together with a liar's. */
+const LANE_PATIENCE_MS = 120_000;
 
 export class Quest {
   /** For each ID, the latest statement of each operator. */
@@ -36,15 +40,24 @@ export class Quest {
     return proof;
   }
 
-  /**
-   * Returns the expiry below which the client should stop waiting, or 0. That is a time after `expiry` which a running
-   * network passed `patienceMs` ago. Older IDs will get no answer: the nodes have pruned them, or are followers that
-   * pass on no statements.
-   */
-  hopelessBefore(nodes: Nodes, expiry: number, patienceMs: number): number {
-    const now = performance.now(), time = nodes.time(), trails = nodes.now() - time > MAX_LAG_MS;
-    if (time <= expiry || this.#reached <= expiry || trails) [this.#reached, this.#since] = [time, now];
-    return now - this.#since > patienceMs ? this.#reached : 0;
+  /** Notes how far the network has run past `expiry`. */
+  notePassing(nodes: Nodes, expiry: number): void {
+    const time = nodes.time(), trails = nodes.now() - time > MAX_LAG_MS;
+    if (time <= expiry || this.#reached <= expiry || trails) [this.#reached, this.#since] = [time, performance.now()];
+  }
+
+  /** A running network passed its expiry so long ago that it will get no answer. The nodes may have pruned it. */
+  hopeless(nodes: Nodes, pending: Pending, patienceMs: number): boolean {
+    const overMs = performance.now() - this.#since - patienceMs;
+    return pending.expiry < this.#reached && overMs > 0 && overMs > this.heldMs(nodes, pending);
+  }
+
+  /** Returns the time for which a dead lane can hold up the proof for a bundle's ID, or 0 if no proof can come. */
+  heldMs(nodes: Nodes, { id, expiry, flight, refusals, unsure }: Pending): number {
+    // Followers give whole proofs, so these are too few operators.
+    if (nodes.relayed && this.#statements.has(id)) return 0;
+    if (flight.bundle) return [...refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty ? 0 : LANE_PATIENCE_MS;
+    return inBundle(fromHex(id)) && unsure !== "pruned" ? Math.max(expiry + LANE_PATIENCE_MS - this.#reached, 0) : 0;
   }
 
   /**
@@ -71,16 +84,4 @@ export class Quest {
     if (count > 0) [this.#askedAt, this.#rounds] = [now, this.#rounds + (sign ? 1 : 0)];
     return count;
   }
-}
-
-/** How long a dead lane can hold up the horizon, together with a liar's. */
-const LANE_PATIENCE_MS = 120_000;
-
-/**
- * Returns how long to wait for a proof. For a bundle, it adds the time for which a dead lane can hold up the horizon,
- * unless no statement can come.
- */
-export function patienceForProof(nodes: Nodes, { bundle, pending: [pending] }: Flight, patienceMs: number): number {
-  const pruned = [...pending?.refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty;
-  return bundle && !nodes.relayed && !pruned ? patienceMs + LANE_PATIENCE_MS : patienceMs;
 }

@@ -6,7 +6,7 @@ import type { Link, Nodes } from "./nodes.js";
 import { overtaken } from "./order.js";
 import { type Outbox, WATCHERS } from "./outbox.js";
 import type { Parcel } from "./parcel.js";
-import { patienceForProof, Quest } from "./quest.js";
+import { Quest } from "./quest.js";
 import { type Releases, stalled, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
 import type { Restraint } from "./restraint.js";
@@ -140,9 +140,10 @@ export class Sweep {
       return;
     }
     this.#seeking = true;
-    const quest = (flight.quest ??= new Quest()), hopeless = quest.hopelessBefore(nodes, expiry, patienceForProof(nodes, flight, this.patienceMs));
-    for (const pending of open) if (pending.expiry < hopeless) sender.fail(pending, unanswered(pending));
-    if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry, flight === this.#oldest))) sender.outbox.ask(flight, link, true);
+    const quest = (flight.quest ??= new Quest());
+    quest.notePassing(nodes, expiry);
+    for (const pending of open) if (quest.hopeless(nodes, pending, this.patienceMs)) sender.fail(pending, unanswered(pending));
+    if (flight.pending.size > 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry, flight === this.#oldest))) sender.outbox.ask(flight, link, true);
   }
 
   #resendDue(flight: Flight, age: number): boolean {

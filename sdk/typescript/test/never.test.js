@@ -5,7 +5,7 @@ import { fromHex } from "../dist/bytes.js";
 import { Decoder } from "../dist/frames.js";
 import { Genesis, TidewaterError, verifyNever } from "../dist/index.js";
 import { shortfall, verifyStatement } from "../dist/never.js";
-import { patienceForProof, Quest } from "../dist/quest.js";
+import { Quest } from "../dist/quest.js";
 import { neverVectors, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis), { frames, proofs, ...unknown } = neverVectors, [{ proof }] = proofs;
@@ -62,8 +62,13 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
 });
 
 test("a bundle that was sent to operators outwaits a held horizon, unless f+1 have pruned its time", () => {
-  const patience = (relayed, ...codes) => patienceForProof({ relayed, faulty: 1 }, { bundle: {}, pending: new Set([{ refusals: new Map(codes.entries()) }]) }, 10_000);
-  assert.deepEqual([patience(false, "timeout", "pruned"), patience(false, "pruned", "pruned"), patience(true)], [130_000, 10_000, 10_000]);
+  const quest = new Quest(), id = "80".padEnd(64, "0");
+  const held = (relayed, ...codes) => quest.heldMs({ relayed, faulty: 1 }, { id, flight: { bundle: {} }, refusals: new Map(codes.entries()) });
+  const awaited = (expiry, unsure) => quest.heldMs({}, { id, expiry, unsure, flight: {} });
+  assert.deepEqual([held(false, "timeout", "pruned"), held(false, "pruned", "pruned"), held(true)], [120_000, 0, 120_000]);
+  assert.deepEqual([awaited(0), awaited(0, "pruned"), awaited(-200_000)], [120_000, 0, 0]);
+  quest.add(genesis, id, proof.statements[0]);
+  assert.deepEqual([held(false), held(true)], [120_000, 0]);
 });
 
 test("the first round asks enough relays for a proof, since an operator gives only its own statement", () => {

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from ._bundle import in_bundle
 from ._clock import stopwatch
 from ._errors import NotSentError, TidewaterError, UnknownOutcomeError
 from ._flight import Chain, Flight
@@ -103,8 +104,8 @@ class Sweep:
         nodes, passed = self._nodes, self._final > flight.expiry
         flight.passed_at = min(flight.passed_at, self._now) if passed and self._clock - self._final <= MAX_LAG_MS else inf
         if (waited := self._now - flight.passed_at) > _PATIENCE_MS:
-            may_be_held = flight.chain is not None and flight.refusal != "pruned"
-            if not may_be_held or waited > _PATIENCE_MS + _LANE_PATIENCE_MS:
+            held_ms = _LANE_PATIENCE_MS if flight.chain else flight.expiry + _LANE_PATIENCE_MS - (self._final - waited)
+            if flight.refusal == "pruned" or not in_bundle(flight.id) or waited > _PATIENCE_MS + held_ms:
                 why = f"; they say {flight.refusal}" if flight.refusal else ""
                 return UnknownOutcomeError("timeout", f"its expiry is past, but the nodes give neither a receipt nor a proof that it has none{why}")
         # A statement may be a liar's, so it is worth two rounds.

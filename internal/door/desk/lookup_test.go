@@ -1,0 +1,17 @@
+package desk
+
+import (
+	"testing"
+
+	"tidewater/protocol"
+)
+
+func TestAFollowerAsksForStatementsAsSoonAsAnIDHasExpired(t *testing.T) {
+	d := &Desk{config: Config{Gather: func(uint32, []protocol.ID, func([]Fate)) {}}, decided: decided{0, protocol.Second}}
+	for _, statements := range []bool{true, false} {
+		c := &Client{line: &Line{desk: d}, never: statements, mail: &mail{prompt: [formats]soonest{{{}}}}}
+		if due := c.promptDue() != nil; due != statements {
+			t.Errorf("with statements %v, the lookup is due: %v", statements, due)
+		}
+	}
+}
