@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,7 +51,11 @@ func (c *Client) askFormerDoors(ctx context.Context) {
 	c.mu.Lock()
 	for _, l := range c.links {
 		for _, door := range l.former {
-			asking.Go(func() { _ = l.fetchHandovers(ctx, door, func(*protocol.Genesis) bool { return true }) })
+			asking.Go(func() {
+				w := l.newWay(route{door: door})
+				defer w.leave()
+				_ = l.fetchHandovers(ctx, w, func(*protocol.Genesis) bool { return true })
+			})
 		}
 	}
 	c.mu.Unlock()
@@ -93,7 +96,7 @@ func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) erro
 	answers := make(chan error)
 	for _, l := range c.links {
 		go func() {
-			answers <- l.call(ctx, http.MethodPost, protocol.CommitteesPath, bytes.NewReader(body), new(any))
+			answers <- l.call(ctx, http.MethodPost, protocol.CommitteesPath, body, new(any))
 		}()
 	}
 	taken := 0
@@ -138,7 +141,7 @@ func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 // verifyNever is verifyCertificate for a statement.
 func (l *link) verifyNever(statement *protocol.Never) error {
 	c := l.client
-	err := l.fetchHandovers(c.ctx, l.lastDoor(), func(latest *protocol.Genesis) bool { return latest.Epoch < statement.Epoch })
+	err := l.fetchHandovers(c.ctx, l.lastWay(), func(latest *protocol.Genesis) bool { return latest.Epoch < statement.Epoch })
 	if err == nil {
 		err = statement.Verify(c.genesis)
 	}
@@ -151,7 +154,7 @@ func (l *link) verifyNever(statement *protocol.Never) error {
 // fetchCommitteeOf gets the handovers up to the committee that a certificate claims to be signed by.
 func (l *link) fetchCommitteeOf(ctx context.Context, certificate *protocol.Certificate) error {
 	if lacks := func(latest *protocol.Genesis) bool { return latest.Term() < protocol.TermOfView(certificate.View) }; lacks(l.client.genesis.Latest()) {
-		if err := l.fetchHandovers(ctx, l.lastDoor(), lacks); err != nil {
+		if err := l.fetchHandovers(ctx, l.lastWay(), lacks); err != nil {
 			return fmt.Errorf("its certificate needs %v", err) //nolint:errorlint // The code is not about the caller's request.
 		}
 	}
@@ -160,22 +163,22 @@ func (l *link) fetchCommitteeOf(ctx context.Context, certificate *protocol.Certi
 
 // onMoved fetches handovers from a node that says that operators have moved. It
 // ignores a failure, because the other nodes send the same notice.
-func (l *link) onMoved(door string, moved *protocol.Moved) {
+func (l *link) onMoved(w *way, moved *protocol.Moved) {
 	if c := l.client; len(c.config.Relays) == 0 {
-		_ = l.fetchHandovers(c.ctx, door, func(latest *protocol.Genesis) bool { return latest.Epoch < moved.Epoch })
+		_ = l.fetchHandovers(c.ctx, w, func(latest *protocol.Genesis) bool { return latest.Epoch < moved.Epoch })
 	}
 }
 
 // fetchHandovers fetches and learns handovers from a door while wanted returns
 // true. It moves the links only at the end, because the addresses of the
 // committees in between may be gone.
-func (l *link) fetchHandovers(ctx context.Context, door string, wanted func(latest *protocol.Genesis) bool) error {
+func (l *link) fetchHandovers(ctx context.Context, w *way, wanted func(latest *protocol.Genesis) bool) error {
 	c := l.client
 	defer c.catchUp() //nolint:errcheck // The next certificate tries again.
 	for latest := c.genesis.Latest(); wanted(latest); latest = c.genesis.Latest() {
 		epoch, h := latest.Epoch+1, new(protocol.Handover)
 		asking, cancel := context.WithTimeout(ctx, lookupTimeout)
-		err := l.callDoor(asking, door, http.MethodGet, handoverPath(epoch), nil, h)
+		err := l.callBy(asking, w, http.MethodGet, handoverPath(epoch), nil, h)
 		if cancel(); err == nil {
 			err = c.learn(epoch, h)
 		}
@@ -217,12 +220,13 @@ func (l *link) move(address string) {
 	if err != nil {
 		return // the seat is as good as down
 	}
-	l.former = append(l.former, l.door)
+	l.former = append(l.former, l.way.door)
 	l.former = slices.DeleteFunc(l.former[max(len(l.former)-maxFormer, 0):], func(door string) bool { return door == moved.url })
 	l.doors.mu.Lock()
 	l.doors.home, l.doors.listed, l.doors.common, l.doors.named = moved.url, nil, false, 0
 	l.doors.mu.Unlock()
-	if l.door, l.failure = moved.url, nil; l.connection != nil {
+	l.take(route{door: moved.url})
+	if l.failure = nil; l.connection != nil {
 		l.connection.cut()
 	}
 	signal(l.redial)

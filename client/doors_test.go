@@ -185,3 +185,20 @@ func TestTheClientImportsOnlyTheProtocol(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupsGoToTheAddressThatTheStreamChose(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	hung, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hung.Close()
+	_, port, _ := net.SplitHostPort(hung.Addr().String())
+	f.serve(t, "127.0.0.2:"+port, new([]string))
+	config := client.Config{Relays: []string{"http://localhost:" + port + "/tw"}}
+	c, tx := f.dial(t, client.Resolving(config, netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2"))), f.tx(t)
+	f.mustSubmit(t, c, tx)
+	if _, err := c.Receipt(t.Context(), tx.ID(f.genesis.Network())); err != nil {
+		t.Error(err)
+	}
+}

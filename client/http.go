@@ -21,6 +21,40 @@ import (
 // seconds, an idle crowd of 100,000 would cost each operator 13,000 packets a second.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Minute, Interval: 15 * time.Second, Count: 4}
 
+// way carries HTTP requests by one route. Left to itself, the dialer would stay with a name's first address, even if that hangs.
+type way struct {
+	route
+	http  *http.Client
+	inUse context.Context
+	end   context.CancelFunc
+}
+
+func (l *link) newWay(r route) *way {
+	w := &way{route: r, http: httpClient(l.transport(r.address))}
+	w.inUse, w.end = context.WithCancel(context.Background())
+	return w
+}
+
+func (w *way) leave() {
+	w.end()
+	w.http.CloseIdleConnections()
+}
+
+// take sends requests by r from now on. The caller holds client.mu.
+func (l *link) take(r route) {
+	if old := l.way; old == nil || old.route != r {
+		if l.way = l.newWay(r); old != nil {
+			go old.leave() // closing TLS can block
+		}
+	}
+}
+
+func (l *link) lastWay() *way {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	return l.way
+}
+
 // transport dials host, unless that is zero, whatever a URL names.
 func (l *link) transport(host netip.Addr) *http.Transport {
 	dial, proxy := l.client.config.Dial, http.ProxyFromEnvironment

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -187,23 +188,27 @@ func (l *link) get(ctx context.Context, path string, value any) error {
 	return l.call(ctx, http.MethodGet, path, nil, value)
 }
 
-func (l *link) lastDoor() string {
-	l.client.mu.Lock()
-	defer l.client.mu.Unlock()
-	return l.door
+// call makes a request where the stream is. If the stream moves meanwhile, so does the request.
+func (l *link) call(ctx context.Context, method, path string, body []byte, value any) error {
+	for {
+		w := l.lastWay()
+		attempt, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(w.inUse, cancel)
+		err := l.callBy(attempt, w, method, path, body, value)
+		if cancel(); stop() || err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
-func (l *link) call(ctx context.Context, method, path string, body io.Reader, value any) error {
-	return l.callDoor(ctx, l.lastDoor(), method, path, body, value)
-}
-
-func (l *link) callDoor(ctx context.Context, door, method, path string, body io.Reader, value any) error {
-	request, err := http.NewRequestWithContext(ctx, method, door+path, body)
+func (l *link) callBy(ctx context.Context, w *way, method, path string, body []byte, value any) error {
+	door := w.door
+	request, err := http.NewRequestWithContext(ctx, method, door+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header = l.headerFor(door)
-	response, err := l.http.Do(request)
+	response, err := w.http.Do(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", door, bare(err))
 	}

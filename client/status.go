@@ -45,7 +45,7 @@ func (c *Client) Status() []NodeStatus {
 	for i, l := range c.links {
 		node := c.sender.Node(i)
 		nodes[i] = NodeStatus{
-			URL: l.doors.homeURL(), Door: l.door, RoundTrip: node.RoundTrip, Head: node.Head, Heard: node.Heard, Asked: node.Asked,
+			URL: l.doors.homeURL(), Door: l.way.door, RoundTrip: node.RoundTrip, Head: node.Head, Heard: node.Heard, Asked: node.Asked,
 			Healthy: c.sender.Healthy(i, now), Source: node.Source,
 		}
 		if !node.Up {

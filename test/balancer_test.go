@@ -120,13 +120,32 @@ func TestTheExampleProxiesReachANodeThatIsBehind(t *testing.T) {
 		defer broken.Close()
 		b := startBalancer(t, program, broken.URL, door.URL)
 		behind.Store(true)
-		// HAProxy gives up on a door after three checks, and nginx makes none.
+		// HAProxy gives up on a door after three checks, and nginx never asks whether it is serving.
 		eventually(t, "the door has failed its checks", func() bool { return program == "nginx" || failedChecks.Load() > 3 })
 		for range 4 {
 			_, err := b.call(t, http.MethodGet, "/v1/status", "")
 			must(t, err)
 		}
 	})
+}
+
+func TestTheNginxExamplePassesOverADoorThatHangs(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	hung := httptest.NewUnstartedServer(nil)
+	defer hung.Close()
+	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		fmt.Fprint(w, r.Method, r.RequestURI, string(body))
+	}))
+	defer echo.Close()
+	b := startBalancer(t, "nginx", hung.Listener.Addr().String(), echo.URL)
+	for range 2 {
+		if got, err := b.call(t, http.MethodPost, "/a?b=1", "c"); string(got) != "POST/a?b=1c" {
+			t.Fatalf("got %q, %v", got, err)
+		}
+	}
 }
 
 func TestNoCallFailsWhileDoorsRestartBehindTheExampleProxies(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/protocol"
 )
@@ -51,5 +52,21 @@ func TestCallsThatFitInABundleAreNotSplit(t *testing.T) {
 	_, err := protocol.PackBundle(protocol.Hash{}, calls[:Fit(calls)])
 	if _, over := protocol.PackBundle(protocol.Hash{}, calls[:Fit(calls)+1]); err != nil || over == nil {
 		t.Errorf("%d calls fit (%v), and one more gets %v", Fit(calls), err, over)
+	}
+}
+
+func TestAnIdleClientDialsBeforeItRefusesACall(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	for range 2 {
+		for node := range s.links {
+			s.Down(node, Broken, s.now)
+		}
+		if err := s.Admit(new(Chain), nil, s.now); !errors.Is(err, ErrNotSent) {
+			t.Errorf("just after every dial has failed: %v", err)
+		}
+		s.now = s.now.Add(3 * time.Second)
+		if err := s.Admit(new(Chain), nil, s.now); err != nil {
+			t.Errorf("3 s later: %v", err)
+		}
 	}
 }

@@ -30,6 +30,7 @@ func (d *Door) routes() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Every answer is public, and nothing rests on cookies.
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Tidewater-Fairness")
 		if !d.calls.TryRLock() {
 			answer.Error(w, errStopping)
 			return

@@ -142,7 +142,8 @@ func TestBrowsersMayCallEveryRoute(t *testing.T) {
 		c.Exports = map[string]desk.Export{"GET /v1/extra": doortest.Export(func(http.ResponseWriter, *http.Request) {})}
 	})
 	for method, path := range map[string]string{http.MethodOptions: "/v1/transactions", http.MethodGet: "/v1/extra"} {
-		if status, header := do(t, method, network.URL()+path, "", nil); status >= 300 || header.Get("Access-Control-Allow-Origin") != "*" {
+		if status, header := do(t, method, network.URL()+path, "", nil); status >= 300 || header.Get("Access-Control-Allow-Origin") != "*" ||
+			!strings.Contains(header.Get("Access-Control-Expose-Headers"), "Retry-After") {
 			t.Errorf("%s %s: status %d and %v", method, path, status, header)
 		}
 	}

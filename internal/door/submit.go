@@ -66,7 +66,6 @@ func (sub *submission) frame(network protocol.Hash) ([]byte, protocol.ID) {
 func (d *Door) serveSubmission(w http.ResponseWriter, r *http.Request) {
 	if forward, _ := answer.Boolean(r, "forward"); forward || d.config.AlwaysForwards {
 		w.Header().Set("Tidewater-Fairness", "none: this node saw the transaction first; for a fair position, send it to every operator at once with forward=false")
-		w.Header().Set("Access-Control-Expose-Headers", "Tidewater-Fairness")
 	}
 	body, err := d.postSubmission(w, r)
 	if receipts, bundled := body.(*protocol.BundleReceipts); bundled {

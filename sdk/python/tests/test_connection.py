@@ -2,12 +2,14 @@
 
 import asyncio
 import tracemalloc
-from unittest import IsolatedAsyncioTestCase
+from base64 import b64decode
+from unittest import IsolatedAsyncioTestCase, mock
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from tidewater._doors import Connection, new_session
+from tidewater import TidewaterError
+from tidewater._doors import Connection, Doors, _Resolver, new_session
 
 from .support import HANG_S
 
@@ -56,3 +58,28 @@ class ConnectionTest(IsolatedAsyncioTestCase):
         await node.send_bytes(UNKNOWN_FRAME)
         await connection.next()
         self.assertEqual((await node.receive(HANG_S))[:2], (web.WSMsgType.PONG, b"are you there"))
+
+    async def test_an_invalid_frame_ends_the_connection_though_the_node_reads_nothing(self) -> None:
+        connection, _, transport = await self.connect()
+        transport.write(BAD_OPCODE)
+        with mock.patch.object(connection._socket._writer, "close", lambda *_: asyncio.Future()), self.assertRaises(TidewaterError):
+            await asyncio.wait_for(connection.next(), HANG_S)
+
+    async def test_a_password_is_sent_as_the_url_has_it(self) -> None:
+        logins = []
+
+        async def serve(request: web.BaseRequest) -> web.Response:
+            logins.append(b64decode(request.headers["Authorization"].split()[1]))
+            return web.Response(status=401)
+
+        async with RawTestServer(serve) as server, new_session(None) as session:
+            doors = Doors(session, b"", server.make_url("/").with_user("a").with_password("é:%"), True)
+            for call in doors.connect(), doors.get("v1/doors"):
+                with self.assertRaises(TidewaterError):
+                    await call
+        self.assertEqual(logins, ["a:é:%".encode()] * 2)
+
+    async def test_retries_reach_each_address_of_a_name(self) -> None:
+        resolver = _Resolver()
+        with mock.patch("aiohttp.ThreadedResolver.resolve", return_value=[{"host": "a"}, {"host": "b"}]):
+            self.assertEqual([(await resolver.resolve("doors.test"))[0]["host"] for _ in range(3)], ["a", "b", "a"])

@@ -34,7 +34,7 @@ export class Chain {
   /** When calls were last offered. */
   #askedAt = 0;
   #linking: Promise<void> = Promise.resolve();
-  #look: { at: number; outlook: Outlook; connected: boolean; doubt: TidewaterError | undefined; lagMs: number } | undefined;
+  #look: { at: number; outlook: Outlook; reachable: boolean; doubt: TidewaterError | undefined; lagMs: number } | undefined;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Sender, readonly lifetimeMs: number) {}
 
@@ -42,9 +42,9 @@ export class Chain {
   admit(shares: readonly Share[], size: number, urgent: boolean): void {
     const { nodes, sender } = this, now = performance.now();
     if (nodes.closed) throw notSent("closed", "the client was closed");
-    const { outlook, connected, doubt, lagMs } = this.#lookAround(now);
+    const { outlook, reachable, doubt, lagMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
-    if (!connected) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
+    if (!reachable) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
     if (now < this.#disabledUntil) throw notSent("not_enabled", "the network does not take bundles yet");
     if (doubt) throw doubt;
     if (!urgent) {
@@ -127,8 +127,8 @@ export class Chain {
     const { nodes } = this;
     nodes.attend();
     queueMicrotask(() => (this.#look = undefined));
-    const connected = nodes.links.some(({ connection }) => connection), lagMs = nodes.now() + nodes.roundTripMs() - nodes.time();
-    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), connected, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs });
+    const reachable = nodes.links.some((link) => link.reachable), lagMs = nodes.now() + nodes.roundTripMs() - nodes.time();
+    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), reachable, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs });
   }
 
   /** Returns an error unless the nodes have confirmed the clock that sets expiries. */

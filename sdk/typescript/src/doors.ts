@@ -41,6 +41,9 @@ export class Doors {
   connectMs = 0;
   /** The doors that the seat has left, which are asked only for handovers. */
   former: Address[] = [];
+  /** The IP address that the last stream chose. `#way` aborts when that or `current` changes. */
+  #ip: string | undefined;
+  #way = new AbortController();
   #listed: Address[] = [];
   /** The node has listed `home`, so `home` ranks like any other door. */
   #common = false;
@@ -65,7 +68,37 @@ export class Doors {
   /** Leads to the seat's new holder or address from now on. */
   move(home: Address): void {
     this.former = [...this.former, this.current].slice(-MAX_FORMER).filter(({ url }) => url !== home.url);
-    [this.home, this.current, this.#listed, this.#common, this.#homeAddresses] = [home, home, [], false, 1];
+    [this.home, this.#listed, this.#common, this.#homeAddresses] = [home, [], false, 1];
+    this.#take({ door: home });
+  }
+
+  /**
+   * Makes a GET where the stream is. If the stream moves meanwhile, so does the request. The runtime alone would stay
+   * with a name's first address, even if that hangs.
+   */
+  async get(path: string, signal: AbortSignal): Promise<unknown> {
+    for (;;) {
+      const way = this.#way.signal, attempt = new AbortController(), releases = [signal, way].map((outer) => onAbort(outer, () => { attempt.abort(); }));
+      try {
+        return await get(this.current, path, attempt.signal, this.#ip);
+      } catch (error) {
+        if (signal.aborted || !way.aborted) throw error;
+      } finally {
+        for (const release of releases) release();
+      }
+    }
+  }
+
+  /** The route that is in use, or was last. */
+  get route(): Route {
+    return { door: this.current, ip: this.#ip };
+  }
+
+  #take(route: Route): void {
+    const left = nameOf(route) === nameOf(this.route) ? undefined : this.#way;
+    [this.current, this.#ip] = [route.door, route.ip];
+    if (left) this.#way = new AbortController();
+    left?.abort();
   }
 
   learn(urls: string[]): void {
@@ -140,7 +173,8 @@ export class Doors {
   }
 
   #use(connection: Connection): Connection {
-    [this.current, this.connectMs] = [connection.route.door, connection.connectMs];
+    this.#take(connection.route);
+    this.connectMs = connection.connectMs;
     return connection;
   }
 

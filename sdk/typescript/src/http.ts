@@ -6,9 +6,9 @@ import * as json from "./json.js";
 const MAX_ANSWER_BYTES = 1 << 20;
 
 /** Returns the JSON answer to a GET. It follows no redirect: a node must not have its clients call whom it likes. */
-export async function get({ url, headers }: Address, path: string, signal: AbortSignal): Promise<unknown> {
+export async function get({ url, headers }: Address, path: string, signal: AbortSignal, ip?: string): Promise<unknown> {
   // A signal for each call, as Node warns of a leak when many calls listen to one.
-  const { status, location, body } = await request(url + path, headers, AbortSignal.any([signal]));
+  const { status, location, body } = await request(url + path, headers, AbortSignal.any([signal]), ip);
   const decoder = new TextDecoder();
   let text = "";
   for await (const chunk of body) {

@@ -1,5 +1,4 @@
 import { messageOf, TidewaterError } from "./errors.js";
-import { get } from "./http.js";
 import type { Link, Nodes } from "./nodes.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -16,7 +15,7 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
   const failures: unknown[] = [], count = (code: string) => failures.filter((failure) => failure instanceof TidewaterError && failure.code === code).length;
   const ask = async (link: Link) => {
     try {
-      const answer = await get(link.doors.current, path, signal);
+      const answer = await link.doors.get(path, signal);
       return await nodes.seats.verified(link, () => verify(answer));
     } catch (error) {
       failures.push(error);

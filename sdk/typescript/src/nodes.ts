@@ -66,6 +66,8 @@ export class Link {
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
   #restUntil = 0;
+  /** When the last connection or dial ended. */
+  #lostAt = Infinity;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
@@ -86,6 +88,11 @@ export class Link {
   get patienceMs(): number {
     const quick = this.pace.busy && this.doors.several, limitMs = quick === this.strained ? DEAD_MS : quick ? MOVE_MS : 3 * DEAD_MS;
     return (limitMs + this.doors.connectMs) * 2 ** Math.min(this.#misses, 6);
+  }
+
+  /** It is connected, or its last failure is too old to refuse a call on. An idle client dials seldom. */
+  get reachable(): boolean {
+    return this.connection !== undefined || performance.now() - this.#lostAt > 2 * BUSY_REDIAL_MS;
   }
 
   /** It answers when it should. */
@@ -133,7 +140,7 @@ export class Link {
 
   async pause(ms: number, signal: AbortSignal): Promise<void> {
     const over = new AbortController(), release = onAbort(signal, () => { over.abort(); });
-    this.#pause = { since: performance.now(), over };
+    this.#pause = { since: (this.#lostAt = performance.now()), over };
     await sleep(ms, over.signal);
     this.#pause = undefined;
     release();
@@ -262,6 +269,7 @@ export class Nodes {
 
   /** Renews whatever old word of a node's stands in a transaction's way. */
   attend(): void {
+    this.seats.seekHandovers();
     for (const link of this.links) if (!link.connection || (!link.head?.ready && !link.strained)) link.refresh();
     if (!this.pace.busy || this.links.every(({ advised }) => advised === Infinity)) return;
     // It takes f+1 to advise, and only two speak unasked.
@@ -350,10 +358,7 @@ export class Nodes {
     const { signal } = this.scope();
     for (let pause = FIRST_REDIAL_MS; !signal.aborted; pause = Math.min(2 * pause, IDLE_REDIAL_MS)) {
       try {
-        const connection = await link.doors.connect(signal).catch((error: unknown) => {
-          this.seats.askFormerDoors();
-          throw error;
-        });
+        const connection = await link.doors.connect(signal);
         const began = performance.now();
         if (this.links.every((other) => !other.connection)) for (const other of this.links) other.hurry(0);
         await this.#serve(link, connection, listener).finally(() => {
@@ -363,6 +368,7 @@ export class Nodes {
         link.problem = messageOf(error);
       }
       this.#forget(link, listener);
+      if (link.doors.former.length > 0) this.seats.seekHandovers();
       await link.pause(pause * (0.5 + Math.random() / 2), signal);
     }
   }

@@ -1,6 +1,7 @@
 import { Address } from "./address.js";
 import type { Committee } from "./committee.js";
-import { messageOf, TidewaterError } from "./errors.js";
+import type { Route } from "./doors.js";
+import { type ErrorCode, messageOf, TidewaterError } from "./errors.js";
 import { get } from "./http.js";
 import type { Link, Nodes } from "./nodes.js";
 
@@ -24,13 +25,13 @@ export class Seats {
    */
   async verified<T>(link: Link, verify: () => Promise<T>, signal?: AbortSignal): Promise<T> {
     try {
-      for (const door = link.doors.current; ;) {
+      for (const { route } = link.doors; ;) {
         const epoch = this.nodes.genesis.latest.epoch + 1;
         try {
           return await verify();
         } catch (error) {
           if (!(error instanceof TidewaterError) || error.code !== "unknown_committee") throw error;
-          await this.#learn(door, epoch, signal);
+          await this.#learn(route, epoch, signal);
         }
       }
     } finally {
@@ -43,42 +44,46 @@ export class Seats {
    * send the same notice.
    */
   async moved(link: Link, epoch: number): Promise<void> {
-    if (!this.nodes.relayed) await this.#learnUpTo(link.doors.current, epoch).catch(() => { link.avoid(); });
+    if (!this.nodes.relayed) await this.#learnUpTo(link.doors.route, epoch).catch(() => { link.avoid(); });
   }
 
   /**
-   * Asks the seats' former addresses for handovers, if more than f operators are down. The client's latest committee
-   * may be long out of date, and operators may have moved back since. Handovers prove themselves, so any source is
-   * safe.
+   * Asks for handovers, if more than f operators are down or behind. They may have moved, and no certificate need arrive
+   * to say so. It asks the seats' former addresses too, since operators may have moved back. Handovers prove themselves,
+   * so any source is safe.
    */
-  askFormerDoors(): void {
-    const { links, faulty } = this.nodes, former = links.flatMap(({ doors }) => doors.former), now = performance.now();
-    if (former.length === 0 || links.filter(({ connection }) => !connection).length <= faulty || now - this.#soughtAt < SEEK_EVERY_MS) return;
-    this.#soughtAt = now;
-    for (const door of former) this.#learnUpTo(door, Infinity).catch(() => undefined);
+  seekHandovers(): void {
+    const { links, faulty, relayed } = this.nodes, now = performance.now();
+    if (relayed || now - this.#soughtAt < SEEK_EVERY_MS || links.filter(({ head, problem }) => (head ? !head.ready : problem)).length <= faulty) return;
+    const routes = links.flatMap(({ doors, connection }) => [...doors.former.map((door) => ({ door })), ...connection ? [doors.route] : []]);
+    if (routes.length > 0) this.#soughtAt = now;
+    for (const route of routes) this.#learnUpTo(route, Infinity).catch(() => undefined);
   }
 
   /** The links move only afterwards, since the addresses of the committees in between may be gone. */
-  async #learnUpTo(door: Address, epoch: number): Promise<void> {
+  async #learnUpTo(route: Route, epoch: number): Promise<void> {
     const { genesis } = this.nodes;
     try {
-      while (genesis.latest.epoch < epoch) await this.#learn(door, genesis.latest.epoch + 1);
+      while (genesis.latest.epoch < epoch) await this.#learn(route, genesis.latest.epoch + 1);
     } finally {
       this.#follow();
     }
   }
 
-  async #learn(door: Address, epoch: number, outer?: AbortSignal): Promise<void> {
+  async #learn({ door, ip }: Route, epoch: number, outer?: AbortSignal): Promise<void> {
     const { genesis } = this.nodes, { signal, release } = this.nodes.scope(outer), timer = setTimeout(release, HANDOVER_MS);
-    let cause = "it is of another epoch";
+    let cause = "it is of another epoch", code: ErrorCode = "unreachable";
     try {
-      await genesis.learn(await get(door, `/v1/committees/${epoch}`, signal));
+      const handover = await get(door, `/v1/committees/${epoch}`, signal, ip);
+      code = "bad_proof";
+      await genesis.learn(handover);
     } catch (error) {
+      if (error instanceof TidewaterError && error.code === "not_found") code = "bad_proof";
       cause = signal.aborted ? "no answer in time" : messageOf(error);
     }
     clearTimeout(timer);
     release();
-    if (genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", `the node does not prove the handover to epoch ${epoch}: ${cause}`);
+    if (genesis.latest.epoch < epoch) throw new TidewaterError(code, `the node does not prove the handover to epoch ${epoch}: ${cause}`);
   }
 
   #follow(): void {

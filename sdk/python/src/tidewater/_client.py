@@ -39,7 +39,7 @@ class Client:
         async with new_session(tls) as session:
             nodes = Nodes(genesis, session, via)
             sender, deadline = Sender(nodes), stopwatch() + timeout_ms
-            tasks = [asyncio.create_task(link.keep(sender)) for link in nodes.links]
+            tasks = [asyncio.create_task(link.keep(sender)) for link in nodes.links] + [asyncio.create_task(nodes.seek_handovers())]
             try:
                 while sum(link.ready for link in nodes.links) < (1 if via else len(nodes.links) - nodes.faulty):
                     if stopwatch() > deadline:

@@ -2,15 +2,19 @@
 
 import asyncio
 import re
+from base64 import b64encode
+from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from http import HTTPStatus
 from ipaddress import ip_address
 from random import random
-from socket import inet_aton
+from socket import AF_INET, AddressFamily, inet_aton
 from ssl import SSLContext
+from urllib.parse import unquote_to_bytes
 
 import aiohttp
+from aiohttp.abc import ResolveResult
 from yarl import URL
 
 from ._clock import stopwatch
@@ -19,8 +23,34 @@ from ._frames import MAX_NODE_FRAME, Decoder, DoorList, Frame, Head, Hello
 from ._json import Value, parse
 
 _CONNECT_S = 5
-_MAX_DOORS = 256
+_MAX_DOORS, _MAX_FORMER, _MAX_NAMES = 256, 8, 1024
 _MAX_ANSWER = 1 << 20
+
+
+class _Resolver(aiohttp.ThreadedResolver):
+    """Starts with another address each time. Otherwise every retry could go to a name's first address, even if that hangs."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._turns: Counter[int] = Counter()
+
+    async def resolve(self, host: str, port: int = 0, family: AddressFamily = AF_INET) -> list[ResolveResult]:
+        found, name = await super().resolve(host, port, family), hash((host, port)) % _MAX_NAMES
+        turn = self._turns[name] % max(len(found), 1)
+        self._turns[name] += 1
+        return found[turn:] + found[:turn]
+
+
+class _Socket(aiohttp.ClientWebSocketResponse):
+    async def close(self, *, code: int = aiohttp.WSCloseCode.OK, message: bytes = b"") -> bool:
+        """Waits for no reply. aiohttp also closes after an invalid frame, and would meanwhile store all that the node sends."""
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0):
+                    await super().close(code=code, message=message)
+        finally:
+            self._writer.transport.abort()  # aiohttp has no public way to drop a WebSocket
+        return True
 
 
 def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
@@ -29,9 +59,11 @@ def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
 
     trace = aiohttp.TraceConfig()
     trace.on_request_redirect.append(refuse_redirect)
-    connector = aiohttp.TCPConnector(limit=0, ssl=tls or True)
+    connector = aiohttp.TCPConnector(limit=0, ssl=tls or True, resolver=_Resolver())
     # A liar's cookies would go to the other operators of its domain, and could make every handshake too large for them.
-    return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[trace], auto_decompress=False)
+    return aiohttp.ClientSession(
+        connector=connector, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[trace], auto_decompress=False, ws_response_class=_Socket
+    )
 
 
 def parse_url(text: str, name: str) -> URL:
@@ -40,6 +72,12 @@ def parse_url(text: str, name: str) -> URL:
         if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host and URL(str(URL(text))).port:
             return URL(text)
     raise malformed(f"{name} must be an http or https URL with no query, in which any password is percent-encoded")
+
+
+def _login(url: URL) -> dict[str, str]:
+    """Returns the header for a URL's user and password. aiohttp would send them as Latin-1."""
+    login = unquote_to_bytes(f"{url.raw_user or ''}:{url.raw_password or ''}")
+    return {"Authorization": f"Basic {b64encode(login).decode()}"} if login != b":" else {}
 
 
 async def _read(response: aiohttp.ClientResponse) -> bytes:
@@ -100,7 +138,8 @@ class Connection:
 
     @staticmethod
     async def open(session: aiohttp.ClientSession, url: URL) -> "Connection":
-        return Connection(await session.ws_connect(url, max_msg_size=MAX_NODE_FRAME + 1, autoping=False, autoclose=False))
+        socket = await session.ws_connect(url.with_user(None), headers=_login(url), max_msg_size=MAX_NODE_FRAME + 1, autoping=False, autoclose=False)
+        return Connection(socket)
 
     async def greet(self, network: bytes) -> None:
         hello = await self.next()
@@ -139,9 +178,7 @@ class Connection:
             await self._socket.send_bytes(frame)
 
     async def close(self) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(0):  # do not wait for a reply, since the node may hang
-                await self._socket.close()
+        await self._socket.close()
 
 
 class Doors:
@@ -151,9 +188,12 @@ class Doors:
     def __init__(self, session: aiohttp.ClientSession, network: bytes, home: URL, fixed: bool) -> None:
         self._session, self._network, self._fixed = session, network, fixed
         self.connect_ms = 0.0  # stands in for distance
+        self.former: list[URL] = []  # the doors that the seat has left, which are asked only for handovers
+        self._current = home
         self.move(home)
 
     def move(self, home: URL) -> None:
+        self.former = [door for door in (*self.former, self._current) if door != home][-_MAX_FORMER:]
         self.home = self._current = home
         # Lower is better. A rank is a random number below 0 until the door fails, and then the time of that failure. If
         # the node never lists `home`, the user chose it on purpose, so it ranks first.
@@ -197,8 +237,10 @@ class Doors:
             doors = [door for text in urls[:_MAX_DOORS] if (door := sibling(self.home, text))]
             self._ranks = {door: self._ranks.get(door, -random()) for door in [*doors, *(self._ranks.keys() & {self.home})]}
 
-    async def get(self, path: str, query: dict[str, str] | None = None, limit_s: float = _CONNECT_S) -> Value:
-        async with _reaching(limit_s), self._session.get(self._current / path, params=query, headers={"Accept-Encoding": "identity"}) as response:
+    async def get(self, path: str, query: dict[str, str] | None = None, limit_s: float = _CONNECT_S, door: URL | None = None) -> Value:
+        url = (door or self._current) / path
+        headers = {"Accept-Encoding": "identity", **_login(url)}
+        async with _reaching(limit_s), self._session.get(url.with_user(None), params=query, headers=headers) as response:
             if response.status == HTTPStatus.GONE:
                 raise TidewaterError("pruned", "the node no longer keeps that part of the feed")
             if response.status == HTTPStatus.NOT_FOUND:

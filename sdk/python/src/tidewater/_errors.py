@@ -18,6 +18,10 @@ class TidewaterError(Exception):
         super().__init__(f"{code}: {message}")
         self.code, self.message = code, message
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Lets it cross to another process. The default would give `args` to `__init__`, which takes others."""
+        return Exception.__new__, (type(self), *self.args), self.__dict__
+
 
 class NotSentError(TidewaterError):
     """No byte of the calls has left, and none will. A later try may succeed."""

@@ -76,6 +76,16 @@ class Link:
         return self.head is not None and self.head.ready
 
     @property
+    def reachable(self) -> bool:
+        """It is connected, or its last failure is too old to refuse a call on. An idle client dials seldom."""
+        return self.head is not None or stopwatch() - self._paused_at > 2 * _BUSY_REDIAL_MS
+
+    @property
+    def gone(self) -> bool:
+        """It is behind, or has been tried and is down."""
+        return not self.ready and (self.head is not None or self._paused_at > 0)
+
+    @property
     def speaking(self) -> bool:
         """It answers when it should."""
         return self.head is not None and self._overdue_ms <= _LATE_MS + self.doors.connect_ms

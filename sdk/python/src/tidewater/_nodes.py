@@ -1,5 +1,6 @@
 """A link to each node, what they say together, and the choice of whom to ask."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from math import inf
@@ -7,6 +8,7 @@ from statistics import median_high
 from time import time
 
 import aiohttp
+from yarl import URL
 
 from ._bytes import T
 from ._clock import stopwatch
@@ -17,6 +19,7 @@ from ._genesis import Genesis
 from ._link import Link, Pace
 
 _REGROUP_MS = 1500  # time for every node that is up to be dialled again and answer
+_SEEK_EVERY_S, _LOOK_EVERY_S = 5, 0.5  # how often a client with too few operators asks for handovers, and looks whether it has
 
 
 class Nodes:
@@ -65,22 +68,31 @@ class Nodes:
     def advice(self) -> float:
         """Returns the calls a second to keep each account to, which is finite while f+1 shed load. Few speak unasked, so a busy client asks."""
         now = stopwatch()
-        rates = sorted(link.advice(now) for link in self.links)
-        if rates[0] < inf and self.pace.busy:
+        if self.pace.busy and any(link.advice(now) < inf for link in self.links):
             self.refresh()
-        return rates[self.faulty]
+        return self._advised(lambda link: link.advice(now))
 
     def cutback(self) -> Cutback:
         """Returns what f+1 ask of the client's chains."""
         now = stopwatch()
-        asked = [link.cutback(now) for link in self.links]
-        return Cutback(sorted(it.usual for it in asked)[-1 - self.faulty], sorted(it.rest for it in asked)[-1 - self.faulty])
+        usual, rest = self._advised(lambda link: -link.cutback(now).usual), self._advised(lambda link: -link.cutback(now).rest)
+        return Cutback(max(-usual, 0), max(-rest, 0))
+
+    def _advised(self, limit: Callable[[Link], float]) -> float:
+        """Operators must be f+1 to lower a limit. Named nodes come with no bound on liars, and must all agree."""
+        if self.named:
+            return max((limit(link) for link in self.links if link.speaking), default=inf)
+        return sorted(map(limit, self.links))[self.faulty]
 
     def measure_clock(self) -> None:
         """Adopts the operators' median clock, unless liars could hold the median."""
         leads = [link.clock.lead_ms for link in self.links if link.ready]
         if not self.named and len(leads) > 2 * self.faulty:
             self._lead_ms = median_high(leads)
+
+    @property
+    def knows_time(self) -> bool:
+        return self._lead_ms is not None
 
     def clock_ms(self) -> float:
         """Returns Unix milliseconds by the operators' clock, or by this machine's until that has been measured."""
@@ -123,9 +135,24 @@ class Nodes:
             link.avoid()
         self._follow_seats()
 
-    async def _learn(self, link: Link) -> None:
+    async def seek_handovers(self) -> None:
+        """Asks for handovers whenever more than f operators are down or behind. They may have moved, and no certificate need arrive to
+        say so. It asks the seats' former addresses too, since operators may have moved back. Handovers prove themselves."""
+        while not self.named:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            if sum(link.gone for link in self.links) > self.faulty:
+                sources = [(link, door) for link in self.links for door in (*link.doors.former, None) if door or link.head]
+                await asyncio.gather(*(self._learn_all(*source) for source in sources), asyncio.sleep(_SEEK_EVERY_S if sources else 0))
+
+    async def _learn_all(self, link: Link, door: URL | None) -> None:
+        with suppress(TidewaterError):
+            while True:
+                await self._learn(link, door)
+        self._follow_seats()
+
+    async def _learn(self, link: Link, door: URL | None = None) -> None:
         epoch = self.genesis.latest_epoch + 1
-        self.genesis.learn(await link.doors.get(f"v1/committees/{epoch}"))
+        self.genesis.learn(await link.doors.get(f"v1/committees/{epoch}", door=door))
         if self.genesis.latest_epoch < epoch:
             raise bad_proof(f"the node does not prove the handover to epoch {epoch}")
 

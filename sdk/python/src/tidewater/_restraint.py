@@ -26,7 +26,7 @@ class Restraint:
         self._resends, self._watches = Budget(), Budget()
         self.calls = self.size = 0  # of all that is admitted and has no outcome
         self._disabled_until = self._lag_ms = 0.0
-        self._looked_at, self._connected, self._advice, self._cutback = -inf, False, inf, Cutback()
+        self._looked_at, self._reachable, self._advice, self._cutback = -inf, False, inf, Cutback()
 
     def admit(self, chain: Chain, shares: Sequence[Share], size: int, urgent: bool) -> None:
         """Counts calls as open, or raises why none may be sent. Urgent ones pass the advice and a chain that is behind."""
@@ -35,7 +35,7 @@ class Restraint:
             self._look(now)
         if self.calls + len(shares) > MAX_OPEN_CALLS or self.size + size > _MAX_OPEN_BYTES:
             raise NotSentError("full", f"{self.calls} calls await an outcome")
-        if not self._connected:
+        if not self._reachable:
             raise NotSentError("unreachable", self._nodes.outage())
         if now < self._disabled_until:
             raise NotSentError("not_enabled", "the network does not take bundles yet")
@@ -78,6 +78,6 @@ class Restraint:
         for link in nodes.links:
             if not link.ready and not (link.head and link.strained):
                 link.refresh()
-        self._looked_at, self._connected, self._advice = now, any(link.head for link in nodes.links), nodes.advice()
+        self._looked_at, self._reachable, self._advice = now, any(link.reachable for link in nodes.links), nodes.advice()
         self._cutback = nodes.cutback() if self._advice < inf else Cutback()
         self._lag_ms = clock + nodes.round_trip_ms() - nodes.final_ms()

@@ -95,7 +95,7 @@ class Stream:
         outage."""
         nodes = self._sender.nodes
         if (skew_ms := nodes.skew_ms()) is None:
-            return NotSentError("unreachable", nodes.outage())
+            return None if nodes.knows_time else NotSentError("unreachable", nodes.outage())
         if abs(skew_ms) <= MAX_SKEW_MS:
             return None
         nodes.refresh()

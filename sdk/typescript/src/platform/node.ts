@@ -59,8 +59,13 @@ export async function resolve(url: string): Promise<string[]> {
   return addressesOf(hostname).catch(() => []);
 }
 
-export async function request(url: string, headers: Record<string, string>, signal: AbortSignal): Promise<Answer> {
-  const call = (url.startsWith("https:") ? https : http).get(url, { headers, signal, lookup: lookupFor(), ...tunnel(url) });
+/** How many requests may wait at one host. */
+export const MAX_WAITING = Infinity;
+
+export async function request(url: string, headers: Record<string, string>, signal: AbortSignal, ip?: string): Promise<Answer> {
+  // Node keeps idle connections by `hostname`, and checks a certificate against the Host header.
+  const pinned = ip ? { hostname: ip, headers: { ...headers, host: new URL(url).host } } : {};
+  const call = (url.startsWith("https:") ? https : http).get(url, { headers, signal, lookup: lookupFor(), ...pinned, ...tunnel(url) });
   call.on("error", () => undefined); // After the answer has begun, its body has the error.
   const [answer] = (await once(call, "response")) as [http.IncomingMessage];
   return { status: answer.statusCode ?? 0, location: answer.headers.location, body: answer };

@@ -11,13 +11,16 @@ export { bytesToHex as toHex } from "@noble/hashes/utils.js";
 /** A browser looks names up by itself. */
 export const resolve: (url: string) => Promise<string[]> = () => Promise.resolve([]);
 
-export async function request(url: string, headers: Record<string, string>, signal: AbortSignal): Promise<Answer> {
+/** A browser has six connections to a host, and lookups need some. */
+export const MAX_WAITING = 3;
+
+export const request: (url: string, headers: Record<string, string>, signal: AbortSignal, ip?: string) => Promise<Answer> = async (url, headers, signal) => {
   const response = await fetch(url, { headers, signal, redirect: "manual" }), reader = response.body?.getReader();
   async function* body() {
     for (let chunk; (chunk = (await reader?.read())?.value);) yield chunk;
   }
   return { status: response.status, location: response.type === "opaqueredirect" ? "a URL that the browser hides" : undefined, body: body() };
-}
+};
 
 // Chromium delays a new WebSocket by up to 5 s. The delay doubles with each socket that the page is opening, and with
 // the ratio of failures to successes. So we open few at once, and a door that failed must first answer a plain HTTP
