@@ -347,7 +347,6 @@ export class Nodes {
   }
 
   #forget(link: Link, listener: Listener): void {
-    this.clock.measure(); // while this node's clock still counts
     link.clock.endDoubt();
     link.connection = link.head = undefined;
     [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
@@ -402,6 +401,7 @@ export class Nodes {
       if (frame.kind === "head") {
         link.connection = connection;
         link.hear(frame);
+        this.clock.measure();
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {

@@ -49,7 +49,8 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
     const asked = [];
     for (const end = now + ms; now < end; now += 50) {
       time = timeOf(now);
-      if (quest.hopelessBefore(nodes, expiry, 10_000) > expiry) return "given up";
+      quest.notePassing(nodes, expiry);
+      if (quest.hopeless(nodes, { id: "00".repeat(32), expiry, flight: {} }, 10_000)) return "given up";
       asked.push(quest.nodesToAsk(nodes, expiry));
     }
     return asked.filter(Boolean);

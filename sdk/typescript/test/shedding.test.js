@@ -83,7 +83,7 @@ test("the old clocks of waking nodes neither blame nor excuse this machine's", (
   const { hear, newStream } = stage(t), admit = () => newStream().chain.admit([], 0, true);
   for (let head = 0; head < 2; head++) hear(false, 3000);
   assert.doesNotThrow(admit);
-  hear(true, 20_000);
+  hear(true, -20_000); // Nothing measures the clock here, as if too few were ready at once.
   hear(false);
-  assert.throws(admit, /clock is off by 20 s/);
+  assert.throws(admit, /clock is off by -20 s/);
 });
