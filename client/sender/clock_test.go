@@ -9,9 +9,9 @@ import (
 )
 
 // say has every node send a Head whose clock is so far ahead of the stage's.
-func (s *stage) say(ready bool, ahead time.Duration) {
+func (s *stage) say(ahead time.Duration) {
 	for node := range s.links {
-		s.Hear(node, &protocol.Head{Ready: ready, Clock: protocol.StampOf(s.now.Add(ahead))}, s.now)
+		s.Hear(node, &protocol.Head{Ready: true, Clock: protocol.StampOf(s.now.Add(ahead))}, s.now)
 		s.Spoke(node, s.now)
 	}
 }
@@ -27,16 +27,16 @@ func TestHeadsThatWaitedOutPausesLeaveTheClockRight(t *testing.T) {
 	s := newStage(t, 5, Config{})
 	for _, pause := range []time.Duration{900 * time.Millisecond, 20 * time.Second, 6 * time.Second, 6 * time.Second, time.Hour} {
 		s.now = s.now.Add(pause)
-		s.say(true, -pause)
+		s.say(-pause)
 		s.Sweep(s.now)
-		s.say(true, protocol.Heartbeat-pause)
+		s.say(protocol.Heartbeat-pause)
 		s.wantClock(0)
 	}
 }
 
 func TestAnIdleClientLearnsThatTheClocksWereSetBack(t *testing.T) {
 	s := newStage(t, 5, Config{})
-	s.say(true, -30*time.Second)
+	s.say(-30*time.Second)
 	s.wantClock(0)
 	for range clockDoubt / SweepEvery {
 		if s.now = s.now.Add(SweepEvery); !s.Sweep(s.now) {
@@ -46,7 +46,7 @@ func TestAnIdleClientLearnsThatTheClocksWereSetBack(t *testing.T) {
 	if s.links[0].probed.IsZero() {
 		t.Fatal("it did not ask again")
 	}
-	s.say(true, -30*time.Second)
+	s.say(-30*time.Second)
 	if s.wantClock(-30 * time.Second); s.Sweep(s.now) {
 		t.Error("it goes on sweeping")
 	}
@@ -78,7 +78,7 @@ func TestARelayOnlyChoosesBetweenThisMachinesClocks(t *testing.T) {
 			if s.Jumped(time.Hour, s.now); s.AdmitUrgent(new(Chain), nil, s.now) == nil {
 				t.Error("it signs by a clock that nobody has confirmed")
 			}
-			s.say(true, story.says)
+			s.say(story.says)
 			s.wantClock(story.want)
 			if err := s.AdmitUrgent(new(Chain), nil, s.now); (err == nil) != story.admitted {
 				t.Errorf("got %v", err)
