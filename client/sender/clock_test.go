@@ -29,14 +29,14 @@ func TestHeadsThatWaitedOutPausesLeaveTheClockRight(t *testing.T) {
 		s.now = s.now.Add(pause)
 		s.say(-pause)
 		s.Sweep(s.now)
-		s.say(protocol.Heartbeat-pause)
+		s.say(protocol.Heartbeat - pause)
 		s.wantClock(0)
 	}
 }
 
 func TestAnIdleClientLearnsThatTheClocksWereSetBack(t *testing.T) {
 	s := newStage(t, 5, Config{})
-	s.say(-30*time.Second)
+	s.say(-30 * time.Second)
 	s.wantClock(0)
 	for range clockDoubt / SweepEvery {
 		if s.now = s.now.Add(SweepEvery); !s.Sweep(s.now) {
@@ -46,7 +46,7 @@ func TestAnIdleClientLearnsThatTheClocksWereSetBack(t *testing.T) {
 	if s.links[0].probed.IsZero() {
 		t.Fatal("it did not ask again")
 	}
-	s.say(-30*time.Second)
+	s.say(-30 * time.Second)
 	if s.wantClock(-30 * time.Second); s.Sweep(s.now) {
 		t.Error("it goes on sweeping")
 	}
