@@ -93,6 +93,12 @@ func startLocalnet(t testing.TB, dir string) process {
 	return start(t, "localnet", "--dir", dir, "--port", strconv.Itoa(*firstPort))
 }
 
+func emptyChain(t *testing.T) *rollup.Chain {
+	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 1}, protocol.Hash{}))
+	t.Cleanup(func() { chain.Close() })
+	return chain
+}
+
 func transfer(key *ecdsa.PrivateKey, nonce int, to common.Address) *types.Transaction {
 	return types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(1337)),
 		&types.DynamicFeeTx{Nonce: uint64(nonce), To: &to, Value: common.Big1, Gas: 21000, GasFeeCap: big.NewInt(1e6)})
@@ -150,7 +156,7 @@ func TestTwoExecutorsReachTheSameHashesThroughAKill(t *testing.T) {
 }
 
 func TestNoWalletIsAnsweredUntilTheExecutorHasCaughtUp(t *testing.T) {
-	n := &node{Gateway: gateway.New(new(rollup.Chain), func() protocol.Stamp { return 0 }, 0, nil), rpc: http.NotFoundHandler(), target: 2}
+	n := &node{Gateway: gateway.New(emptyChain(t), func() protocol.Stamp { return 0 }, 0, nil), rpc: http.NotFoundHandler(), target: 2}
 	for cursor, want := range []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusNotFound} {
 		answer := httptest.NewRecorder()
 		n.Saved(uint64(cursor), nil)

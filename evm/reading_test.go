@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"math/big"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
@@ -11,14 +13,17 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"tidewater/evm/gateway"
-	"tidewater/evm/rollup"
 	"tidewater/protocol"
 )
 
 func TestAnOldCertificateMakesNoGatewayReady(t *testing.T) {
-	n := &node{Gateway: gateway.New(new(rollup.Chain), func() protocol.Stamp { return 60 * protocol.Second }, 0, nil), target: 2}
+	n := &node{Gateway: gateway.New(emptyChain(t), func() protocol.Stamp { return 60 * protocol.Second }, 0, nil), target: 2, rpc: http.NotFoundHandler()}
 	if n.Saved(2, nil); n.ready.Load() {
 		t.Error("it is ready with a chain that is a minute old")
+	}
+	answer := httptest.NewRecorder()
+	if n.ServeHTTP(answer, nil); answer.Code != http.StatusNotFound {
+		t.Errorf("it does not serve the blocks that it has: %s", answer.Body)
 	}
 }
 

@@ -53,6 +53,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	defer listener.Close()
+	if listener, err = limitWallets(listener); err != nil {
+		return err
+	}
 	chain, err := rollup.Open(c.DataDir, config, genesis.Network())
 	if err != nil {
 		return err
@@ -68,8 +71,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	clock := gateway.Steady(network.Now, chain.Time)
 	node := &node{
-		Gateway: gateway.New(chain, network.Now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
+		Gateway: gateway.New(chain, clock, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
 		target:  latest.Result.Size,
 		banner:  fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr()),
 	}
@@ -104,25 +108,28 @@ func awaitSize(ctx context.Context, network *client.Client, size uint64) error {
 }
 
 // node serves the gateway, but refuses wallets until the executor has caught up
-// with the feed as it was at the start. One operator gave that target, and may be behind, so the chain must be current too.
+// with the feed as it was at the start.
+// One operator gave that target, and may be behind, so the node says that it is ready only once it is current too.
 type node struct {
 	*gateway.Gateway
 	rpc    http.Handler
 	target uint64
 	banner string
-	ready  atomic.Bool
+
+	serving, ready atomic.Bool
 }
 
 func (n *node) Saved(cursor uint64, outcomes []rollup.Outcome) {
 	n.Gateway.Saved(cursor, outcomes)
-	if !n.ready.Load() && cursor >= n.target && n.Behind() == nil {
+	n.serving.Store(cursor >= n.target)
+	if !n.ready.Load() && n.serving.Load() && n.Behind() == nil {
 		n.ready.Store(true)
 		fmt.Println(n.banner)
 	}
 }
 
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !n.ready.Load() {
+	if !n.serving.Load() {
 		http.Error(w, "the executor is catching up", http.StatusServiceUnavailable)
 		return
 	}

@@ -137,6 +137,12 @@ func TestDoorsOutlastTheirCores(t *testing.T) {
 		return live == http.StatusOK && serving == http.StatusServiceUnavailable && strings.Contains(status, `"linked":false`)
 	})
 	network.eachOperator(func(operator int) { must(t, network.Start(operator)) })
+	for _, operator := range network.Genesis.Operators { // progress needs only a quorum, and finish reads from all
+		eventually(t, "the door serves again", func() bool {
+			serving, _ := fetch(operator.ClientURL + "/health/serving")
+			return serving == http.StatusOK
+		})
+	}
 	load.awaitProgress(t)
 	load.finish(t, network)
 	succeed(t, network.dir, "audit")

@@ -21,12 +21,13 @@ type blockAPI struct{ view }
 func (a blockAPI) ChainId() *hexutil.Big  { return (*hexutil.Big)(a.chain.Config().ChainID) }
 func (a blockAPI) GasPrice() *hexutil.Big { return (*hexutil.Big)(a.chain.CurrentHeader().BaseFee) }
 
-func (a blockAPI) BlockNumber() (*hexutil.Big, error) {
-	header, err := a.latest()
-	if err != nil {
-		return nil, err
+// BlockNumber stands still while the gateway is behind. An error would end a program that uses
+// ethers, and so would the refusal of the calls that ethers makes whenever the number rises.
+func (a blockAPI) BlockNumber() hexutil.Uint64 {
+	if header, err := a.latest(); err == nil {
+		return hexutil.Uint64(header.Number.Uint64())
 	}
-	return (*hexutil.Big)(header.Number), nil
+	return hexutil.Uint64(a.announced.Load())
 }
 
 // Syncing is false while the gateway is current. Otherwise it cannot know the highest block, and gives the next.

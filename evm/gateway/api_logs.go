@@ -40,6 +40,8 @@ func newLogAPI(v view) logAPI {
 // watch is an installed filter.
 type watch struct {
 	filter logFilter
+	// since keeps old logs from a filter for new ones, if it was made while the gateway was behind.
+	since int64
 
 	mu   sync.Mutex
 	next uint64 // the first block that it has not reported
@@ -183,8 +185,11 @@ func (a logAPI) NewFilter(filter logFilter) (rpc.ID, error) {
 	if err := filter.check(); err != nil {
 		return "", err
 	}
-	id := rpc.NewID()
-	a.watches.Add(id, &watch{filter: filter, next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)})
+	id, w := rpc.NewID(), &watch{filter: filter, next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)}
+	if (filter.FromBlock == nil || isLatest(*filter.FromBlock)) && a.Behind() != nil {
+		w.since = a.clock().Time().Add(-maxLag).Unix()
+	}
+	a.watches.Add(id, w)
 	return id, nil
 }
 
@@ -201,7 +206,7 @@ func (a logAPI) GetFilterChanges(id rpc.ID) (logs []*types.Log, err error) {
 		return nil, err
 	}
 	logs, w.next, err = a.scan(&w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, w.next+maxLogBlocks-1))
-	return logs, err
+	return slices.DeleteFunc(logs, func(log *types.Log) bool { return int64(log.BlockTimestamp) < w.since }), err
 }
 
 func (a logAPI) GetFilterLogs(id rpc.ID) ([]*types.Log, error) {

@@ -96,7 +96,7 @@ func (f *failure) Error() string { return f.Status + ": " + f.Reason }
 // New returns a gateway for a network with the given clock and max_payload.
 func New(chain *rollup.Chain, clock func() protocol.Stamp, maxPayload int, newStream func() (Stream, error)) *Gateway {
 	return &Gateway{
-		view: view{chain, clock}, newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
+		view: newView(chain, clock), newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
@@ -359,6 +359,7 @@ func (g *Gateway) Known(hash common.Hash) *types.Transaction {
 
 // Saved ends the submissions that were executed, or whose own copy was skipped.
 func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
+	g.announce()
 	for _, outcome := range outcomes {
 		var why *failure
 		if outcome.Skipped != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,6 +27,21 @@ var (
 type view struct {
 	chain *rollup.Chain
 	clock func() protocol.Stamp
+	// announced is the last block of the chain when it was last current, or opened.
+	announced *atomic.Uint64
+}
+
+func newView(chain *rollup.Chain, clock func() protocol.Stamp) view {
+	v := view{chain, clock, new(atomic.Uint64)}
+	v.announced.Store(chain.CurrentHeader().Number.Uint64())
+	return v
+}
+
+// announce is called whenever the chain has moved on.
+func (v view) announce() {
+	if header, err := v.latest(); err == nil {
+		v.announced.Store(header.Number.Uint64())
+	}
 }
 
 // Behind returns an error unless the chain is current.

@@ -60,7 +60,7 @@ func TestOnlyAGatewayThatIsCurrentAndCanLookSaysNoOrLatest(t *testing.T) {
 			t.Errorf("stopping, %s gives %s", call, got)
 		}
 	}
-	for _, call := range []string{`eth_getBlockByNumber "0x0",true`, `eth_getLogs {"fromBlock":"0x0","toBlock":"0x0"}`, "eth_getBalance " + account + `,"0x0"`} {
+	for _, call := range []string{"eth_blockNumber", `eth_getBlockByNumber "0x0",true`, `eth_getLogs {"fromBlock":"0x0","toBlock":"0x0"}`, "eth_getBalance " + account + `,"0x0"`} {
 		if got, want := behind.ask(call), current.ask(call); got != want {
 			t.Errorf("behind, %s gives %s, and not %s", call, got, want)
 		}
