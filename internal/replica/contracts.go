@@ -73,6 +73,7 @@ type listingForExecution interface {
 	// awaitRelays takes the last of the blocks that have just been published.
 	awaitRelays(*consensus.Block)
 	// beginSweep takes what is pending at a published checkpoint and not in the own lane, in the order to list it in.
+	notePublished(*ledger.Ordered)
 	withdrawBodiless([]ownReport, *ledger.Frozen)
 	beginSweep(unreported []swept)
 	// forgetRelays drops all that waits to be relayed or swept, after a jump to a peer's checkpoint.

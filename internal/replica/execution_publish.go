@@ -62,6 +62,7 @@ func (ex *execution) publish(steps []*step) {
 	ex.storeAfter(cmp.Or(last.committed, ex.Log.End()), func() { ex.failOn(ex.Archive.Append(final.page())) })
 	ex.chain.publish(steps)
 	ex.listing.noteRoom(last.block, last.ordered.Room)
+	ex.listing.notePublished(last.ordered)
 	ex.listing.awaitRelays(last.block)
 	for _, s := range steps {
 		if s.sealed.Checkpoint != nil {

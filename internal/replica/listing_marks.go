@@ -7,12 +7,11 @@ import (
 	"tidewater/internal/core/ledger"
 )
 
-// marks returns what the next own segment says of this operator.
-func (ls *listing) marks() lane.Marks {
-	if !ls.finalRules.Marks {
-		return lane.Marks{}
+// notePublished renews the own lane's marks, once a final block is executed.
+func (ls *listing) notePublished(o *ledger.Ordered) {
+	if o.Rules.Marks {
+		ls.own.writer.Mark(lane.Marks{Lost: ls.own.lost, Seen: o.Watermark}, ls.now.trueClock())
 	}
-	return lane.Marks{Lost: ls.own.lost}
 }
 
 // withdrawBodiless raises the lane's mark over each report whose body this operator lacks. It asks

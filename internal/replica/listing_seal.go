@@ -25,7 +25,6 @@ func (ls *listing) sealLane() {
 		ls.pulse()
 		return
 	}
-	ls.own.writer.Mark(ls.marks())
 	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
 		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.acks()))
 	}

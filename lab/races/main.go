@@ -101,6 +101,7 @@ func (g game) print(name string, r result) {
 // A game is what all the attacks of one run have in common.
 type game struct {
 	oldRule bool
+	unheld  bool // see lanesim.Scenario.Unheld
 	delay   bool // judge by a venue that delays takers, and not by position
 	hop     hop
 	rate    float64 // of honest transactions
@@ -118,7 +119,7 @@ func (g game) play(s lanesim.Scenario, a attack) result {
 	if a.scramble {
 		s.Lie = lanesim.Scramble
 	}
-	s.Linger = a.option
+	s.Linger, s.Unheld = a.option, g.unheld
 	s.Seed, s.Rate, s.Seconds, s.Jitter, s.Plot = g.seed, g.rate, (warmUp+p.between*float64(g.races))/1000, 1, p
 	traffic := lanesim.Generate(s)
 	began := time.Now()
@@ -188,6 +189,7 @@ func (g game) report(match *regexp.Regexp, each bool) {
 func main() {
 	var g game
 	flag.BoolVar(&g.oldRule, "old", false, "order as release 87afc58 did")
+	flag.BoolVar(&g.unheld, "unheld", false, "give the settled time as edition 6 does")
 	flag.BoolVar(&g.delay, "delay", false, "play against a venue that delays takers by the settled time, with further attacks")
 	flag.Float64Var(&g.hop.wait, "relay-wait", fetched.wait, "milliseconds that a relay takes, besides its trips")
 	flag.Float64Var(&g.hop.trips, "relay-trips", fetched.trips, "one-way trips that a relay takes")

@@ -9,11 +9,16 @@ import (
 )
 
 func playOnce(oldRule bool, settingName, attackName string) result {
+	return game{oldRule: oldRule}.playOnce(settingName, attackName)
+}
+
+func (g game) playOnce(settingName, attackName string) result {
 	all := settings()
 	s := all[slices.IndexFunc(all, func(s setting) bool { return s.name == settingName })]
 	known := slices.Concat(attacks, attacksOnTheDelay)
 	a := known[slices.IndexFunc(known, func(a attack) bool { return a.name == attackName })]
-	return game{oldRule: oldRule, hop: fetched, rate: 3000, races: 70, seed: 1}.play(s.Scenario, a)
+	g.hop, g.rate, g.races, g.seed = fetched, 3000, 70, 1
+	return g.play(s.Scenario, a)
 }
 
 // The old rule shows that each attack bites.
@@ -61,16 +66,11 @@ func TestTheDelaySavesEveryCancelThatWasSentBeforeItsTaker(t *testing.T) {
 	}
 }
 
-// A taker's delay counts from its entry's time, which trails the clock by as much as the leader does.
+// The settled time of edition 6 shows that the attack bites.
 func TestNoLeaderChoosesItsTakerAfterTheCancel(t *testing.T) {
 	t.Parallel()
-	prompt, stalled := playOnce(false, "one-virginia/calm", "option-sparse"), playOnce(false, "one-virginia/stalled", "option-sparse")
-	if prompt.needed == 0 || prompt.beaten > 0 || stalled.needed > 600 {
-		t.Errorf("twins call for a delay of %.0f ms, and with a stall %.0f ms", prompt.needed, stalled.needed)
+	const setting, attack = "one-virginia/stalled", "option-sparse"
+	if old, now := (game{unheld: true}).playOnce(setting, attack), playOnce(false, setting, attack); old.beaten == 0 || now.beaten > 0 {
+		t.Errorf("twins beat %.0f%% of the cancels, and beat %.0f%% in edition 6", now.beaten, old.beaten)
 	}
-	var seen error
-	if stalled.beaten > 0 {
-		seen = fmt.Errorf("with a stall, twins beat %.0f%% of the cancels", stalled.beaten)
-	}
-	knownbug.Always(t, seen)
 }

@@ -18,6 +18,7 @@ type horizons struct {
 	outputAt map[protocol.ID]uint64
 	// firstBundles is the first height whose rules take bundles, or zero.
 	firstBundles uint64
+	firstMarks   uint64 // the same for marks
 	// claims has, for each size of the feed, the highest horizon that a desk had
 	// at that size.
 	claims map[uint64]protocol.Stamp
@@ -40,6 +41,9 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	}
 	if o.Rules.Bundles && j.firstBundles == 0 {
 		j.firstBundles = height
+	}
+	if o.Rules.Marks && j.firstMarks == 0 {
+		j.firstMarks = height
 	}
 	j.outputs[hash] = nil
 	for _, tx := range o.Txs {

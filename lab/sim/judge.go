@@ -21,6 +21,7 @@ const (
 	RuleAnswered = "what an operator admits is ordered, or refused by it"
 	RulePosition = "promise 6: an undisputed pair keeps its order"
 	RuleAhead    = "promise 7: what is ahead everywhere comes first"
+	RuleTakers   = "no taker is released before what was listed before it was final"
 	RuleOwnOrder = "no bundle passes one that it follows"
 	RuleWhole    = "a bundle's calls are consecutive"
 	RuleNever    = "what is never has no position"
@@ -66,6 +67,7 @@ type judge struct {
 	outputs     map[protocol.Hash][]protocol.ID
 	commitments map[protocol.Hash][]commitment
 	horizons
+	reach reach
 
 	chain     []protocol.Hash // the blocks that are or could be proved final, by height
 	results   map[uint64]protocol.Result
@@ -257,5 +259,6 @@ func (j *judge) conclude() {
 	if reports, whole := j.readReports(); whole {
 		j.see("histories read whole")
 		j.checkPositions(reports)
+		j.checkTakers(reports)
 	}
 }

@@ -74,7 +74,7 @@ func (l *liar) Seal(w *lane.Writer, horizon protocol.Stamp, acks []uint64) *lane
 		i := l.random.IntN(len(acks))
 		acks[i] = pick(dice{l.random}, 0, acks[i]+1+l.random.Uint64N(1000), 1<<61)
 		if i == 0 {
-			w.Mark(lane.Marks{Lost: horizon})
+			w.Mark(lane.Marks{Lost: horizon, Seen: horizon}, 0)
 		}
 	}
 	if l.tells(l.frontier) {

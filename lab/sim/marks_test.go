@@ -46,7 +46,7 @@ func TestABodyThatIsLostHoldsNoProofBack(t *testing.T) {
 type marker struct{ replica.Faithful }
 
 func (marker) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
-	w.Mark(lane.Marks{Lost: 1})
+	w.Mark(lane.Marks{Lost: 1}, 0)
 	return w.Seal(now, acks)
 }
 

@@ -125,7 +125,7 @@ func (j *judge) segment(p *lane.Packed) {
 	if err != nil {
 		j.violate(RuleContent, "lane %d: %v", p.Lane, err)
 	}
-	j.segments[p.Hash] = segment
+	j.segments[p.Hash], j.reach.frontiers[p.Lane] = segment, p.Frontier
 	for _, e := range segment.Entries {
 		for i, tx := range e.Run.Txs {
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {
@@ -230,4 +230,5 @@ func (j *judge) final(hash protocol.Hash, height uint64) {
 	}
 	slices.Reverse(added)
 	j.chain = append(j.chain, added...)
+	j.noteReach()
 }

@@ -9,8 +9,10 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
+	"tidewater/lab/venue"
 	"tidewater/lab/workload"
 	"tidewater/protocol"
 )
@@ -167,5 +169,45 @@ func TestStudy(t *testing.T) {
 			t.Logf("%d of %d ordered; p50 %v, p90 %v, p99 %v, longest %v; %d view changes", len(waits), c.length/(20*ms),
 				waits[len(waits)/2], waits[len(waits)*9/10], waits[len(waits)*99/100], waits[len(waits)-1], last.Consensus.ViewChanges)
 		})
+	}
+}
+
+// takerWaits sends takers one at a time, and returns how long a venue took to release each, sorted.
+func (w *world) takerWaits(count int) (waits []time.Duration) {
+	a := ambush{world: w}
+	for _, m := range w.machines {
+		if m.process != nil {
+			a.healthy = append(a.healthy, m.operator)
+		}
+	}
+	for range count {
+		taker, sent := w.fresh(5*second), w.now
+		a.send(taker)
+		for due := a.entryOf(taker).Time + protocol.SpanOf(venue.Delay); w.judge.head.Result.Settled() < due; {
+			w.runUntil(w.now + ms)
+		}
+		waits = append(waits, w.now-sent)
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+func TestStudyOfTakers(t *testing.T) {
+	if !*study {
+		t.Skip("needs -study")
+	}
+	for _, edition := range []int{6, 7} {
+		for _, dead := range []int{0, 5} {
+			w := worldwide(t)
+			for _, m := range w.machines {
+				m.book = rules.Known[:edition]
+			}
+			w.runUntil(3 * second)
+			for _, operator := range w.genesis.Leaders[:dead] {
+				w.machines[operator].end(Kill, time.Hour)
+			}
+			w.waits(3 * second)
+			t.Logf("edition %d, %d dead: %v", edition, dead, w.takerWaits(5))
+		}
 	}
 }

@@ -409,7 +409,7 @@ func FuzzReadPacked(f *testing.F) {
 		f.Add(s.Pack(nil, func(int) pool.Form { return form }))
 	}
 	f.Add((&Fork{s.Header, s.Header}).Append(nil))
-	w.writers[1].Mark(Marks{Lost: start})
+	w.writers[1].Mark(Marks{Lost: start, Seen: start}, 0)
 	f.Add(w.writers[1].Seal(start, nothing).Pack(nil, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := protocol.NewReader(data)

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -18,7 +19,9 @@ type Writer struct {
 	stamp   protocol.Stamp // the highest stamp or frontier so far
 	entries []Entry
 	txs     int
-	marks   Marks
+
+	lost      protocol.Stamp
+	sightings settle.Sightings
 }
 
 // NewWriter returns a writer that will start a lane, unless told of one to resume.
@@ -155,13 +158,14 @@ func (w *Writer) Seal(now protocol.Stamp, acks []uint64) *Segment {
 		txs, calls = txs+len(w.entries[count].Run.Txs), calls+w.entries[count].Run.Calls()
 		count++
 	}
-	h := Header{ByID: !slices.ContainsFunc(w.entries[:count], lacksStubs), Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks, Marks: w.marks}
+	h := Header{ByID: !slices.ContainsFunc(w.entries[:count], lacksStubs), Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks}
 	if count < len(w.entries) {
 		h.Frontier = w.entries[count].Stamp - 1
 	} else {
 		w.stamp = max(w.stamp, now)
 		h.Frontier = w.stamp
 	}
+	h.Marks = Marks{Lost: w.lost, Seen: w.sightings.Pass(h.Frontier)}
 	if h.Restarts() {
 		// A lane grows by less than a segment a millisecond, so the clock is above
 		// every height used before, even those on a disk that is lost.

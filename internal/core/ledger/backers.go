@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"slices"
+
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/order"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -12,11 +15,13 @@ import (
 // readMarks takes the marks of a block's segments, even from a barred lane.
 func (o *Orderer) readMarks(segments [][]*lane.Segment) {
 	if o.lost == nil {
-		o.lost = make([]protocol.Stamp, len(o.frontiers))
+		o.lost, o.sightings = make([]protocol.Stamp, len(o.frontiers)), make([]settle.Sightings, len(o.frontiers))
 	}
 	for i, path := range segments {
 		for _, s := range path {
-			o.lost[i] = max(o.lost[i], s.Marks.Lost)
+			// No mark speaks of the future, or a lie would outlast the liar's seat.
+			o.lost[i] = max(o.lost[i], min(s.Marks.Lost, s.Frontier))
+			o.sightings[i].Add(s.Frontier, min(s.Marks.Seen, o.rule.Watermark()))
 		}
 	}
 }
@@ -30,6 +35,19 @@ func (o *Orderer) backsAbove(lane int) protocol.Stamp {
 		return 0
 	}
 	return o.lost[lane]
+}
+
+// settledLimit returns how far the settled time may go after a stage.
+func (o *Orderer) settledLimit() protocol.Stamp {
+	if o.lost == nil {
+		return order.Missing
+	}
+	o.stamps = o.stamps[:0]
+	for lane := range o.lost {
+		o.stamps = append(o.stamps, o.backsAbove(lane))
+	}
+	watermark := slices.Sorted(slices.Values(o.frontiers))[o.config.Genesis.F()]
+	return settle.Limit(o.sightings, o.rule.Cleared(o.stamps), watermark)
 }
 
 // hasKey reports whether a pending unit is sure to be output, unless it dies first. No mark changes that.

@@ -90,3 +90,15 @@ func TestAWithdrawnReportAndALaneThatIsDownHoldNoProofBack(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a liar could void the reports of its seat's later holders.
+func TestAMarkWithdrawsNoLaterReport(t *testing.T) {
+	s, n := setUpMarks(t)
+	s.marks[0].Lost = protocol.MaxStamp - 1
+	idle(s, n, start+second)
+	s.marks[0].Lost = 0
+	s.list(s.newBundle(start+2*second, none, 1), start+second+ms, 0, 1)
+	if last := idle(s, n, start+6*second); last.Horizon != start+2*second {
+		t.Error("a bundle with f+1 backers has died")
+	}
+}

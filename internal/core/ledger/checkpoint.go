@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/order"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -93,7 +94,7 @@ func (c *Checkpoint) Result() protocol.Result {
 //	unexpired names that took no position           4, and 32 each
 //	with hasHorizon: settled time, horizon, grace,
 //	next grace, time since, and each lane's lag     8 each
-//	with hasMarks: each lane's mark of a loss       8 each
+//	with hasMarks: each lane's loss and sightings   8, and see settle.Sightings
 //	with hasNaming: the naming, and the copies      8; 4 and that many
 //	the order's snapshot                            the rest
 func (c *Checkpoint) encode() {
@@ -128,8 +129,8 @@ func (c *Checkpoint) encode() {
 	}
 	if c.lost != nil {
 		b[0] += hasMarks
-		for _, stamp := range c.lost {
-			b = binary.BigEndian.AppendUint64(b, uint64(stamp))
+		for lane, stamp := range c.lost {
+			b = c.sightings[lane].Append(binary.BigEndian.AppendUint64(b, uint64(stamp)))
 		}
 	}
 	if c.naming != 0 {
@@ -185,7 +186,7 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	}
 	if parts&hasMarks != 0 {
 		for range c.Block.Cut {
-			c.lost = append(c.lost, stamp())
+			c.lost, c.sightings = append(c.lost, stamp()), append(c.sightings, settle.Read(r))
 		}
 	}
 	if parts&hasNaming != 0 {

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -25,6 +26,7 @@ type model struct {
 
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
 	lags, lost                            []protocol.Stamp
+	sightings                             []settle.Sightings
 
 	time, settledTime protocol.Stamp // of the last block's entries, and after them
 
@@ -39,7 +41,7 @@ func newModel(config Config, s *script) *model {
 	return &model{
 		config: config, facts: s.facts, rule: order.New(config.ruleParams()),
 		slots: map[protocol.Ref]order.Slot{}, out: map[protocol.Ref]bool{}, placed: map[protocol.Ref]bool{},
-		firsts: map[protocol.Ref]map[int]listing{}, died: map[int]int{},
+		firsts: map[protocol.Ref]map[int]listing{}, died: map[int]int{}, sightings: make([]settle.Sightings, n),
 		frontiers: make([]protocol.Stamp, n), lags: make([]protocol.Stamp, n), lost: make([]protocol.Stamp, n),
 	}
 }
@@ -77,7 +79,8 @@ func (m *model) run(step step) {
 		}
 		m.frontiers[lane] = max(m.frontiers[lane], step.block.Cut[lane].Frontier)
 		if step.block.Edition >= marksEdition {
-			m.lost[lane] = max(m.lost[lane], step.marks[lane].Lost)
+			m.lost[lane] = max(m.lost[lane], min(step.marks[lane].Lost, step.block.Cut[lane].Frontier))
+			m.sightings[lane].Add(step.block.Cut[lane].Frontier, min(step.marks[lane].Seen, m.rule.Watermark()))
 		}
 	}
 	before := m.rule.Watermark()
@@ -90,17 +93,43 @@ func (m *model) run(step step) {
 		outputs, ended = m.rule.AdvanceTo(limit, m.frontiers, nil)
 		if m.time = m.rule.Watermark(); bundles {
 			m.time = protocol.EntryTime(m.time, m.settledTime)
-			m.settledTime = max(m.settledTime, m.rule.Settled()/ms*ms)
 		}
 		for _, output := range outputs {
 			if m.place(m.rule.Ref(output.Slot)); output.Closes {
 				m.closeBatch()
 			}
 		}
+		if bundles {
+			m.settledTime = max(m.settledTime, m.settledNow(step.block.Edition)/ms*ms)
+		}
 	}
 	if m.horizon = m.rule.Watermark(); bundles {
 		m.holdHorizon(min(m.horizon-before, 200*ms))
 	}
+}
+
+// settledNow returns the settled time after a stage.
+func (m *model) settledNow(edition protocol.Edition) protocol.Stamp {
+	f, cleared := m.config.Genesis.F(), m.rule.Settled()
+	if edition < marksEdition {
+		return cleared
+	}
+	for name := range m.slots {
+		var backed []protocol.Stamp
+		for lane, first := range m.firsts[name] {
+			if m.keepsUp(lane) && first.at > m.lost[lane] {
+				backed = append(backed, first.at)
+			}
+		}
+		if slices.Sort(backed); len(backed) > f {
+			cleared = min(cleared, backed[f]-1)
+		}
+	}
+	return min(m.rule.Settled(), settle.Limit(m.sightings, cleared, slices.Sorted(slices.Values(m.frontiers))[f]))
+}
+
+func (m *model) keepsUp(lane int) bool {
+	return m.lags[lane] < cmp.Or(m.config.patienceTime, 120*second)
 }
 
 // read is the table of which reports count.
@@ -179,7 +208,7 @@ func (m *model) viable(id protocol.ID) bool {
 		if listed && first.at <= m.lost[lane] && len(m.firsts[protocol.Ref(id)]) <= 2*m.config.Genesis.F() {
 			continue
 		}
-		if m.lags[lane] < cmp.Or(m.config.patienceTime, 120*second) && (listed && first.at <= id.UnitExpiry() || frontier < id.UnitExpiry()) {
+		if m.keepsUp(lane) && (listed && first.at <= id.UnitExpiry() || frontier < id.UnitExpiry()) {
 			hopes++
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/rules"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -122,11 +123,14 @@ type orderState struct {
 	naming      Naming
 	settled     protocol.Stamp
 	horizonState
-	lost []protocol.Stamp // each lane's highest Marks.Lost, or nil until the rules take marks
+	// These are nil until the rules take marks.
+	lost      []protocol.Stamp // each lane's highest Marks.Lost
+	sightings []settle.Sightings
 }
 
 func (s orderState) clone() orderState {
 	s.frontiers, s.lags, s.lost = slices.Clone(s.frontiers), slices.Clone(s.lags), slices.Clone(s.lost)
+	s.sightings = settle.Clone(s.sightings)
 	return s
 }
 
@@ -206,7 +210,7 @@ func (o *Orderer) runStage(out *Ordered) (ended bool) {
 	time := o.rule.Watermark()
 	if out.Rules.SettledTime {
 		time = protocol.EntryTime(time, o.settled)
-		o.settled = max(o.settled, o.rule.Settled().WholeMilliseconds())
+		o.settled = max(o.settled, min(o.rule.Settled(), o.settledLimit()).WholeMilliseconds())
 		out.settled = o.settled
 	}
 	out.Txs, out.marks = slices.Grow(out.Txs, len(o.output)), slices.Grow(out.marks, len(o.output))

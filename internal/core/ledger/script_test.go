@@ -241,10 +241,10 @@ func (s *script) riot(now protocol.Stamp, blocks int) {
 	}
 }
 
-// drawMarks has a lane withdraw its reports now and then.
+// drawMarks has each lane see a recent block, and now and then withdraw its reports.
 func (s *script) drawMarks(now protocol.Stamp) {
 	for i := range s.coming {
-		if s.marks[i] = (lane.Marks{}); s.random.IntN(40) == 0 {
+		if s.marks[i] = (lane.Marks{Seen: now - protocol.Stamp(s.random.Int64N(int64(600*ms)))}); s.random.IntN(40) == 0 {
 			s.marks[i].Lost = now - protocol.Stamp(s.random.Int64N(int64(2*second)))
 		}
 	}

@@ -34,21 +34,35 @@ type blockResult struct {
 	out             []placed
 	watermark, debt Stamp
 	floor, settled  Stamp
+	cleared         [3]Stamp
 	pending         int
 	lonely          []int
 }
 
 func (a blockResult) equal(b blockResult) bool {
 	return slices.Equal(a.out, b.out) && a.watermark == b.watermark && a.debt == b.debt && a.floor == b.floor &&
-		a.settled == b.settled && a.pending == b.pending && slices.Equal(a.lonely, b.lonely)
+		a.settled == b.settled && a.cleared == b.cleared && a.pending == b.pending && slices.Equal(a.lonely, b.lonely)
 }
 
 func (a blockResult) String() string {
-	text := fmt.Sprintf("watermark %d, settled %d, debt %d, pending %d, lonely %v, output", a.watermark, a.settled, a.debt, a.pending, a.lonely)
+	text := fmt.Sprintf("watermark %d, settled %d, cleared %d, debt %d, pending %d, lonely %v, output", a.watermark, a.settled, a.cleared, a.debt, a.pending, a.lonely)
 	for _, p := range a.out {
 		text += fmt.Sprintf(" %d:%t", txOf(p.ref), p.closes)
 	}
 	return text
+}
+
+// clearings asks for the cleared time with no report withdrawn, with those up to one transaction, and with a lane given up too.
+func (w *world) clearings(block int, cleared func(above []Stamp) Stamp) (times [3]Stamp) {
+	above := slices.Repeat([]Stamp{-1}, w.Lanes)
+	times[0] = cleared(above)
+	if len(w.stamps) > 0 {
+		copy(above, w.stamps[7*block%len(w.stamps)])
+	}
+	times[1] = cleared(above)
+	above[block%w.Lanes] = Missing
+	times[2] = cleared(above)
+	return times
 }
 
 func referenceResults(w *world) (results []blockResult) {
@@ -62,7 +76,7 @@ func referenceResults(w *world) (results []blockResult) {
 				}
 			}
 		}
-		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, r.settled, len(r.pending), lonely})
+		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, r.settled, w.clearings(len(results), r.cleared), len(r.pending), lonely})
 	})
 	return results
 }
@@ -88,7 +102,7 @@ func matchReference(w *world) error {
 			if err != nil {
 				return
 			}
-			got := blockResult{out, x.Watermark(), x.valve.debt, x.Floor(), x.Settled(), x.Pending(), nil}
+			got := blockResult{out, x.Watermark(), x.valve.debt, x.Floor(), x.Settled(), w.clearings(block, x.Cleared), x.Pending(), nil}
 			for lane := range w.Lanes {
 				got.lonely = append(got.lonely, x.Lonely(lane))
 			}

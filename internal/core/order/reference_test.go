@@ -194,6 +194,21 @@ func (r *reference) runStage(watermark, end Stamp) {
 	}
 }
 
+// cleared counts only each lane's stamps above the given one.
+func (r *reference) cleared(above []Stamp) Stamp {
+	cleared := r.settled
+	for _, x := range r.pending {
+		backed := slices.Clone(x.stamps)
+		for lane, at := range backed {
+			if at <= above[lane] {
+				backed[lane] = Missing
+			}
+		}
+		cleared = min(cleared, nthLowest(backed, r.f+1)-1)
+	}
+	return cleared
+}
+
 func (r *reference) release(root *referenceTx) bool {
 	var path []referenceEdge
 	weighed, floor := false, r.valve.floor

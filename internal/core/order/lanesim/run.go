@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/order"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -79,6 +80,8 @@ func (t *Traffic) Run(o *order.Order) func() Outcome {
 	var blockEnds []int
 	result := Outcome{Times: make([]protocol.Stamp, 0, len(t.Sent))}
 	var settled protocol.Stamp
+	sightings, lost := make([]settle.Sightings, Lanes), make([]protocol.Stamp, Lanes)
+	var watermarks []protocol.Stamp // by block
 	lanes, lags := t.lanes, t.Lags()
 	frontiers := make([]protocol.Stamp, Lanes)
 	for now := Epoch; len(outputs) < len(t.Sent); now += Tick {
@@ -111,7 +114,18 @@ func (t *Traffic) Run(o *order.Order) func() Outcome {
 			slots[tx], outputs[i].Slot = done, order.Slot(tx) // from here on it names the transaction
 			result.Times = append(result.Times, protocol.EntryTime(o.Watermark(), settled))
 		}
-		settled = max(settled, o.Settled().WholeMilliseconds())
+		watermarks = append(watermarks, o.Watermark())
+		for lane, frontier := range frontiers {
+			// No operator can know that a block is final before the proposal reaches it, so this favours a liar.
+			if since := frontier - Delay(LeaderSite, lane) - Epoch; since >= 0 {
+				sightings[lane].Add(frontier, watermarks[since/Tick])
+			}
+		}
+		limit := order.Missing
+		if !t.Unheld {
+			limit = settle.Limit(sightings, o.Cleared(lost), o.Watermark())
+		}
+		settled = max(settled, min(o.Settled(), limit).WholeMilliseconds())
 		blockEnds = append(blockEnds, len(outputs))
 	}
 	return func() Outcome { return t.judge(result, outputs, blockEnds) }

@@ -100,6 +100,7 @@ type Scenario struct {
 	Central  bool    // those are the five nearest to it, so that the watermark rests on the far ones
 	Stall    float64 // it keeps all lanes this far behind
 	Linger   bool    // liars hold their frontiers back until the watermark would move without them
+	Unheld   bool    // the settled time is not held back, as in edition 6
 
 	Cartel []int // if not nil, the lanes that lie, in place of Liars drawn at random
 	Plot   Plot  // if not nil, it plays the races in place of Ring
