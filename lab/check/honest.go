@@ -49,6 +49,11 @@ func (h *honesty) eraAt(t record.Time) int {
 
 func (h *honesty) at(t record.Time) []int { return h.eras[h.eraAt(t)].honest }
 
+// everLied is for what outlasts a lie, as a fork does.
+func (h *honesty) everLied(operator int) bool {
+	return slices.ContainsFunc(h.spells, func(s spell) bool { return s.Lying && s.operator == operator })
+}
+
 func allBut(n int, out []int) (rest []int) {
 	for operator := range n {
 		if !slices.Contains(out, operator) {

@@ -16,6 +16,7 @@ import (
 type blockNote struct {
 	read         bool
 	hash, parent protocol.Hash
+	cut          cutNote
 }
 
 // readLanes fills in every row's stamps from the final blocks.
@@ -126,7 +127,7 @@ func (l *laneReader) block(b history.Block) error {
 	if b.Certificate != nil {
 		l.admit(b.Certificate, fmt.Sprint("operator ", l.operator), record.Never)
 	}
-	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent}
+	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent, cut: noteCut(b)}
 	l.parent, l.next = b.Block, l.next+1
 	return nil
 }

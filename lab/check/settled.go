@@ -57,17 +57,19 @@ func (c *checker) inTime(number int, stamp protocol.Stamp) bool {
 }
 
 // measureCancels plays all the liars' races, whatever their leads, at a venue that delays takers. Each victim stands for a cancel.
+// It fails the run if a taker beats one that was prompt.
 func (c *checker) measureCancels(ctx context.Context) error {
 	type duel struct {
 		cancel, taker int
 		twins         bool
+		seen          record.Time
 	}
 	var duels []duel
 	var declined, taken int
 	takers := map[int]bool{}
 	for _, source := range c.run.Operators {
 		err := record.Races.Read(ctx, source, func(r *record.Race) error {
-			d := duel{int(c.byRef.find(&r.VictimRef)), int(c.byRef.find(&r.ThiefRef)), r.Twins()}
+			d := duel{int(c.byRef.find(&r.VictimRef)), int(c.byRef.find(&r.ThiefRef)), r.Twins(), r.Seen}
 			decoy := int(c.byRef.find(&r.DecoyRef))
 			executes := d.taker >= 0 && d.taker < c.placed && (decoy < 0 || d.taker < decoy)
 			if r.VictimRef == [32]byte{} {
@@ -88,7 +90,9 @@ func (c *checker) measureCancels(ctx context.Context) error {
 		return nil
 	}
 	book := venue.Run(c.placed, func(position int) protocol.Stamp { return c.rows[position].agreed }, takers)
+	lost := 0
 	for _, d := range duels {
+		lost += int(one(book.Beats(d.taker, d.cancel) && c.prompt(d.cancel, d.seen)))
 		needed := report.Infinite
 		if d.cancel < c.placed {
 			needed = report.MillisOf(book.Needed(d.taker, d.cancel))
@@ -104,5 +108,18 @@ func (c *checker) measureCancels(ctx context.Context) error {
 			score.LeastDelay = max(score.LeastDelay, needed)
 		}
 	}
+	if lost > 0 {
+		c.fail("liars beat %d cancels despite a delay of %v", lost, venue.Delay)
+	}
 	return nil
+}
+
+// prompt reports whether more than f honest operators received a cancel within the venue's delay of a liar's seeing it.
+func (c *checker) prompt(cancel int, seen record.Time) bool {
+	received := 0
+	for _, lane := range c.honesty.at(seen) {
+		stamp := c.vector(cancel)[lane]
+		received += int(one(stamp != missing && c.at(stamp) < seen+venue.Delay && c.inTime(cancel, stamp)))
+	}
+	return received > c.f
 }

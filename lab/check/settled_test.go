@@ -90,3 +90,16 @@ func TestOneTimeForAllThatALongStallHeldIsAViolation(t *testing.T) {
 	expect(t, r, promiseSeparated)
 	mentions(t, r.Evidence, "had no position at a settled time")
 }
+
+func TestAPromptCancelThatIsBeatenFailsTheRun(t *testing.T) {
+	const taker, cancel = 500, 560
+	for took, passes := range map[record.Time]bool{10 * ms: false, time.Second: true} {
+		s := settledStory(t).publish()
+		s.races = []record.Race{{Victim: s.entries[cancel].ID, VictimRef: s.entries[cancel].Ref, Thief: s.entries[taker].ID, ThiefRef: s.entries[taker].Ref,
+			Seen: s.key(int(s.txs[s.order[cancel]].Frame)) - took}}
+		r := s.judge()
+		if r.Cancels.BeatenWithDelay != 1 || r.Passed() != passes {
+			t.Errorf("a cancel that took %v: %v, and the failures are %q", took, r.Cancels, r.Failures)
+		}
+	}
+}

@@ -78,7 +78,9 @@ type story struct {
 	meddle func(operator int, page *protocol.Proven) error
 	// lacks says that an operator does not have a block's reports.
 	lacks func(operator int, height uint64) bool
-	down  []int
+	// acknowledge, if set, fills in the acks of an operator's segment.
+	acknowledge func(operator int, height uint64, acks []uint64)
+	down        []int
 }
 
 func must[T any](v T, err error) T {
@@ -245,6 +247,9 @@ func (s *story) publish() *story {
 		var segments [][]*lane.Segment
 		for operator := range lanes {
 			header := lane.Header{Lane: operator, Height: block.Height, Parent: parent.Cut[operator].Hash, Frontier: s.stamp(now) - 1, Acks: make([]uint64, s.operators)}
+			if s.acknowledge != nil {
+				s.acknowledge(operator, block.Height, header.Acks)
+			}
 			var entries []lane.Entry
 			for list := &lanes[operator]; len(*list) > 0 && s.arrivals[(*list)[0]][operator] < now; *list = (*list)[1:] {
 				entries = append(entries, lane.Entry{Stamp: s.stamp(s.arrivals[(*list)[0]][operator]), Run: s.runs[(*list)[0]]})
