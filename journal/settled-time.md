@@ -78,7 +78,7 @@ The bound is on when a taker was *sent*. A liar that sends takers in advance, an
 - A leader adds its allowance of 400 ms. On real processes it kept its seat at 350.
 - Every second pair is a control, which the liar never chooses. Of those, 35 of 157 fired with the twins 10 ms apart. At 20 ms it was 0, 40 and 28 of about as many, so that was not the cause, which is not traced.
 
-None of these cures was built:
+Edition 7 [cures it](holding-the-settled-time.md) with evidence in the lanes. None of these cures was built:
 
 | Cure | Why not |
 |---|---|

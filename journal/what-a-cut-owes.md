@@ -39,11 +39,6 @@ By reading, f liars and one operator that has not yet put a lane Out can now for
 | swap 5.5 s | 470ms, 1.835s | 470ms, 1.835s |
 | tease | 345ms, 505ms | 345ms, 505ms |
 
-## Left for edition 7
+## More than f laggards
 
-With more than f honest operators behind, two holes remain. `TestLiarsBesideMoreThanFLaggardsHideNoLaneAndBeatNoCancel` shows the first. Neither design is built.
-
-1. At most f tips are both honest and current, so a lane can be hidden again. Let a tip count towards the settled time only as far as it has heard: the (n-f)-th highest frontier that it acknowledges, and at most its own. Liars can be among those that it heard, so this needs the second rule too. Receipts would go on, and only takers would wait, by about a network delay when all is well.
-2. A cancel that only f+1 to 2f lanes list has no key, so the settled time passes it even with nothing hidden. Hold the settled time under the (f+1)-th lowest stamp of every pending unit. That stamp is no earlier than an honest one. A unit whose body is lost must first stop counting, or it would hold takers for good.
-
-Both hold the settled time back, so the stages that follow an outage must be able to span blocks.
+At most f tips are then both honest and current, so a lane can be hidden again. And a cancel that only f+1 to 2f lanes list has no key. Edition 7 [holds the settled time](holding-the-settled-time.md) for both.

@@ -16,8 +16,8 @@
 // The EVM of Osaka executes transactions in the feed's order. An invalid one is skipped, and changes nothing.
 // That includes a repeat, and a nonce that comes too early. One that reverts is in the block, and pays.
 //
-// A block holds the entries whose times lie in one tenth of a second. The
-// settled time tells a live executor that the tenth is over. A block ends early
+// A block holds the entries whose times lie in one tenth of a second. A
+// certificate's time tells a live executor that the tenth is over. A block ends early
 // when less than 2^24 gas of its [GasLimit] is left. If nothing was executed,
 // there is no block.
 //

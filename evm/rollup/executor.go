@@ -84,7 +84,7 @@ func (e *executor) settle(time protocol.Stamp) error {
 
 // caughtUp is told of a certificate that covers exactly the entries so far.
 func (e *executor) caughtUp(result *protocol.Result) error {
-	if err := e.settle(result.Settled()); err != nil {
+	if err := e.settle(result.Time); err != nil {
 		return err
 	}
 	e.time = max(e.time, result.Time)

@@ -72,8 +72,13 @@ func TestAnIdleNetworkMakesFewBlocksAndGivesItsLeaderNoSlack(t *testing.T) {
 	before := w.status(0).Consensus
 	for end := w.now + 10*second; w.now < end; w.runUntil(w.now + 10*ms) {
 		status := w.status(0)
-		if settled := status.Result.Settled(); settled != 0 && w.trueTime()-settled > 800*protocol.Millisecond {
-			t.Fatalf("at %v the settled time trails by %v", w.now, (w.trueTime() - settled).Duration())
+		// The settled time takes a second agreement, on the news that the first is final.
+		const agreement = 800 * protocol.Millisecond
+		if lag := w.trueTime() - status.Result.Time; lag > agreement {
+			t.Fatalf("at %v the watermark trails by %v", w.now, lag.Duration())
+		}
+		if settled := status.Result.Settled(); settled != 0 && status.Result.Time-settled > agreement {
+			t.Fatalf("at %v the settled time trails the watermark by %v", w.now, (status.Result.Time - settled).Duration())
 		}
 		if least := 500*ms + w.machines[0].process.nearest()*5/4; status.Consensus.Allowance > least+w.Tick {
 			t.Fatalf("at %v the leader may trail by %v, and by %v on a busy network", w.now, status.Consensus.Allowance, least)
@@ -112,7 +117,10 @@ func TestTheFirstTransactionAfterAQuietSpellWaitsForNoIdleTimer(t *testing.T) {
 				}
 				// A venue's delay of a taker ends as soon as on a busy network.
 				ends, settled := w.judge.finalTime()+200*protocol.Millisecond, protocol.Stamp(0)
-				for end := w.now + 200*ms + 4*w.Tick; w.now < end; w.runUntil(w.now + ms) {
+				if w.runUntil(w.now + 200*ms + 4*w.Tick); w.status(0).Result.Time < ends {
+					t.Errorf("at %v the watermark is %v short", w.now, (ends - w.status(0).Result.Time).Duration())
+				}
+				for end := w.now + 2*w.Tick; w.now < end; w.runUntil(w.now + ms) {
 					settled = max(settled, new(w.status(0).Result).Settled())
 				}
 				if settled < ends {
