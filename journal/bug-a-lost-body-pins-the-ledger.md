@@ -16,6 +16,8 @@
 
 **Upgrades.** The last release cannot read a header with marks. So an operator signs one only after a final block of edition 7. It drops a peer's while it knows that the rules are older. While it does not know, as in a join, it stores one but neither acknowledges it nor votes for it.
 
-**Cost.** Eight bytes in a header, and in a checkpoint for each lane. A data folder that holds either has version 6. A format 1 ID is still abandoned only after two to four minutes.
+**What failed.** At first an operator learnt the rules only from new blocks. If all restarted exactly at a checkpoint, none acknowledged a marked segment, so no block came. One of 600 fresh simulator seeds found that.
+
+**Cost.** Sixteen bytes in a header, with the [second mark](holding-the-settled-time.md), and eight in a checkpoint for each lane. A data folder that holds either has version 6. A format 1 ID is still abandoned only after two to four minutes.
 
 **Tests.** `backers_test.go` in the ledger has both formats, a dead lane, slow relays and a liar that withdraws. `marks_test.go` in the simulator has an empty disk, two restarts, a replaced seat and a mark before its edition. The simulator's judge fails any run in which an operator with a sound disk withdraws a report.

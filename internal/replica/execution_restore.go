@@ -72,5 +72,8 @@ func (ex *execution) resumeRetention(last, offered *history.Checkpoint) error {
 // start returns the block of the checkpoint that was restored, and what is kept as pending with it.
 func (ex *execution) start() (*consensus.Block, []*pool.Tx) {
 	ex.chain.moved = ex.now.Since
+	if base := ex.chain.base.Block; base.Height > 0 {
+		ex.noteFinalRules(base)
+	}
 	return ex.chain.base.Block, ex.chain.retained[0].pending
 }

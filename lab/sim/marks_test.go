@@ -72,3 +72,30 @@ func TestNoMarkIsTakenBeforeItsEdition(t *testing.T) {
 		t.Fatal(outcome.Violation)
 	}
 }
+
+// No block then becomes final again to tell the rules, and none is proposed until the lanes are read.
+func TestOperatorsThatAllRestartAtACheckpointTakeMarks(t *testing.T) {
+	t.Parallel()
+	s := story(10 * second)
+	s.Delay, s.Tick = 2*ms, 100*ms
+	direct(t, s, func(w *world) {
+		w.clients.stopped = true
+		for w.runUntil(second); !w.judge.head.Result.HasCheckpoint(); {
+			w.runUntil(w.now + ms)
+		}
+		leader := w.status(0).Consensus.Leader
+		w.machines[leader].end(Kill, time.Hour)
+		w.network.loses = func(int, int, []byte) bool { return true }
+		w.runUntil(w.now + second)
+		stopped := w.judge.head.Result
+		for _, m := range w.machines {
+			if m.operator != leader {
+				m.end(Kill, 10*ms)
+			}
+		}
+		w.network.loses = nil
+		if w.runUntil(w.now + 5*second); !stopped.HasCheckpoint() || w.judge.head.Result == stopped {
+			t.Errorf("the network stopped at block %d, and is at %d", stopped.Height, w.judge.head.Result.Height)
+		}
+	})
+}
