@@ -8,4 +8,4 @@
 | Fix | Operators vote only for a cut that takes [what f+1 tips acknowledge](what-a-cut-owes.md). In one rerun of that case the liar beat none of 1,555 cancels, and won none of 414 races against leads over 100 ms. |
 | Tests | `TestALiarAndALaggardCannotHideALane`, and `TestLiarsBesideLaggardsHideNoLaneAndBeatNoCancel` among 5, 9 and 21. Six of its seven cases fail without the fix. The one that only trails keeps its acks fresh, and passed before. |
 | Cost | [Measured](what-a-cut-owes.md#cost) only in the simulator, under a light load. |
-| Left | [More than f laggards](what-a-cut-owes.md#left-for-edition-7). The lab's checker still only counts beaten cancels. |
+| Left | [More than f laggards](what-a-cut-owes.md#more-than-f-laggards). The fix [needs edition 7](bug-mixed-releases-depose-leaders.md). |

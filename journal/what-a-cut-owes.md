@@ -15,9 +15,11 @@ Only the last was built here.
 | A cut owes what any one tip acknowledges | It would cover 2f laggards. But a liar's tip that is owed itself, and acknowledges what does not exist, would stop every cut. |
 | **A cut owes what f+1 tips acknowledge** | Kept. It covers f liars and f laggards, and never asks why they lag. |
 
-It needs no edition. Only the vote applies it: the ledger, a join and the audit take any certified cut. An earlier release votes for every cut of this one. Its own cuts can be refused when it lacks a segment that f+1 to 2f tips acknowledge, and it then loses its seat.
+Only the vote applies it: the ledger, a join and the audit take any certified cut. Leaders always meet it, but voters [demand it only from edition 7](bug-mixed-releases-depose-leaders.md).
 
 With f+1, f liars and one slow operator could make an honest leader wait for a lane that only they hold. So a leader that lacks a lane restrains only the tips beyond f. The watermark then waits only for what f+1 honest operators hold, as before.
+
+Liars that acknowledge everything use up that allowance. In simulations among 5 and 9, they also gave one lane to a single honest operator. No leader was deposed, and the waits were within 35 ms of the old rule's.
 
 By reading, f liars and one operator that has not yet put a lane Out can now force cuts to take that lane. That was not played.
 

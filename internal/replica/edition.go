@@ -22,8 +22,14 @@ func (c *common) requireRules(b *consensus.Block) bool {
 	if err := c.Rules.Check(b); err != nil {
 		c.edition.outdated = true
 		c.Env.Fail(err)
-	} else if c.Rules.After(b).Marks {
+		return false
+	}
+	next := c.Rules.After(b)
+	if next.Marks {
 		c.lanes.TakeMarks()
+	}
+	if next.AllDebts {
+		c.lanes.DemandAllDebts()
 	}
 	return !c.edition.outdated
 }

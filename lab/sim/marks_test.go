@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/rules"

@@ -13,6 +13,10 @@ import (
 // A lying leader chooses the n-f witnesses. Even if f of them lie and f more are behind, for whatever
 // reason, f+1 are left to speak for the lanes that it would hide. See journal/what-a-cut-owes.md.
 
+// DemandAllDebts says that every leader meets those debts. Until then, a vote needs only
+// what 2f+1 witnesses acknowledge, or it would depose the last release's healthy leaders.
+func (l *Lanes) DemandAllDebts() { l.voteSpares = l.g.F() }
+
 // witnessesOf returns the lanes of a cut's witnesses, apart from those whose acks this node has pruned, which it counts.
 func witnessesOf(cut []stretch) (lanes []int, pruned int) {
 	lanes, watermark := make([]int, 0, len(cut)), watermarkOf(tipsOf(cut))
@@ -34,11 +38,11 @@ func (l *Lanes) spare(pruned int) int { return max(l.g.F()-pruned, 0) }
 
 // owed returns the height of lane that a cut owes, and whether it wrongly falls
 // short of it. Its only excuses are a full cut and a fork at forkHeight.
-func (l *Lanes) owed(cut []stretch, lane int, witnesses []int, pruned int, forkHeight uint64) (height uint64, owed bool) {
-	if len(witnesses) <= l.spare(pruned) {
+func (l *Lanes) owed(cut []stretch, lane int, witnesses []int, spare int, forkHeight uint64) (height uint64, owed bool) {
+	if len(witnesses) <= spare {
 		return 0, false
 	}
-	height = highest(l.spare(pruned)+1, len(witnesses), func(i int) uint64 { return cut[witnesses[i]].acks[lane] })
+	height = highest(spare+1, len(witnesses), func(i int) uint64 { return cut[witnesses[i]].acks[lane] })
 	return height, height > max(cut[lane].tip.Height, l.chains[lane].least) && !cut[lane].full() && !nearFork(forkHeight, cut[lane].start.Height)
 }
 
@@ -50,7 +54,7 @@ func (l *Lanes) meetDebts(cut []stretch) (short int, met bool) {
 		grown = false
 		witnesses, pruned := witnessesOf(cut)
 		for lane := range cut {
-			height, owed := l.owed(cut, lane, witnesses, pruned, l.chains[lane].told()) // voters may know of no other
+			height, owed := l.owed(cut, lane, witnesses, l.spare(pruned), l.chains[lane].told()) // voters may know of no other
 			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
 				s := l.proposable(lane, cut[lane].tip, height)
 				if s == nil {

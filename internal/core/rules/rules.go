@@ -30,6 +30,8 @@ type Rules struct {
 	LongSteps bool
 	// Marks lets segments have lane.Marks, and has the ledger heed them. It needs Bundles and SettledTime.
 	Marks bool
+	// AllDebts has voters demand that a cut takes what f+1 of its tips acknowledge, and not only what 2f+1 do.
+	AllDebts bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
@@ -55,7 +57,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, DataVersion: 6},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, DataVersion: 6},
 }
 
 func (k Book) rows() Book {
