@@ -11,7 +11,19 @@
 | Cost | On a shared connection, a call that only the nearest operators read in time can now be passed by its account's next one. The client marks that `OutOfOrder`. Each waiting call costs 32 bytes to its client. |
 | Left | A refusal for load or for a far expiry still holds the whole connection until it is released, as the wire format promises. The client is now told. It marks the receipt only if more than f nodes were missed, or one liar could mark them all. |
 
-Two other designs failed on paper:
+## What the first fix left
+
+A second model tester had B's quote come late, then A's call, and then B's cancel. Over f operators held the cancel in 20 of 20 rounds, against 0 to 2 without A's call.
+An account that had been late itself lifted nobody's marks, even after its own had ended. Asking whether its mark still stands would not do: B would then wait for A's whenever the relay of its quote came after its cancel.
+
+Now another account's expired call ends the hold as an admitted one does, so all such marks of a queue belong to one account. The cost is the one above: B's cancel can pass B's late quote, and is marked.
+`TestAnExpiredCallHoldsBackNoAccountThatWasLateItself` shows it.
+
+Marks also went by the last 8 bytes of an ID, so a call whose ID ended alike could lift another's mark. They now keep whole IDs, at 32 bytes each within the same limits. See `TestOnlyTheWholeIDLiftsAMark`.
+
+## Other designs
+
+Two failed on paper:
 
 - **A queue for each account.** Another account's call would pass one that waits, though every operator admits both. That breaks the promise on one connection's order, and was [a bug before](bug-another-account-passes-a-waiting-call.md).
 - **Refusing what waits as soon as another account follows.** Each refusal leaves a new mark for a round trip. An account that sends more often than that would never get in again.

@@ -79,3 +79,29 @@ func TestAClientIsToldOfEachCallThatWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiredCallHoldsBackNoAccountThatWasLateItself(t *testing.T) {
+	for name, frames := range map[string][][]int{
+		"after its own":        {{0}, {1}},
+		"before its own":       {{1}, {0}},
+		"after, in one frame":  {{0, 1}},
+		"before, in one frame": {{1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			w, cancel := r.dialOrdered(), r.call(1)
+			late := []protocol.Tx{r.justExpired(), r.SignUntil(1, 8, r.clock()-10*protocol.Millisecond)}
+			for _, numbers := range frames {
+				var frame []protocol.Tx
+				for _, number := range numbers {
+					frame = append(frame, late[number])
+				}
+				w.submit(frame...)
+			}
+			r.expectAdmitted()
+			r.desk.Relayed(r.ID(late[0]))
+			w.submit(cancel)
+			r.expectAdmitted(cancel)
+		})
+	}
+}

@@ -318,14 +318,14 @@ func TestARefusedAccountLeavesOthersRoomToWait(t *testing.T) {
 	w, light := r.dialOrdered(), r.Sign(1, 8)
 	heavy := []protocol.Tx{r.call(1)}
 	w.submitInVain(heavy[0])
-	for number := range uint64(14) { // the last two find no room
+	for number := range uint64(13) { // the last two find no room
 		heavy = append(heavy, r.Sign(251*(2+number), 788))
 		w.submit(heavy[1+number])
 	}
 	w.submit(light)
 	r.expectAdmitted()
-	w.release(heavy[0], heavy[13], heavy[14])
-	r.expectAdmitted(append(heavy[1:13], light)...)
+	w.release(heavy[0], heavy[12], heavy[13])
+	r.expectAdmitted(append(heavy[1:12], light)...)
 }
 
 func TestAStreamThatReleasesNothingIsClosed(t *testing.T) {

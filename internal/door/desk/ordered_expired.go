@@ -6,37 +6,35 @@ import (
 	"tidewater/protocol"
 )
 
-// justExpired is the calls of one frame that came too late here, but that a nearer node may have read in time.
+// justExpired is one account's calls in a frame that came too late here, but that a nearer node may have read in time.
 type justExpired struct {
 	ids      []protocol.ID
 	accounts inorder.Accounts
-	owners   map[protocol.PublicKey]bool
+	owner    protocol.PublicKey
 	followed bool // by something admitted
 }
 
-func (e *justExpired) add(item *deskapi.Item) {
-	if e.owners == nil {
-		e.owners = map[protocol.PublicKey]bool{}
-	}
-	tx := item.Body.Tx()
-	e.ids, e.accounts, e.owners[tx.Account()] = append(e.ids, item.ID), e.accounts|inorder.AccountOf(tx), true
-}
-
-// giveWay ends the hold of all expired calls that another account's admitted one follows. What waited for them goes on
-// first. It returns those of the frame that still hold. What is forwarded goes to one node, and so never does.
+// giveWay ends the hold of all expired calls that another account's call follows, be it admitted or just expired. So an
+// account waits only for its own. What waited goes on first. It returns those of the frame that still hold.
+// What is forwarded goes to one node, and so never does.
 func (j *judge) giveWay(frame *Frame, items []deskapi.Item, fates []fate) (holding justExpired) {
 	q := frame.Client.queue
 	for i := range items {
-		switch account := items[i].Body.Tx().Account(); {
-		case fates[i] == expired && !frame.Forward && items[i].ID.Expiry() >= j.state.lapsed():
-			holding.add(&items[i])
-		case fates[i] != open:
-		case holding.owners[account] || q.HasExpired(account):
+		late := fates[i] == expired && !frame.Forward && items[i].ID.Expiry() >= j.state.lapsed()
+		if !late && fates[i] != open {
+			continue
+		}
+		tx := items[i].Body.Tx()
+		if account := tx.Account(); account != holding.owner {
+			holding = justExpired{ids: holding.ids[:0], owner: account}
+		}
+		if q.GiveWay(holding.owner) {
+			j.passInTurn(q)
+		}
+		if late {
+			holding.ids, holding.accounts = append(holding.ids, items[i].ID), inorder.AccountOf(tx)
+		} else {
 			holding.followed = len(holding.ids) > 0
-		default:
-			if holding = (justExpired{}); q.LiftExpired() {
-				j.passInTurn(q)
-			}
 		}
 	}
 	return holding
@@ -44,7 +42,7 @@ func (j *judge) giveWay(frame *Frame, items []deskapi.Item, fates []fate) (holdi
 
 func (c *Client) markExpired(e justExpired) {
 	if len(e.ids) > 0 && !c.gone {
-		c.queue.MarkExpired(refusalOf(e.ids, e.accounts), e.owners)
+		c.queue.MarkExpired(refusalOf(e.ids, e.accounts), e.owner)
 		c.marked()
 	}
 }

@@ -1,7 +1,6 @@
 package inorder
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"tidewater/protocol"
@@ -16,24 +15,19 @@ type Refusal struct {
 	Lapses protocol.Stamp
 }
 
-// key stands for an ID, whose end is a hash.
-type key uint64
-
-func keyOf(id *protocol.ID) key { return key(binary.LittleEndian.Uint64(id[len(id)-keyBytes:])) }
-
 const (
-	// These are the memory of a mark with its entries in the tables, and of each of its keys.
-	markBytes, keyBytes = 152, 8
+	// These are the memory of a mark with its entries in the tables, and of each of its IDs.
+	markBytes, idBytes = 200, 32
 	// A queue remembers at most maxEarly IDs that were lifted out of order, at earlyBytes each.
-	maxEarly, earlyBytes = 1 << 14, 32
+	maxEarly, earlyBytes = 1 << 14, 56
 )
 
 // mark stands for a refused frame until each of its IDs has been lifted. IDs
 // are nearly always lifted together and in the frame's order, so only the first
 // remaining ID is kept in a table.
 type mark struct {
-	keys      []key // that are left
-	twin      *mark // another that awaits the same ID
+	ids       []protocol.ID // that are left
+	twin      *mark         // another that awaits the same ID
 	number    uint64
 	bytes     int
 	accounts  Accounts
@@ -42,28 +36,28 @@ type mark struct {
 	expired   bool // MarkExpired made it
 }
 
-func (m *mark) stands() bool { return m != nil && len(m.keys) > 0 }
+func (m *mark) stands() bool { return m != nil && len(m.ids) > 0 }
 
-// keysAfter reports whether m has all of ids in that order, and how many keys follow the last.
-func (m *mark) keysAfter(ids []protocol.ID) (count int, found bool) {
-	keys := m.keys
+// idsAfter reports whether m has all of ids in that order, and how many IDs follow the last.
+func (m *mark) idsAfter(ids []protocol.ID) (count int, found bool) {
+	left := m.ids
 	for i := range ids {
-		at := slices.Index(keys, keyOf(&ids[i]))
+		at := slices.Index(left, ids[i])
 		if at < 0 {
 			return 0, false
 		}
-		keys = keys[at+1:]
+		left = left[at+1:]
 	}
-	return len(keys), true
+	return len(left), true
 }
 
 // marks finds one queue's marks by the IDs that lift them.
 type marks struct {
 	group    *Group
 	stir     func()
-	awaiting map[key]*mark
+	awaiting map[protocol.ID]*mark
 	// early has the IDs that were lifted while no mark awaited them, each with the number of marks made by then.
-	early    map[key]uint64
+	early    map[protocol.ID]uint64
 	made     uint64
 	bytes    int
 	unbarred bool // an outwaited mark has been lifted
@@ -76,11 +70,8 @@ func (ms *marks) charge(bytes int) {
 
 func (ms *marks) newMark(r Refusal) *mark {
 	ms.made++
-	m := &mark{keys: make([]key, len(r.IDs)), number: ms.made, accounts: r.Accounts, lapses: r.Lapses}
-	for i := range r.IDs {
-		m.keys[i] = keyOf(&r.IDs[i])
-	}
-	m.bytes = markBytes + keyBytes*len(m.keys)
+	m := &mark{ids: slices.Clone(r.IDs), number: ms.made, accounts: r.Accounts, lapses: r.Lapses}
+	m.bytes = markBytes + idBytes*len(m.ids)
 	ms.charge(m.bytes)
 	ms.await(m)
 	return m
@@ -88,12 +79,12 @@ func (ms *marks) newMark(r Refusal) *mark {
 
 func (ms *marks) await(m *mark) {
 	if ms.awaiting == nil {
-		ms.awaiting = map[key]*mark{}
+		ms.awaiting = map[protocol.ID]*mark{}
 	}
 	if ms.group.awaiting == nil {
-		ms.group.awaiting = map[key]*marks{}
+		ms.group.awaiting = map[protocol.ID]*marks{}
 	}
-	first := m.keys[0]
+	first := m.ids[0]
 	m.twin, ms.awaiting[first], ms.group.awaiting[first] = ms.awaiting[first], m, ms
 }
 
@@ -101,9 +92,9 @@ func (ms *marks) await(m *mark) {
 func (ms *marks) Marked() bool { return len(ms.awaiting) > 0 }
 
 // Awaits reports whether id is the first that is left of some mark.
-func (ms *marks) Awaits(id protocol.ID) bool { return ms.awaiting[keyOf(&id)] != nil }
+func (ms *marks) Awaits(id protocol.ID) bool { return ms.awaiting[id] != nil }
 
-func (ms *marks) unawait(first key) {
+func (ms *marks) unawait(first protocol.ID) {
 	delete(ms.awaiting, first)
 	if ms.group.awaiting[first] == ms {
 		delete(ms.group.awaiting, first)
@@ -114,12 +105,12 @@ func (ms *marks) unawait(first key) {
 func (ms *marks) Lift(ids []protocol.ID) {
 	used := 0 // the IDs before this one were some mark's
 	for i := 0; i < len(ids) && len(ms.awaiting) > 0; i++ {
-		k := keyOf(&ids[i])
+		id := ids[i]
 		switch {
-		case ms.awaiting[k] != nil:
-			used = max(used, i+1+ms.lift(k, ids[i+1:]))
+		case ms.awaiting[id] != nil:
+			used = max(used, i+1+ms.lift(id, ids[i+1:]))
 		case i >= used:
-			ms.noteEarly(k)
+			ms.noteEarly(id)
 		}
 	}
 }
@@ -127,9 +118,9 @@ func (ms *marks) Lift(ids []protocol.ID) {
 // Lift does the same for whichever queues await ids.
 func (g *Group) Lift(ids []protocol.ID) {
 	for i := range ids {
-		k := keyOf(&ids[i])
-		if ms := g.awaiting[k]; ms != nil {
-			ms.lift(k, ids[i+1:])
+		id := ids[i]
+		if ms := g.awaiting[id]; ms != nil {
+			ms.lift(id, ids[i+1:])
 		}
 	}
 	if len(g.awaiting) == 0 {
@@ -138,16 +129,16 @@ func (g *Group) Lift(ids []protocol.ID) {
 }
 
 // lift moves on the marks that await first, and returns the most that any of them had of the IDs that follow it.
-func (ms *marks) lift(first key, following []protocol.ID) (used int) {
+func (ms *marks) lift(first protocol.ID, following []protocol.ID) (used int) {
 	next := ms.awaiting[first]
 	ms.unawait(first)
 	for next != nil {
 		m, count := next, 0
 		next, m.twin = m.twin, nil
-		for m.keys = m.keys[1:]; len(m.keys) > 0; m.keys = m.keys[1:] {
-			if count < len(following) && keyOf(&following[count]) == m.keys[0] {
+		for m.ids = m.ids[1:]; len(m.ids) > 0; m.ids = m.ids[1:] {
+			if count < len(following) && following[count] == m.ids[0] {
 				count++
-			} else if ms.early[m.keys[0]] < m.number {
+			} else if ms.early[m.ids[0]] < m.number {
 				break
 			}
 		}
@@ -162,7 +153,7 @@ func (ms *marks) lift(first key, following []protocol.ID) (used int) {
 }
 
 func (ms *marks) end(m *mark) {
-	m.keys, ms.unbarred = nil, ms.unbarred || m.outwaited
+	m.ids, ms.unbarred = nil, ms.unbarred || m.outwaited
 	ms.charge(-m.bytes)
 	ms.stir()
 }
@@ -175,7 +166,7 @@ func (ms *marks) lapse(clock protocol.Stamp) {
 }
 
 // endAwaiting ends those that picks accepts, of the marks that await first.
-func (ms *marks) endAwaiting(first key, picks func(*mark) bool) {
+func (ms *marks) endAwaiting(first protocol.ID, picks func(*mark) bool) {
 	newest := ms.awaiting[first]
 	for link := &newest; *link != nil; {
 		if m := *link; picks(m) {
@@ -191,14 +182,14 @@ func (ms *marks) endAwaiting(first key, picks func(*mark) bool) {
 	}
 }
 
-func (ms *marks) noteEarly(k key) {
+func (ms *marks) noteEarly(id protocol.ID) {
 	before := len(ms.early)
 	if before == maxEarly {
 		return
 	}
 	if ms.early == nil {
-		ms.early = map[key]uint64{}
+		ms.early = map[protocol.ID]uint64{}
 	}
-	ms.early[k] = ms.made
+	ms.early[id] = ms.made
 	ms.charge((len(ms.early) - before) * earlyBytes)
 }

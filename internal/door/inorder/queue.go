@@ -32,7 +32,7 @@ const placeBytes = 96
 type Group struct {
 	bytes int
 	// awaiting has, for the ID that each mark awaits, the last queue that came to await it.
-	awaiting map[key]*marks
+	awaiting map[protocol.ID]*marks
 }
 
 // Bytes returns the memory that all its queues hold.
@@ -106,7 +106,7 @@ func (q *Queue[F]) Wait(w Waiter[F]) { q.insert(len(q.places), place[F]{Waiter: 
 // Replace puts another copy of a refused frame in the place of its mark, and lifts that for the IDs that
 // are admitted now. first is the copy's first ID. It reports false unless one mark has them all. Call Advance after it.
 func (q *Queue[F]) Replace(w Waiter[F], first protocol.ID, admitted []protocol.ID) bool {
-	former := func(m *mark) bool { return m.stands() && m.keys[0] == keyOf(&first) }
+	former := func(m *mark) bool { return m.stands() && m.ids[0] == first }
 	if at := slices.IndexFunc(q.outwaited, former); at >= 0 {
 		q.requeue(at)
 	}
@@ -115,12 +115,12 @@ func (q *Queue[F]) Replace(w Waiter[F], first protocol.ID, admitted []protocol.I
 		return false
 	}
 	old := q.places[at]
-	later, found := old.mark.keysAfter(admitted)
+	later, found := old.mark.idsAfter(admitted)
 	if !found {
 		return false
 	}
 	q.Lift(admitted)
-	if len(old.mark.keys) > later { // it still stands for an earlier call
+	if len(old.mark.ids) > later { // it still stands for an earlier call
 		at++
 	}
 	q.insert(at, place[F]{Waiter: w, passed: old.passed})
@@ -208,7 +208,7 @@ func (q *Queue[F]) Empty(drop func(F)) {
 	for first, m := range q.awaiting {
 		q.unawait(first)
 		for ; m != nil; m = m.twin {
-			m.keys = nil
+			m.ids = nil
 		}
 	}
 	q.unbarred = true

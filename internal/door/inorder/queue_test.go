@@ -203,7 +203,7 @@ func TestAWaitThatRunsOutRefusesOnlyTheMarkedAccount(t *testing.T) {
 	}
 	r.review(0, 3)
 	r.expect(3)
-	if !slices.Equal(r.refused, []int{2, 4}) || r.Bytes() != 4*placeBytes+3*(markBytes+keyBytes)+100 {
+	if !slices.Equal(r.refused, []int{2, 4}) || r.Bytes() != 4*placeBytes+3*(markBytes+idBytes)+100 {
 		t.Fatalf("frames %v were refused, and %d bytes are held", r.refused, r.Bytes())
 	}
 	r.review(lifetime+1, 3) // their own refusals outlast the cause
@@ -247,5 +247,20 @@ func TestACopyThatIsRefusedAfterItHasLeftStaysAheadOfLaterMarks(t *testing.T) {
 		r.expect()
 		resend(1)
 		r.expect(1, 2)
+	}
+}
+
+func TestOnlyTheWholeIDLiftsAMark(t *testing.T) {
+	for at := range len(protocol.ID{}) {
+		r, other := newRig(t), idsOf(1)
+		other[0][at]++
+		r.Mark(refusal(1))
+		r.Wait(waiter(1, 2))
+		r.Lift(other)
+		r.group.Lift(other)
+		r.expect()
+		r.Lift(idsOf(1))
+		r.expect(2)
+		r.expectEmpty()
 	}
 }

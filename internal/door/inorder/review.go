@@ -88,7 +88,7 @@ func (q *Queue[F]) tidy() {
 		oldest = min(oldest, m.number)
 		q.include(m, 0)
 	}
-	maps.DeleteFunc(q.early, func(_ key, made uint64) bool { return made < oldest })
+	maps.DeleteFunc(q.early, func(_ protocol.ID, made uint64) bool { return made < oldest })
 	q.charge((len(q.places)-places)*placeBytes + (len(q.early)-early)*earlyBytes)
 	q.tidyExpired()
 	q.tidied = q.entries()
