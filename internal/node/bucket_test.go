@@ -104,6 +104,16 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 	n.expectHistory(c, entries)
 	audited(first.ClientListen)
 
+	t.Log("A copy passes over what was pruned before there was a bucket.")
+	n.must(n.stop(2))
+	n.configs[2].Bucket = new(buckettest.Memory)
+	n.start(2)
+	n.awaitReady(2)
+	n.until(func() bool { return n.get(2, "/v1/reports") == http.StatusGone })
+	if status := n.get(2, "/v1/reports?copy=1"); status != http.StatusOK {
+		t.Errorf("a copy gets status %d", status)
+	}
+
 	t.Log("A bucket that hangs holds up only its own readers.")
 	place.Set(buckettest.Hung)
 	n.must(n.stop(0))

@@ -60,26 +60,34 @@ func (d *Desk) readBucket(ctx context.Context, address uint32, read func(context
 	return read(ctx)
 }
 
-// tellOrSeek is Tell, but it seeks in the bucket what is pruned. The stream does not wait for that.
-func (c *Client) tellOrSeek(fates []Fate) {
-	d := c.line.desk
-	var known, pruned []Fate
-	for _, fate := range fates {
-		if d.inBucket(fate.Code) {
-			pruned = append(pruned, fate)
-		} else {
-			known = append(known, fate)
-		}
+// worthSeeking reports whether the bucket may have an ID, for which the disk gave only a code. Every lookup
+// by ID then asks the bucket, before it answers or asks upstream. An operator's denial is sure.
+func (d *Desk) worthSeeking(id protocol.ID, code protocol.Code) bool {
+	unsure := code == protocol.CodeNotHeld || code == denied && d.config.Gather != nil
+	return d.inBucket(code) || unsure && d.config.Bucket != nil && d.config.Archive.MayBePruned(id)
+}
+
+// seek has look search the bucket. A miss is an error only if the disk said pruned. Otherwise the disk's code stands.
+func (d *Desk) seek(ctx context.Context, address uint32, fate Fate, look func(context.Context, protocol.ID) (*protocol.Proven, error)) (Fate, error) {
+	found, err := d.readBucket(ctx, address, func(ctx context.Context) (*protocol.Proven, error) { return look(ctx, fate.ID) })
+	if err != nil && fate.Code != protocol.CodePruned {
+		return fate, nil
 	}
-	for group := range slices.Chunk(pruned, lookupsPerPermit) {
-		if !d.bucketSeeks.TryGo(func() error { c.seekInBucket(group); return nil }) {
-			for _, fate := range group {
-				known = append(known, Fate{ID: fate.ID, Code: protocol.CodeLimit})
+	return Fate{ID: fate.ID, Receipt: found, Code: protocol.CodeOf(err)}, err
+}
+
+// seekLater concludes some lookups once the bucket has been searched. The stream does not wait for that.
+func (c *Client) seekLater(fates []Fate) {
+	for group := range slices.Chunk(fates, lookupsPerPermit) {
+		if c.line.desk.bucketSeeks.TryGo(func() error { c.seekInBucket(group); return nil }) {
+			continue
+		}
+		for i := range group {
+			if group[i].Code == protocol.CodePruned {
+				group[i].Code = protocol.CodeLimit
 			}
 		}
-	}
-	if len(known) > 0 {
-		c.Tell(known)
+		c.conclude(group)
 	}
 }
 
@@ -88,11 +96,26 @@ func (c *Client) seekInBucket(fates []Fate) {
 	ctx, cancel := context.WithTimeout(d.life, bucketWait)
 	defer cancel()
 	for i, fate := range fates {
-		found, err := d.readBucket(ctx, c.address, func(ctx context.Context) (*protocol.Proven, error) { return d.receiptInBucket(ctx, fate.ID) })
-		fates[i] = Fate{ID: fate.ID, Receipt: found, Code: protocol.CodeOf(err)}
+		fates[i], _ = d.seek(ctx, c.address, fate, d.receiptInBucket) // A stream gets only the code.
 	}
 	c.line.awaitRoom()
-	c.Tell(fates)
+	c.conclude(fates)
+}
+
+// conclude tells the client of fates, but asks upstream about those that a follower cannot know.
+func (c *Client) conclude(fates []Fate) {
+	var known []Fate
+	var unplaced []protocol.ID
+	for _, fate := range fates {
+		if fate.Code == denied {
+			unplaced = append(unplaced, fate.ID)
+		} else {
+			known = append(known, fate)
+		}
+	}
+	if c.Tell(known); len(unplaced) > 0 {
+		c.line.desk.config.Gather(c.address, unplaced, c.Tell)
+	}
 }
 
 // receiptInBucket is find and widen.

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"context"
 	"net/http"
 
 	"tidewater/internal/door/answer"
@@ -138,10 +137,11 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 		return nil, err
 	}
 	found, err := d.find(id, NoPosition)
-	if permit.end(); d.inBucket(protocol.CodeOf(err)) {
-		found, err = d.readBucket(r.Context(), deskapi.AddressOf(r), func(ctx context.Context) (*protocol.Proven, error) {
-			return d.config.Bucket.Lookup(ctx, id)
-		})
+	if permit.end(); d.worthSeeking(id, protocol.CodeOf(err)) {
+		fate, miss := d.seek(r.Context(), deskapi.AddressOf(r), Fate{ID: id, Code: protocol.CodeOf(err)}, d.config.Bucket.Lookup)
+		if fate.Receipt != nil || miss != nil {
+			found, err = fate.Receipt, miss
+		}
 	}
 	if err != nil {
 		return nil, d.readFailure(before, err)

@@ -163,8 +163,8 @@ func (d *Desk) wakeDecided() {
 	}
 }
 
-// resolve carries out a lookup, for a client that may take statements. It returns
-// the receipt, or else denied, or the refusal to send, which may be zero.
+// resolve carries out a lookup in memory and on the disk, for a client that may take statements. It returns
+// the receipt, or else denied, or the refusal to send, which may be zero. See worthSeeking for what comes next.
 func (d *Desk) resolve(l lookup, statements bool) (*protocol.Proven, protocol.Code) {
 	var before State
 	if l.orElse != 0 {

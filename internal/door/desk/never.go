@@ -238,7 +238,10 @@ func (d *Desk) getNever(r *http.Request) (any, error) {
 		return nil, err
 	}
 	found, code := d.resolve(lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, true)
-	permit.end()
+	if permit.end(); d.worthSeeking(id, code) {
+		fate, _ := d.seek(r.Context(), deskapi.AddressOf(r), Fate{ID: id, Code: code}, d.config.Bucket.Lookup)
+		found, code = fate.Receipt, fate.Code
+	}
 	switch {
 	case found != nil:
 		return nil, placedError(id)

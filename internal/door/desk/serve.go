@@ -84,7 +84,7 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 		positions = positions[count:]
 	}
 	var refusals []protocol.Refusal
-	var pruned []Fate
+	var sought []Fate
 	var ended, unplaced []protocol.ID
 	for _, l := range lookups {
 		if d.config.Delivers != nil && !d.config.Delivers(l.id) {
@@ -94,10 +94,12 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 		case found != nil:
 			out.receipt(c, found)
 			ended = append(ended, l.id)
+		case d.worthSeeking(l.id, code):
+			if sought = append(sought, Fate{ID: l.id, Code: code}); code == denied {
+				ended = append(ended, l.id)
+			}
 		case code == denied:
 			ended, unplaced = append(ended, l.id), append(unplaced, l.id)
-		case d.inBucket(code):
-			pruned = append(pruned, Fate{ID: l.id, Code: code})
 		case code != 0:
 			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})
 		}
@@ -116,9 +118,9 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	out.mark(c, out.bytes)
 	d.mu.Unlock()
 	out.flushInTurn()
-	c.tellOrSeek(pruned)
+	c.seekLater(sought)
 	if d.config.Gather != nil && len(unplaced) > 0 {
-		d.config.Gather(c.address, unplaced, c.tellOrSeek)
+		d.config.Gather(c.address, unplaced, c.Tell)
 	}
 }
 

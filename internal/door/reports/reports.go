@@ -4,6 +4,7 @@ package reports
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"math"
@@ -25,6 +26,8 @@ const (
 	exportWait = 2 * time.Second
 	lookEvery  = 10 * time.Millisecond
 )
+
+var errHole = errors.New("the disk lacks the next block")
 
 // Handler exports a node's reports. Bucket may be nil.
 type Handler struct {
@@ -69,10 +72,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if partial != 0 {
 		needed = from
 	}
-	passOver := func(lack protocol.Code) bool {
+	passOver := func(err error) bool {
+		lack := protocol.CodeOf(err)
 		return partial != 0 && lack == protocol.CodeNotHeld || copied != 0 && lack == protocol.CodePruned
 	}
-	if err := h.Reports.Lacks(from, needed); err != nil && !h.inBucket(err) && !passOver(protocol.CodeOf(err)) {
+	if err := h.checkHeld(from, needed); err != nil && !passOver(err) {
 		answer.Error(w, err)
 		return
 	}
@@ -80,7 +84,20 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if copied != 0 {
 		newWriter = history.NewCopier
 	}
-	export := func(body io.Writer) error { return h.export(r.Context(), newWriter(body), from, to, partial != 0) }
+	export := func(body io.Writer) error {
+		out, begun := newWriter(body), false
+		err := h.walk(r.Context(), from, to, func(lack error) bool {
+			begun = begun || passOver(lack)
+			return partial != 0 && begun && protocol.CodeOf(lack) != 0
+		}, func(b history.Block) error {
+			begun = true
+			return out.Write(b)
+		})
+		if err != nil {
+			return err
+		}
+		return out.Close()
+	}
 	if err := answer.StateLength(w, r, export); err != nil {
 		answer.Error(w, err)
 		return
@@ -112,47 +129,57 @@ func (h *Handler) awaitBlock(ctx context.Context, height uint64) {
 	}
 }
 
-func (h *Handler) export(ctx context.Context, out *history.Writer, from, to uint64, partial bool) error {
-	next := from
-	reach := func(height uint64) error {
-		if height == next || partial {
-			return nil
-		}
-		return protocol.Errorf(protocol.CodeNotHeld, "this operator lacks the reports of blocks %d to %d", next, height-1)
-	}
-	err := h.walk(ctx, from, to, func(b history.Block) error {
-		if err := reach(b.Block.Height); err != nil {
-			return err
-		}
-		next = b.Block.Height + 1
-		return out.Write(b)
-	})
-	if err = cmp.Or(err, reach(to+1)); err != nil {
-		return err
-	}
-	return out.Close()
-}
-
 // inBucket reports whether the bucket may have what the disk lacks for some reason.
 func (h *Handler) inBucket(lack error) bool {
 	return h.Bucket != nil && protocol.CodeOf(lack) == protocol.CodePruned
 }
 
-// walk visits, in order, the blocks in [from, to]: those that are pruned from the bucket, and then those that are held.
-func (h *Handler) walk(ctx context.Context, from, to uint64, visit func(history.Block) error) error {
+// checkHeld returns why the first block in [from, to] is lacking that the bucket will not be asked for.
+func (h *Handler) checkHeld(from, to uint64) error {
+	for from <= to {
+		hole, lack := h.Reports.Lacking(from, to)
+		if !h.inBucket(lack) {
+			return lack
+		}
+		from = hole.To
+	}
+	return nil
+}
+
+// walk visits, in order, the blocks in [from, to], from the disk or the bucket. It fails at one that neither gives, unless it may pass over that.
+func (h *Handler) walk(ctx context.Context, from, to uint64, passOver func(error) bool, visit func(history.Block) error) error {
 	advance := func(b history.Block) error {
-		from = b.Block.Height + 1
+		if b.Block.Height != from {
+			return errHole
+		}
+		from++
 		return visit(b)
 	}
 	for from <= to {
-		if !h.inBucket(h.Reports.Lacks(from, from)) {
-			if err := h.Reports.Walk(from, to, advance); !h.inBucket(err) { // Retention may overtake the walk.
+		hole, err := h.Reports.Lacking(from, from)
+		if err == nil {
+			began := from
+			if err = h.Reports.Walk(from, to, advance); err == nil || errors.Is(err, errHole) {
+				if from > began || h.Reports.Lacks(from, from) != nil {
+					continue
+				}
+				err = protocol.Errorf(protocol.CodeNotHeld, "this node cannot read the reports of block %d", from)
+			} else if protocol.CodeOf(err) != protocol.CodePruned { // Retention may overtake the walk.
 				return err
 			}
+			hole.To = h.Archive.Floor().Height
 		}
-		if err := h.Bucket.Walk(ctx, from, to, advance); err != nil {
+		if h.inBucket(err) {
+			if err = h.Bucket.Walk(ctx, from, to, advance); err == nil {
+				continue
+			} else if passOver(err) {
+				hole.To = min(hole.To, h.Bucket.BlockAfter(ctx, from))
+			}
+		}
+		if !passOver(err) {
 			return err
 		}
+		from = max(from+1, hole.To)
 	}
 	return nil
 }

@@ -129,8 +129,27 @@ func Earliest(g *protocol.Genesis, id protocol.ID) protocol.Stamp {
 	return id.UnitExpiry() - g.Params.MaxExpiry - 2*protocol.Second
 }
 
+// MayBePruned reports whether an ID may lie in a part of the feed that this node does not keep.
+func (a *Archive) MayBePruned(id protocol.ID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, pruned := a.holesFor(id)
+	return pruned
+}
+
 // unknown says why no table has an ID, if a hole may be the reason. The caller holds mu.
 func (a *Archive) unknown(id protocol.ID) error {
+	switch unfetched, pruned := a.holesFor(id); {
+	case unfetched: // Trying again helps only then.
+		return protocol.Errorf(protocol.CodeNotHeld, "transaction %v may be in a part of the feed that this node has not fetched yet", id)
+	case pruned:
+		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in an old part of the feed that this node does not keep", id)
+	}
+	return nil
+}
+
+// holesFor reports in which kinds of hole an ID may lie. The caller holds mu.
+func (a *Archive) holesFor(id protocol.ID) (unfetched, pruned bool) {
 	earliest := Earliest(a.genesis, id)
 	mayLieBelow := func(position uint64) bool {
 		if a.afterHole.Position == position {
@@ -141,20 +160,17 @@ func (a *Archive) unknown(id protocol.ID) error {
 		}
 		return earliest <= a.Head().Result.Time
 	}
-	holes := a.held.holes(Range{To: a.Size()})
-	if len(holes) > 0 && mayLieBelow(holes[len(holes)-1].To) {
-		// Trying again helps only if one of the holes that may have it will be filled.
-		for _, hole := range slices.Backward(holes) {
-			if !mayLieBelow(hole.To) {
-				break
-			}
-			if protocol.CodeOf(a.absent(hole.To-1)) == protocol.CodeNotHeld {
-				return protocol.Errorf(protocol.CodeNotHeld, "transaction %v may be in a part of the feed that this node has not fetched yet", id)
-			}
+	for _, hole := range slices.Backward(a.held.holes(Range{To: a.Size()})) {
+		if !mayLieBelow(hole.To) || unfetched && pruned {
+			break
 		}
-		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in an old part of the feed that this node does not keep", id)
+		if protocol.CodeOf(a.absent(hole.To-1)) == protocol.CodeNotHeld {
+			unfetched, pruned = true, pruned || protocol.CodeOf(a.absent(hole.From)) == protocol.CodePruned
+		} else {
+			pruned = true
+		}
 	}
-	return nil
+	return unfetched, pruned
 }
 
 // Find returns the position of an ID if this node's own disk has it, and says nothing of an absence.

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"math"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
@@ -107,6 +108,28 @@ func (b *Bucket) Walk(ctx context.Context, from, to uint64, visit func(history.B
 		from, err = walkBlocks(opened, archive.Range{From: from, To: min(to, v.blocks.To-1) + 1}, visit)
 		return err
 	})
+}
+
+// BlockAfter returns the first block above a height with which a volume begins. It is the highest number if none can be found.
+func (b *Bucket) BlockAfter(ctx context.Context, height uint64) uint64 {
+	next := uint64(math.MaxUint64)
+	_, p, err := b.index.seek(ctx, func(v volume) bool { return v.height > height })
+	if err == nil {
+		err = b.index.readOn(ctx, p, func(volumes []volume) bool {
+			near := true
+			for _, v := range volumes {
+				if v.blocks.From > height && !empty(v.blocks) {
+					next = min(next, v.blocks.From)
+				}
+				near = v.height-min(v.height, byBlock.reach) < next
+			}
+			return near
+		})
+	}
+	if err != nil {
+		b.failed(ctx, "read", err)
+	}
+	return next
 }
 
 // walkBlocks visits all of some blocks, or fails. It returns the first that it has not visited.

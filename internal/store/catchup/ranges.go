@@ -45,3 +45,6 @@ func (r *Reports) Mending() Ranges {
 	defer r.mu.Unlock()
 	return r.mending()
 }
+
+// Lacking is Lacks, and also returns the blocks around that one that are lacking for the same reason.
+func (r *Reports) Lacking(from, to uint64) (archive.Range, error) { return r.lacks(from, to) }

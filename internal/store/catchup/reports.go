@@ -429,11 +429,19 @@ func readPart(bundle []byte, g *protocol.Genesis, stubs *history.Stubs, part spa
 }
 
 func (r *Reports) walkOwn(part span, start wal.Loc, outline bool, visit func(history.Block) error) error {
+	reach := func(height uint64) error {
+		if part.From < min(height, r.feed.Floor().Height) { // Retention took them, and the survey has yet to notice.
+			return wal.ErrPruned
+		}
+		r.lose(span{From: part.From, To: height})
+		return nil
+	}
 	walker := history.NewWalker(r.genesis, part.From, outline, func(b history.Block) error {
 		if b.Block.Height >= part.To {
 			return nil
+		} else if err := reach(b.Block.Height); err != nil {
+			return err
 		}
-		r.lose(span{From: part.From, To: b.Block.Height})
 		part.From = b.Block.Height + 1
 		return visit(b)
 	})
@@ -445,7 +453,7 @@ func (r *Reports) walkOwn(part span, start wal.Loc, outline bool, visit func(his
 		return nil
 	}, func(wal.Kind, wal.Loc, int) {}, func(_, _ wal.Loc) {})
 	if err = cmp.Or(refusal, err); err == nil {
-		r.lose(part)
+		return reach(part.To)
 	}
 	return err
 }
