@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -110,7 +111,7 @@ type follower struct {
 }
 
 // Run follows and serves until ctx ends, and then returns nil. It fails if the
-// disk does, or if no upstream node keeps the position that it needs next.
+// disk does, or if its archive is empty and no upstream node keeps its first position.
 func Run(ctx context.Context, config Config) (err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	listener := config.Listener
@@ -250,10 +251,36 @@ func (f *follower) follow(ctx context.Context) error {
 		if protocol.CodeOf(err) != protocol.CodePruned {
 			return err
 		}
-		if again, failure := f.followBucket(ctx); !again {
-			return cmp.Or(failure, fmt.Errorf("follow a node that keeps more, or start a new archive from a later position: %w", err))
+		switch again, failure := f.followBucket(ctx); {
+		case failure != nil:
+			return failure
+		case again:
+		case f.firstHeld() == math.MaxUint64:
+			return fmt.Errorf("follow a node that keeps more, or start from a later position with --from: %w", err)
+		default:
+			if err := f.passGap(ctx); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// passGap moves to the present, after an outage that outlasted the upstream nodes' retention.
+// That leaves a hole, of which refill fetches what they still keep.
+func (f *follower) passGap(ctx context.Context) error {
+	next := f.next.Load()
+	certificate, err := f.client.Certificate(ctx, next+1)
+	if err != nil { // The judge reports that it is behind.
+		wait.Sleep(ctx, time.Second)
+		return context.Cause(ctx)
+	}
+	if err := f.archive.Append(archive.Page{Certificate: certificate}); err != nil {
+		return err
+	}
+	f.config.Logger.Error("upstream nodes have pruned the next position, so this archive has a gap until one that keeps more is followed", "position", next)
+	f.accounts.Restart(certificate.Result.Size)
+	f.next.Store(certificate.Result.Size)
+	return nil
 }
 
 // followBucket reads the feed from the bucket as far as it goes. It reports

@@ -49,3 +49,26 @@ func TestWithRetentionItFetchesAHoleOnlyAsFarBackAsItKeeps(t *testing.T) {
 		t.Errorf("what is far older than it keeps is %v", code)
 	}
 }
+
+func TestAfterAnOutageThatOutlastsUpstreamItServesWhatItHasAndGoesOn(t *testing.T) {
+	network, memory := doortest.Start(t, nil), disk.NewMemory(1)
+	txs := seal(network, 4)
+	f := start(t, Config{Genesis: network.Genesis, FS: memory})
+	f.expectFeed(t, 0, txs)
+	f.mustStop(t)
+	txs = append(txs, seal(network, 12)...)
+	upstream := start(t, Config{Genesis: network.Genesis, From: 9})
+	upstream.expectFeed(t, 9, txs[9:])
+	network.KeepSealing()
+
+	for range 2 {
+		f, admin := startWatched(t, Config{Genesis: network.Genesis, FS: memory, Upstreams: []string{upstream.url}})
+		f.expectFeed(t, 0, txs[:4])
+		doortest.Eventually(t, "it is ready, and counts the gap as lost", func() bool {
+			return f.call(t, http.MethodGet, "/health/ready", "") == 0 && admin.metric(t, "tidewater_lost_positions") == 5
+		})
+		txs = append(txs, seal(network, 2)...)
+		f.expectFeed(t, 9, txs[9:])
+		f.mustStop(t)
+	}
+}

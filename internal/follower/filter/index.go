@@ -77,6 +77,19 @@ func (x *Index) Add(page *protocol.Proven) {
 	}
 }
 
+// Restart makes the index begin anew at a later position. Those who wait go on from its old end, so that none passes over the gap.
+func (x *Index) Restart(from uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, a := range x.alarms {
+		a.position = x.covered.To
+		close(a.rung)
+	}
+	clear(x.alarms)
+	clear(x.stretches)
+	x.covered = archive.Range{From: from, To: from}
+}
+
 // open returns the last stretch. A new one takes the place of the oldest.
 func (x *Index) open(number uint64) *stretch {
 	if x.stretches[number] == nil {
