@@ -19,6 +19,9 @@
 #ifndef WIPES
 #define WIPES 0 /* how many times an honest operator may lose its disk */
 #endif
+#ifndef ROLLBACKS
+#define ROLLBACKS 0 /* how many times one may start on its first disk, with nobody to expose it */
+#endif
 #ifndef REACH
 #define REACH 2 /* how many views ahead a timeout may name */
 #endif
@@ -43,14 +46,16 @@
 
 typedef Operator {
 	short prepares, commits, pledges; /* sets of what it has signed */
-	byte view, high, prepared, timedOut, amnesia /* its disk */
+	byte view, high, prepared, timedOut, amnesia; /* its disk */
+	byte votesFrom; /* its process votes in no earlier view */
+	byte voted, spent /* the first view after its votes, and after those of its earlier processes */
 }
 Operator op[HONEST];
 hidden Operator spare;
 
 short certified, opened; /* the blocks and the pledges that have a quorum */
 byte final = RANKS;      /* the lowest rank that is final on side 0 */
-byte wipes;
+byte wipes, rollbacks;
 hidden byte i, j, claimed;
 
 #define HAS(set, item) (((set) >> (item)) & 1)
@@ -67,7 +72,7 @@ hidden byte i, j, claimed;
 #elif defined(VOTE_AFTER_LATER_TIMEOUT)
 #define MAY_VOTE(n) (TRUSTED(n) && op[n].timedOut != op[n].view + 1)
 #else
-#define MAY_VOTE(n) (TRUSTED(n) && op[n].view >= op[n].timedOut)
+#define MAY_VOTE(n) (TRUSTED(n) && op[n].view >= op[n].timedOut && op[n].view >= op[n].votesFrom)
 #endif
 
 #ifdef TIMEOUT_WITH_AMNESIA
@@ -102,7 +107,14 @@ hidden byte i, j, claimed;
 #define EXTENDS(n, rank, side) (IN_VIEW(n, ROOT(n)) -> ((rank) > RANK(ROOT(n)) && (side) == SIDE(ROOT(n))) : ANCHORED(n, side))
 #endif
 
+/* A process votes once at a rank, so an operator does if no two of its processes vote in one view. */
+inline vote(n) {
+	assert(op[n].view >= op[n].spent);
+	op[n].voted = (rollbacks < ROLLBACKS -> op[n].view + 1 : 0)
+}
+
 inline prepare(n, block) {
+	vote(n);
 	op[n].prepared = block;
 	op[n].prepares = op[n].prepares | 1 << (block);
 	certified = certified | QUORATE(prepares, op[n].prepared) << (block)
@@ -114,6 +126,7 @@ inline adopt(n, block) {
 	op[n].view = MAX(op[n].view, VIEW_OF(RANK(block)));
 	if
 	:: MAY_VOTE(n) && IN_VIEW(n, block) && SIDE(block) == 0 && RANK(block) < final ->
+		vote(n);
 		op[n].commits = op[n].commits | 1 << RANK(block);
 		final = (QUORATE(commits, RANK(block)) -> RANK(block) : final)
 	:: else
@@ -130,20 +143,39 @@ inline timeOut(n, next) {
 	}
 }
 
-/* The operator starts on an empty disk and hears all four peers. The liar tells it nothing. */
-inline rejoin(n) {
-	wipes++;
-	op[n].view = 0; op[n].high = 0; op[n].prepared = 0; op[n].timedOut = 0; op[n].amnesia = 0;
+/* The operator starts with nothing, and hears its peers but one. The liar tells it nothing. */
+inline start(n, unheard) {
+	op[n].view = 0; op[n].high = 0; op[n].prepared = 0; op[n].timedOut = 0; op[n].amnesia = 0; op[n].votesFrom = 0;
+	op[n].spent = MAX(op[n].spent, op[n].voted);
 	claimed = 0;
 	for (i : 0 .. HONEST - 1) {
-		op[n].view = MAX(op[n].view, op[i].view);
-		op[n].high = (RANK(op[i].high) > RANK(op[n].high) -> op[i].high : op[n].high);
+		if
+		:: i != unheard ->
+			op[n].view = MAX(op[n].view, op[i].view);
+			op[n].high = (RANK(op[i].high) > RANK(op[n].high) -> op[i].high : op[n].high);
 #ifndef IGNORE_PEERS_TIMEOUTS
-		claimed = MAX(claimed, op[i].timedOut)
+			claimed = MAX(claimed, op[i].timedOut)
 #endif
+		:: else
+		fi
 	}
+}
+
+/* It knows that its disk is stale, and hears all four. */
+inline rejoin(n) {
+	wipes++;
+	start(n, n);
 #ifndef VOTE_WITH_AMNESIA
 	op[n].amnesia = MAX(op[n].view, claimed) + REACH
+#endif
+}
+
+/* It takes the start for a plain restart, and hears only three. */
+inline rollBack(n, unheard) {
+	rollbacks++;
+	start(n, unheard);
+#ifndef VOTE_AT_ONCE
+	op[n].votesFrom = MAX(op[n].view, claimed) + 1
 #endif
 }
 
@@ -156,7 +188,8 @@ inline rejoin(n) {
 #define KEPT(n) (op[n].commits << 16 | op[n].high << 12 | op[n].prepared << 8 | op[n].amnesia << 4 | op[n].timedOut << 2 | op[n].view)
 inline copy(to, from) {
 	to.prepares = from.prepares; to.commits = from.commits; to.pledges = from.pledges; to.view = from.view;
-	to.high = from.high; to.prepared = from.prepared; to.timedOut = from.timedOut; to.amnesia = from.amnesia
+	to.high = from.high; to.prepared = from.prepared; to.timedOut = from.timedOut; to.amnesia = from.amnesia;
+	to.votesFrom = from.votesFrom; to.voted = from.voted; to.spent = from.spent
 }
 inline tidy() {
 	assert((certified & SIDE_ONE) >> BLOCK(final, 0) == 0);
@@ -167,6 +200,9 @@ inline tidy() {
 		op[i].prepared = (IN_VIEW(i, op[i].prepared) && RANK(op[i].prepared) > RANK(op[i].high) -> op[i].prepared : 0);
 		op[i].timedOut = (op[i].timedOut > op[i].view -> op[i].timedOut : 0);
 		op[i].amnesia = (op[i].amnesia > op[i].view -> op[i].amnesia : 0);
+		op[i].votesFrom = (op[i].votesFrom > op[i].view -> op[i].votesFrom : 0);
+		op[i].spent = (op[i].spent > op[i].view -> op[i].spent : 0);
+		op[i].voted = (rollbacks < ROLLBACKS -> op[i].voted : 0);
 		j = i;
 		do
 		:: j > 0 && (SIGNED(j) < SIGNED(j - 1) || SIGNED(j) == SIGNED(j - 1) && KEPT(j) < KEPT(j - 1)) ->
@@ -190,6 +226,8 @@ inline tidy() {
 #define TIMEOUT(next) \
 	:: d_step { (next) < VIEWS && (next) > op[n].view && (next) <= op[n].view + REACH && (next) >= op[n].timedOut && \
 		MAY_TIME_OUT(n) -> timeOut(n, next); tidy() }
+#define ROLL_BACK(unheard) \
+	:: d_step { rollbacks < ROLLBACKS -> rollBack(n, unheard); tidy() }
 
 /* Whenever they like, and whatever the leaders propose. */
 active [HONEST] proctype operator() {
@@ -200,6 +238,9 @@ end:
 	ADOPT(2) ADOPT(3) ADOPT(4) ADOPT(5) ADOPT(6) ADOPT(7) ADOPT(8) ADOPT(9) ADOPT(10) ADOPT(11) ADOPT(12) ADOPT(13)
 	ENTER(1) ENTER(2)
 	TIMEOUT(1) TIMEOUT(2)
+#if ROLLBACKS
+	ROLL_BACK(0) ROLL_BACK(1) ROLL_BACK(2) ROLL_BACK(3)
+#endif
 	:: d_step { wipes < WIPES -> rejoin(n); tidy() }
 	od
 }

@@ -40,6 +40,7 @@ model=agreement.pml
 expect safe VIEWS=3
 expect safe VIEWS=1 DEPTH=2 WIPES=2
 expect safe VIEWS=2 REACH=1 WIPES=3
+expect safe VIEWS=2 REACH=1 ROLLBACKS=1
 
 expect unsafe VIEWS=2 QUORUM=3
 expect unsafe VIEWS=1 PREPARE_TWICE
@@ -51,6 +52,8 @@ expect unsafe VIEWS=3 VOTE_AFTER_LATER_TIMEOUT
 expect unsafe VIEWS=2 REACH=1 WIPES=2 VOTE_WITH_AMNESIA
 expect unsafe VIEWS=2 REACH=1 WIPES=2 TIMEOUT_WITH_AMNESIA
 expect unsafe VIEWS=2 REACH=1 WIPES=2 IGNORE_PEERS_TIMEOUTS
+expect unsafe VIEWS=1 ROLLBACKS=1 VOTE_AT_ONCE
+expect unsafe VIEWS=2 REACH=1 ROLLBACKS=1 IGNORE_PEERS_TIMEOUTS
 
 if [ "${1-}" = full ]; then
 	expect safe VIEWS=2 DEPTH=2

@@ -133,10 +133,8 @@ func (r release) opensWhole(t *testing.T) {
 		if mended := regexp.MustCompile(`.*(damaged|disk lacks|joined from a checkpoint).*`).FindString(log); mended != "" {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
-		if restarts := strings.Count(log, "restarting the lane"); r.sameEdition && restarts != 0 {
-			t.Errorf("operator %d restarted its lane %d times, with no edition to announce", i, restarts)
-		} else if !r.sameEdition && restarts != 1 {
-			t.Errorf("operator %d restarted its lane %d times, and needs to once, to announce its edition", i, restarts)
+		if restarts := strings.Count(log, "restarting the lane"); restarts != 1 {
+			t.Errorf("operator %d restarted its lane %d times in one start", i, restarts)
 		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
 		if began == nil {

@@ -20,6 +20,8 @@ type rival struct {
 	// block that takes those. So it remembers the gaps, and the highest final tip in one.
 	gaps  []gap
 	inGap uint64
+	// wholeLog says that the heights which a start skips are a gap too, as far as is known.
+	wholeLog bool
 }
 
 // gap is the heights between two that this process signed one after the other.

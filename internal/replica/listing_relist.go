@@ -61,7 +61,7 @@ func (ls *listing) restartLane(omit func(protocol.ID) bool) {
 	})
 	ls.relistOtherSignatures(runs, placed)
 	ls.lanes.Abandon()
-	ls.own.mustRestart, ls.own.strandedAt = false, 0
+	ls.own.mustRestart, ls.rival.wholeLog, ls.own.strandedAt = false, false, 0
 	ls.counts.LaneRestarts++
 	ls.Logger.Info("restarting the lane", "relisted", ls.own.writer.Unsealed())
 }

@@ -16,8 +16,8 @@ func (ls *listing) sealLane() {
 		return
 	}
 	if stranded := !joining && !ls.own.mustRestart && ls.stranded(); stranded || ls.own.mustRestart {
-		ls.restartLane(ls.execution.dead())
-		if stranded { // after a stale disk, the heights that it skips may be its own
+		whole := stranded || ls.rival.wholeLog
+		if ls.restartLane(ls.execution.dead()); whole { // after a stale disk, the heights that it skips may be its own
 			ls.own.strandedAt = ls.own.writer.Height()
 		}
 	}

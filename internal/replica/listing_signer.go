@@ -33,6 +33,15 @@ func (ls *listing) syncedHeight() uint64 { return ls.own.synced.Load() }
 // requireRestart makes the next segment begin a new chain.
 func (ls *listing) requireRestart() { ls.own.mustRestart = true }
 
+// leaveChain is for every start, since an old disk that nobody exposes would fork the chain that it
+// holds. A log that has ever been stale is not whole: it may end with own segments that were fetched back.
+func (ls *listing) leaveChain(whole bool) {
+	if ls.own.writer.Height() > 0 && !ls.SharesKey || !whole {
+		ls.requireRestart()
+		ls.rival.wholeLog = whole
+	}
+}
+
 // suspend stops the lane from signing until rejoin.
 func (ls *listing) suspend() { ls.own.rejoined = false }
 

@@ -44,10 +44,7 @@ func Open(config Config) (*Replica, error) {
 
 // Start is the Event with which a replica begins.
 func (r *Replica) Start() {
-	// Such a log may end with own segments that were fetched back, and not with the last ones signed.
-	if r.machine.Status().WasStale {
-		r.listing.requireRestart()
-	}
+	r.listing.leaveChain(!r.machine.Status().WasStale)
 	base, pending := r.execution.start()
 	r.machine.Start(r.now.Since, base)
 	r.started = true

@@ -138,7 +138,7 @@ func (p *process) pass() {
 	if p.rejoining && !p.dead {
 		if status := p.replica.Status().Consensus; !status.Starting {
 			p.rejoining = false
-			p.judge.rejoined(p.machine, status.Stale || p.replica.Status().Counts.LaneRestarts > 0)
+			p.judge.rejoined(p.machine, status.Stale || status.WasStale && p.replica.Status().Counts.LaneRestarts > 0)
 		}
 	}
 }

@@ -44,8 +44,8 @@ func (j *judge) swapped(m *machine, at time.Duration) {
 }
 
 // rejoined records whether peers exposed a restarted operator's stale disk. If
-// none could, the operator is excused its earlier signatures: it counts as
-// faulty, and cannot know what it signed.
+// none could, the operator is excused its timeouts, and counts as faulty.
+// It must still sign nothing twice at one rank or height.
 func (j *judge) rejoined(m *machine, exposed bool) {
 	switch s := &j.signers[m.operator]; {
 	case exposed:
@@ -57,7 +57,7 @@ func (j *judge) rejoined(m *machine, exposed bool) {
 	case s.mustBeExposed && !j.rekeyed(m.operator, m.staleSince):
 		j.violate(RuleStale, "%v takes its disk for current", m)
 	default:
-		s.signed = newSigned()
+		s.signed = signed{segments: s.segments, prepares: s.prepares, commits: s.commits}
 	}
 }
 

@@ -106,10 +106,10 @@ func TestAnOperatorWhoseLaneNoBlockTakesIsNotReady(t *testing.T) {
 	})
 }
 
-// Only the last peer to answer has seen what the old disk lacks, so the operator forks its lane
-// and is put out. It once went on admitting for 2 s what no block would take for a minute.
-func TestAnOperatorThatHasForkedItsLaneIsNotReady(t *testing.T) {
-	t.Parallel()
+// unexposed plays a story in which operator 1 starts on an old disk at 3 s, and only the last peer
+// to answer has seen what that lacks.
+func unexposed(t *testing.T, script func(*world)) {
+	t.Helper()
 	direct(t, story(8*second, Fault{Kind: OldDisk, Who: []int{1}, At: 3 * second, For: ms, Amount: 300 * ms}), func(w *world) {
 		w.runUntil(2500 * ms)
 		w.network.loses = func(from, to int, message []byte) bool {
@@ -118,12 +118,36 @@ func TestAnOperatorThatHasForkedItsLaneIsNotReady(t *testing.T) {
 			}
 			return from == 0 && carries[*consensus.Answer](message) || message[0] == replica.TagSegment && int(message[2]) != from
 		}
+		script(w)
+	})
+}
+
+func TestAnOldDiskThatNoAnswerExposesDoesNotForkItsLane(t *testing.T) {
+	t.Parallel()
+	unexposed(t, func(w *world) {
+		w.runUntil(4 * second)
+		w.network.loses = nil
+		w.awaitReady(t, w.machines[1])
+		for _, m := range w.machines {
+			if forked := w.status(m.index).Forked; len(forked) > 0 {
+				t.Errorf("%v has evidence against %v", m, forked)
+			}
+		}
+	})
+}
+
+// The operator forks its lane and is put out. It once went on admitting for 2 s what no block would take for a minute.
+func TestAnOperatorThatHasForkedItsLaneIsNotReady(t *testing.T) {
+	t.Parallel()
+	unexposed(t, func(w *world) {
+		w.machines[1].twin = true // which alone continue the chain on their disks
 		// The simulator cuts the power again in one start of ten.
 		for w.runUntil(3*second + 2*ms); w.machines[1].process == nil || len(w.status(1).Forked) == 0; w.runUntil(w.now + ms) {
 			if w.now > 4*second {
 				t.Fatal("the lane was meant to fork")
 			}
 		}
+		w.machines[1].twin = false
 		for w.network.loses = nil; w.now < w.Storm; w.runUntil(w.now + 10*ms) {
 			if w.status(1).Behind == "" {
 				t.Fatalf("it is ready at %v", w.now)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -268,6 +269,7 @@ func (m *Machine) prune() {
 			delete(m.view.proposed, height)
 		}
 	}
+	maps.DeleteFunc(m.view.commits, func(height uint64, _ protocol.Commit) bool { return height <= final.Height })
 	for len(c.finals) > c.keep && c.finals[0].Height < c.checkpoint {
 		delete(c.settled, c.finals[0].hash)
 		c.finals[0] = nil

@@ -42,11 +42,11 @@ func newJudge(w *network) *judge {
 	}
 }
 
-// rejoined excuses an operator whose old disk no answering peer could expose: it
-// is then one of the faulty, and only the safety of the whole is demanded.
+// rejoined excuses the timeouts of an operator whose old disk no answering peer could
+// expose. It is then one of the faulty, but must still not vote twice at one rank.
 func (j *judge) rejoined(operator int, stale bool) {
-	if j.swapped[operator] && !stale {
-		delete(j.signed, operator)
+	if past := j.signed[operator]; past != nil && j.swapped[operator] && !stale {
+		*past = signed{prepares: past.prepares}
 	}
 	if past := j.signed[operator]; past != nil && stale {
 		if past.committed.Above(past.forgotten) {

@@ -45,6 +45,8 @@ type Machine struct {
 	startup  *startup // nil once the exchange is over
 	nonce    uint64   // of the latest exchange
 	greeted  uint64   // the height of the highest certificate when it ended
+	// votesFrom is the first view in which no earlier process can have voted with this key.
+	votesFrom uint64
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
 	knownToHaveRun  bool // see MarkHasRun
@@ -78,6 +80,8 @@ type peerState struct {
 	renewals budget
 	// renewing is one more than the view that it was granted a renewal of.
 	renewing uint64
+	// asked is one more than the last view that it asked to have renewed.
+	asked uint64
 	// progress is the last that it sent, at progressAt.
 	progress   Progress
 	progressAt time.Duration

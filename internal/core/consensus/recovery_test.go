@@ -122,7 +122,7 @@ func TestField06MemoryIsFlatAndALaggardJumps(t *testing.T) {
 	if w.settle(2 * time.Second); away.jumps != 1 {
 		t.Errorf("%d jumps", away.jumps)
 	}
-	w.wantViewChanges(0)
+	w.wantOneRenewal()
 }
 
 func TestField07StaggeredRestart(t *testing.T) {

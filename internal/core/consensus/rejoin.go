@@ -32,6 +32,7 @@ func (m *Machine) requestRenewal() {
 		return
 	}
 	m.view.rejoinDue = m.now + m.resendInterval()
+	m.peers[m.self].asked = m.view.number + 1
 	request := &Rejoin{View: m.view.number}
 	request.Signature = m.committee.Sign(m.key, protocol.PurposeRejoin, request.Message())
 	m.host.Broadcast(request)
@@ -54,6 +55,7 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 	if request.View != m.view.number || m.pace.blame != blameNone {
 		return
 	}
+	peer.asked = m.view.number + 1
 	if peer.renewing != m.view.number+1 && m.canOrder() {
 		// Liars need only one operator to grant a renewal, and each has its own ration.
 		// So whatever the last renewal held up must be final first.
@@ -71,7 +73,7 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 }
 
 // canOrder reports whether enough lanes are heard for the watermark, and a quorum
-// of their authors has not left this view. If not, a renewal interrupts nothing and
+// of their authors may vote in this view. If not, a renewal interrupts nothing and
 // is not rationed.
 func (m *Machine) canOrder() bool {
 	heard, able := 0, 0
@@ -80,7 +82,7 @@ func (m *Machine) canOrder() bool {
 			continue
 		}
 		heard++
-		if pledge := m.peers[operator].pledge; pledge == nil || pledge.Next <= m.view.number {
+		if peer := &m.peers[operator]; peer.asked <= m.view.number && (peer.pledge == nil || peer.pledge.Next <= m.view.number) {
 			able++
 		}
 	}

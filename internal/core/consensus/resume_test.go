@@ -16,7 +16,7 @@ func TestALeaderThatDoesNotStartIsBlamedAsTheGraceEnds(t *testing.T) {
 		node.start()
 	}
 	w.run(bootGrace)
-	w.wantViewChanges(0)
+	w.wantOneRenewal()
 	if w.run(600 * ms); w.leader().operator == 0 {
 		t.Errorf("after %v the absent operator still leads", w.now)
 	}
@@ -34,7 +34,7 @@ func TestALeaderThatIsNotBackAfterABlackoutGetsNoGrace(t *testing.T) {
 		node.start()
 	}
 	w.run(3 * time.Second)
-	if w.wantViewChanges(1); w.longestPause(back) > 750*ms {
+	if w.wantViewChanges(2); w.longestPause(back) > 750*ms { // a renewal for the starts, and a new leader
 		t.Errorf("output took %v to resume", w.longestPause(back))
 	}
 }

@@ -105,7 +105,16 @@ func TestTrapAStartThatMayHaveMissedTheSeamAsksTheNewCommittee(t *testing.T) {
 			s.want()
 		} else {
 			s.answer(answer, 0, 1, 2)
-			s.want(kindPrepare)
+			s.want()
+		}
+		// Only a disk that the new committee has vouched for helps to renew the view.
+		for peer := range 3 {
+			s.step(peer, &Renew{first.View})
+		}
+		if forgot {
+			s.want()
+		} else {
+			s.want(kindTimeout)
 		}
 	}
 }

@@ -14,6 +14,12 @@ import "tidewater/protocol"
 // has an honest committer, who names a certificate of that rank or higher. Every
 // later view starts from such a certificate, and so descends from the block.
 //
+// Two more rules keep an honest operator from voting twice at one rank, even on an
+// old disk that nobody exposes, or among enough liars to certify two chains:
+//
+//  4. A process votes in no view that an earlier one can have entered.
+//  5. It signs one commit at each rank.
+//
 // Each promise is stored before its message is handed over, and the host sends
 // nothing until the store is durable.
 
@@ -33,7 +39,9 @@ func (m *Machine) trusted() bool {
 	return m.startup == nil && m.err == nil && m.view.number >= m.promises.amnesia && m.seated()
 }
 
-func (m *Machine) mayVote() bool { return m.trusted() && m.view.number >= m.promises.timedOut }
+func (m *Machine) mayVote() bool {
+	return m.trusted() && m.view.number >= max(m.promises.timedOut, m.votesFrom)
+}
 
 // root returns the block that the next prepare must descend from.
 //
@@ -65,21 +73,15 @@ func (m *Machine) extendsRoot(e *entry) bool {
 	return len(path) > 0
 }
 
-// signPrepare votes for a valid block if the rules allow. It repeats the last
-// vote if asked, because a restart loses the copy that would be resent.
+// signPrepare votes for a valid block if the rules allow.
 func (m *Machine) signPrepare(e *entry) bool {
 	name := e.name()
-	if !m.mayVote() || e.View != m.view.number {
+	if !m.mayVote() || e.View != m.view.number || !m.extendsRoot(e) {
 		return false
 	}
-	if name != m.promises.prepared {
-		if !m.extendsRoot(e) {
-			return false
-		}
-		m.store(e)
-		m.promises.prepared = name
-		m.storePromises()
-	}
+	m.store(e)
+	m.promises.prepared = name
+	m.storePromises()
 	vote := &Prepare{name, m.committee.Sign(m.key, protocol.PurposePrepare, name.Message())}
 	m.host.Broadcast(m.prepareMessage(vote))
 	m.onPrepare(m.self, vote)
@@ -102,6 +104,10 @@ func (m *Machine) signCommit(e *entry) {
 	}
 	e.committed, e.committedAt = true, m.now
 	vote := &Commit{Commit: protocol.Commit{View: rank.View, Block: e.hash, Result: *e.result}}
+	if earlier, signed := m.view.commits[e.Height]; signed && earlier != vote.Commit {
+		return
+	}
+	m.view.commits[e.Height] = vote.Commit
 	vote.Signature = m.committee.Sign(m.key, protocol.PurposeCommit, vote.Message())
 	m.host.Broadcast(vote)
 	m.onCommit(m.self, vote)

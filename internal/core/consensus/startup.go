@@ -145,15 +145,21 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 		return
 	}
 
+	// To enter a view, an earlier self needed a quorum's timeouts. An honest
+	// one of that quorum has now answered, with its timeout and with proof of a
+	// view at most one round below it.
+	entered := max(m.view.number, min(s.timedOut, m.renewal()))
+	if !m.founding() {
+		// Liars may have kept back the proof of an old disk. It still signs timeouts, so that all can restart at once.
+		m.votesFrom = entered + 1
+	}
 	stale := m.promises.stale
 	if stale {
-		// To enter a view, the forgotten self needed a quorum's timeouts. An honest
-		// one of that quorum has now answered, with its timeout and with proof of a
-		// view at most one round below it. From the last view that the forgotten self
-		// can have entered, its own timeouts reached at most one round further.
-		entered := max(m.view.number, min(s.timedOut, m.renewal()))
+		// The forgotten self's own timeouts reached at most one round further.
 		m.promises.amnesia = max(m.promises.amnesia, entered+uint64(m.genesis.N()))
 		m.promises.stale = false
+	} else {
+		m.view.rejoinDue = m.now
 	}
 	if stale || !m.promised {
 		m.storePromises()

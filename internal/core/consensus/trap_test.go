@@ -151,7 +151,6 @@ func TestPreparesFollowOneChain(t *testing.T) {
 
 	s.restart(s.node.disk)
 	s.answer(&Answer{}, 0, 1, 2)
-	s.want(kindPrepare) // the same vote again, as the judge checks
 	s.propose(rival)
 	s.want()
 }

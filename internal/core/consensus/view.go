@@ -17,6 +17,8 @@ type viewState struct {
 	proposed map[uint64]*entry
 	top      uint64
 	topAt    time.Duration
+	// commits has what this operator has committed, by height, until that height is final.
+	commits map[uint64]protocol.Commit
 	// dissenters prepared another block than the one that the leader proposed here.
 	dissenters map[int]bool
 	// missing is an ancestor that the next proposal lacks.
@@ -39,7 +41,7 @@ type viewState struct {
 // begin forgets the last view.
 func (m *Machine) begin(number uint64) {
 	next := viewState{number: number, enteredAt: m.now, quietSince: m.now, rejoinDue: m.now + entrySpread,
-		proposed: map[uint64]*entry{}, dissenters: map[int]bool{}, mayPropose: true}
+		proposed: map[uint64]*entry{}, commits: map[uint64]protocol.Commit{}, dissenters: map[int]bool{}, mayPropose: true}
 	switch {
 	case m.startup != nil:
 		next.rejoinDue = m.now + m.resendInterval() // it has yet to find out how far behind it is

@@ -74,9 +74,6 @@ func (m *Machine) prepare() {
 	if !m.mayVote() {
 		return
 	}
-	if last := m.chain.open[m.promises.prepared.Block]; last != nil && m.peers[m.self].prepare == nil {
-		m.signPrepare(last)
-	}
 	// Two blocks a tick, after a burst, is all the work that a leader can cause.
 	for m.view.voting.allows(m.now, maxUncertified*m.tick/2) {
 		root, ok := m.root()

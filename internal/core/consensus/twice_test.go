@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+)
+
+// wantOneRenewal demands that the first view has been renewed, as a start requires, and nothing more.
+func (w *network) wantOneRenewal() {
+	w.t.Helper()
+	w.wantViewChanges(1)
+	for _, node := range w.live() {
+		if view := node.machine.Status().View; view != uint64(w.genesis.N()) {
+			w.t.Fatalf("operator %d is in view %d", node.operator, view)
+		}
+	}
+}
+
+// The disk and the answers are just those of an operator that crashed before it voted.
+func TestAnOldDiskThatNoAnswerExposesSignsNoConflict(t *testing.T) {
+	// It may have entered view 5 on the timeouts of peers that are still in view 0.
+	for _, view := range []uint64{0, 5} {
+		s := newScript(t)
+		old := s.node.disk.clone()
+		vote := func(view, mark uint64) {
+			if view > 0 {
+				s.open(view, origin)
+			}
+			s.propose(child(origin, view, mark))
+		}
+		vote(view, 1)
+		s.want(kindPrepare)
+
+		s.restart(old)
+		s.answer(&Answer{TimedOut: view}, 1, 2, 3) // only the leader had its vote
+		vote(view, 2)
+		s.want()
+		vote(view+1, 2)
+		s.want(kindPrepare)
+	}
+}
+
+// It takes far more than f liars, but then this operator's commits must not look as guilty as theirs.
+func TestConflictingQuorumsOfPreparesGetOneCommitForEachRank(t *testing.T) {
+	s, rival := newScript(t), child(origin, 0, 2)
+	s.judge.liars[s.node.operator] = true // so that it lets the fork pass
+	for _, b := range []*Block{child(origin, 0, 1), child(rival, 0, 2)} {
+		s.propose(b)
+		s.step(1, s.certify(b))
+	}
+	s.run(100 * ms) // until it asks for the missing block
+	s.step(1, &Blocks{[]*Block{rival}})
+	committed := map[Rank]Commit{}
+	for _, m := range s.sent {
+		if c, ok := m.(*Commit); ok {
+			if earlier, again := committed[c.rank()]; again && earlier.Block != c.Block {
+				t.Errorf("it committed two blocks at %v", c.rank())
+			}
+			committed[c.rank()] = *c
+		}
+	}
+	if len(committed) != 2 {
+		t.Errorf("it committed at %d ranks, want 2", len(committed))
+	}
+}
+
+func TestRestartsOfAnOperatorThatTheQuorumNeedsAreNotRationed(t *testing.T) {
+	w := running(t, 1, 5)
+	w.nodes[4].crash()
+	for range 6 {
+		w.nodes[3].crash()
+		w.nodes[3].start()
+		w.settle(time.Second)
+	}
+	if w.leader().operator != 0 {
+		t.Error("a healthy leader was replaced")
+	}
+}

@@ -1,0 +1,17 @@
+# An honest operator could sign twice at one rank
+
+| | |
+|---|---|
+| Found by | Model testers and a model reviewer, by reading and in scripted tests. One run saw a leader propose twice after a blackout. |
+| How it showed | An operator that was rolled back with its notes prepared two blocks at one rank and forked its lane, if no answering peer exposed it. Among enough liars to fork the network, it committed both chains, and the evidence blamed it too. |
+| Cause | A start went on in its old view and on its old chain unless somebody proved the disk stale, and liars can withhold that proof. Nothing remembered a commit once its block had been undone. |
+| Fix | Every start restarts the lane, and votes only after the last view that it can have entered. It still signs timeouts, so all can restart at once. A renewal is not rationed if those who ask for it leave no quorum. Each view remembers its commits. |
+| Test | `ROLLBACKS` in the model, `TestAnOldDiskThatNoAnswerExposesSignsNoConflict`, `TestAnOldDiskThatNoAnswerExposesDoesNotForkItsLane`, `TestConflictingQuorumsOfPreparesGetOneCommitForEachRank` |
+| Cost | Each restart costs a renewal, which pauses output for a few round trips. Restarting over ten operators in ten minutes raises `TidewaterLeadersChurn`. A third start within a minute may wait 20 s for its vote. |
+| Tried and failed | Waiting n views, as a stale disk does, often took a second renewal, since a new leader's view did not count. A leader that kept restarting then used up its ration. |
+
+## What is left
+
+**A quorum that is rolled back whole can give a position twice.** Take one run in which all lose power for an hour, and another in which they run for that hour and are then restored. Every disk, clock and message is the same afterwards. The first must resume unaided, so the second does too.
+
+**A snapshot that includes memory has no start.** Nor has a paused process that wakes after a stand-in has used its key. Either may sign a conflict before a final block shows it the other's reports.
