@@ -127,7 +127,17 @@ func (c *Certificate) verify(g *Genesis) error {
 	if next, err := g.At(committee.Term() + 1); err == nil {
 		if seam := next.Seam().Result; c.Result.Height > seam.Height || c.Result.Size > seam.Size {
 			return fmt.Errorf("the committee of epoch %d ended at height %d and size %d", committee.Epoch, seam.Height, seam.Size)
+		} else if !c.Result.mayLeadTo(&seam) {
+			return fmt.Errorf("its result cannot lead to the one with which epoch %d ended", committee.Epoch)
 		}
 	}
 	return committee.VerifyQuorum(PurposeCommit, c.Message(), c.Votes)
+}
+
+// mayLeadTo reports whether r, which has no greater height or size than end, can be in one history with it.
+func (r *Result) mayLeadTo(end *Result) bool {
+	if r.Height == end.Height {
+		return *r == *end
+	}
+	return r.Time <= end.Time && r.Batches <= end.Batches && (r.Size < end.Size || r.Root == end.Root)
 }

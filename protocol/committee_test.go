@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 // lineage plays every committee of a network.
@@ -53,7 +55,7 @@ func (l *lineage) certify(term int, commit Commit) *Certificate {
 func (l *lineage) handover(next Committee) *Handover {
 	term := next.Epoch - l.Epoch
 	h := &Handover{Committee: next, Block: Hash{0x5e, byte(term)}}
-	h.Certificate = l.certify(int(term-1), Commit{View: 3, Block: SeamHash(h.Block, &next), Result: Result{Height: 100 * term, Size: 1000 * term}})
+	h.Certificate = l.certify(int(term-1), Commit{View: 3, Block: SeamHash(h.Block, &next), Result: Result{Height: 100 * term, Size: 1000 * term, Time: Stamp(term)}})
 	return h
 }
 
@@ -218,6 +220,10 @@ type epochVectors struct {
 	// Forged is signed by the first keys. It and PastTheSeam fail once Handovers are known.
 	Forged      *Handover `json:"forged"`
 	PastTheSeam Receipt   `json:"past_the_seam"`
+	// Each of Contradictions is within the seam's height and size, and cannot have come before it.
+	Contradictions []Receipt `json:"contradictions"`
+	// Nevers are of an ID that expired before the first seam, as judged with all of Handovers.
+	Nevers []judgedNever `json:"nevers"`
 }
 
 func makeEpochVectors() epochVectors {
@@ -236,8 +242,45 @@ func makeEpochVectors() epochVectors {
 		entry := Entry{ID: ID{byte(term)}}
 		return Receipt{Entry: entry, Path: []Hash{}, Certificate: l.certify(term, Commit{Result: Result{Height: height, Size: 1, Root: entry.Leaf()}})}
 	}
-	v.Receipts, v.PastTheSeam = []Receipt{receipt(0, 100), receipt(1, 150), receipt(2, 250)}, receipt(0, 101)
+	v.Receipts, v.PastTheSeam = []Receipt{receipt(0, 99), receipt(1, 150), receipt(2, 250)}, receipt(0, 101)
+	for _, result := range []Result{{Height: 100, Size: 1}, {Height: 99, Size: 1000}, {Height: 99, Size: 1, Time: 2}, {Height: 99, Size: 1, Batches: 1}} {
+		tree := NewSpan(Edge{}, slices.Repeat([]Hash{new(Entry).Leaf()}, int(result.Size)))
+		result.Root = tree.Root()
+		v.Contradictions = append(v.Contradictions, Receipt{Path: tree.Path(0), Certificate: l.certify(0, Commit{Result: result})})
+	}
+	v.Nevers = []judgedNever{
+		{"retired keys", false, *l.deny(0, ID{}, 0, 1)},
+		{"one retired key of f+1", false, *l.deny(1, ID{}, 2, 3)},
+		{"f+1 keys that are still in use, beside a retired one", true, *l.deny(1, ID{}, 1, 2, 3)},
+		{"the latest committee", true, *l.deny(2, ID{}, 2, 3)},
+	}
 	return v
+}
+
+func TestRetiredKeysCannotContradictAHandover(t *testing.T) {
+	v := makeEpochVectors()
+	if err := v.Genesis.Learn(v.Handovers...); err != nil {
+		t.Fatal(err)
+	}
+	for _, receipt := range v.Contradictions {
+		mustFail(t, receipt.Verify(v.Genesis), "cannot lead to")
+	}
+	for _, judged := range v.Nevers {
+		if err := judged.Proof.Verify(v.Genesis); (err == nil) != judged.Valid {
+			t.Errorf("%s: %v", judged.Name, err)
+		}
+	}
+}
+
+// A saved receipt has no path to the seam's root, so this one looks the same.
+func TestRetiredKeysCannotForgeAnEarlierBlock(t *testing.T) {
+	l := newLineage()
+	l.succeed(l.rotation(1))
+	var seen error
+	if l.certify(0, Commit{Result: Result{Height: 1, Size: 1, Root: Hash{1}}}).Verify(l.Genesis) == nil {
+		seen = errors.New("a root that the seam does not extend is believed")
+	}
+	knownbug.Always(t, seen)
 }
 
 func FuzzHandover(f *testing.F) {

@@ -64,19 +64,20 @@ func TestTheNeverVectorsVerifyAsLabelled(t *testing.T) {
 	}
 }
 
+func (l *lineage) deny(term int, id ID, seats ...int) *NeverProof {
+	committee, proof := must(l.At(term)), &NeverProof{ID: id}
+	for _, seat := range seats {
+		proof.Statements = append(proof.Statements, &committee.SignNevers(seat, l.keys[committee.Operators[seat].Key], [][]ID{{id}})[0])
+	}
+	return proof
+}
+
 func TestTrapRetiredKeysCannotDenyALaterCall(t *testing.T) {
 	l := newLineage()
 	reader := l.Keeping(nil)
-	deny := func(term int) *NeverProof {
-		committee, proof := must(l.At(term)), &NeverProof{ID: ID{5: 1}} // it expires after the seam, whose time is zero
-		for seat := range committee.F() + 1 {
-			n := committee.SignNevers(seat, l.keys[committee.Operators[seat].Key], [][]ID{{proof.ID}})[0]
-			proof.Statements = append(proof.Statements, &n)
-		}
-		return proof
-	}
+	id := ID{5: 1} // it expires after the seam
 	l.succeed(l.rotation(1))
-	old, current := deny(0), deny(1)
+	old, current := l.deny(0, id, 0, 1), l.deny(1, id, 0, 1)
 	if err := errors.Join(old.Verify(reader), current.Verify(l.Genesis)); err != nil {
 		t.Fatal(err)
 	}

@@ -42,8 +42,7 @@ contract TidewaterVerifier {
     struct Committee {
         mapping(uint256 operator => bytes32) keys;
         // Where it handed over, if it has.
-        uint64 lastHeight;
-        uint64 lastSize;
+        Commit last;
     }
 
     uint8 private constant PREPARE = 2;
@@ -103,14 +102,14 @@ contract TidewaterVerifier {
         Commit memory commit = verifyCertificate(handover[offset + 32:]);
         require(commit.epoch == epoch && commit.blockHash == seam, "the certificate does not name this committee");
 
-        (committees[epoch].lastHeight, committees[epoch].lastSize) = (commit.height, commit.size);
+        committees[epoch].last = commit;
         epoch++;
         for (uint256 i = 0; i < operators; i++) committees[epoch].keys[i] = keys[i];
         emit HandedOver(epoch, commit.height, commit.size);
     }
 
-    /// Checks that a quorum made a block final. A quorum of retired keys can still forge a certificate up to
-    /// its last height and size. To rule that out, also require that the result's epoch equals `epoch()`.
+    /// Checks that a quorum made a block final. A quorum of retired keys can still forge a certificate below
+    /// its last size. To rule that out, also require that the result's epoch equals `epoch()`.
     function verifyCertificate(bytes calldata certificate) public view returns (Commit memory commit) {
         commit = Commit({
             epoch: epochOf(certificate),
@@ -124,11 +123,7 @@ contract TidewaterVerifier {
             floor: certificate.number(104, 8),
             checkpoint: certificate.word(112)
         });
-        Committee storage committee = committees[commit.epoch];
-        require(
-            commit.epoch == epoch || (commit.height <= committee.lastHeight && commit.size <= committee.lastSize),
-            "the committee had already handed over"
-        );
+        require(commit.epoch == epoch || mayLeadTo(commit, committees[commit.epoch].last), "the committee had already handed over");
         (bytes calldata message, bytes calldata votes) = splitVotes(certificate, COMMIT_SIZE);
         require(votes.length / VOTE_SIZE > 2 * operators / 3, "the votes are fewer than a quorum");
         uint256 seen = 0;
@@ -181,8 +176,6 @@ contract TidewaterVerifier {
 
     /// Like verifyDoublePrepare, for two different commits of one view and height. Commits of different views
     /// are never a fault, since a new view may replace a block that was not yet final.
-    /// This is weaker proof. Enough liars to fork the network (9 of 21) can certify two blocks in one view, and
-    /// an honest operator then commits both. So it shows that this operator lied, or else that so many others did.
     /// @param first A certificate, which needs no quorum. Only the operator's vote is checked.
     function verifyDoubleCommit(uint8 operator, bytes calldata first, bytes calldata second)
         external
@@ -202,6 +195,17 @@ contract TidewaterVerifier {
     function keyOf(uint64 inEpoch, uint8 operator) public view returns (bytes32) {
         require(inEpoch >= firstEpoch && inEpoch <= epoch && operator < operators, "there is no such operator");
         return committees[inEpoch].keys[operator];
+    }
+
+    /// Whether a result can be in one history with the last of its epoch.
+    function mayLeadTo(Commit memory commit, Commit storage end) private view returns (bool) {
+        bool sameFeed = commit.size == end.size && commit.root == end.root;
+        if (commit.height == end.height) {
+            return sameFeed && commit.batches == end.batches && commit.time == end.time && commit.floor == end.floor
+                && commit.checkpoint == end.checkpoint;
+        }
+        return commit.height < end.height && commit.time <= end.time && commit.batches <= end.batches
+            && (commit.size < end.size || sameFeed);
     }
 
     function checkConflict(uint8 purpose, uint256 size, uint8 operator, bytes calldata first, bytes calldata second)

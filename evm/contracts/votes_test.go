@@ -60,7 +60,11 @@ func TestARetiredCommitteeCanNeitherExtendTheFeedNorHandOver(t *testing.T) {
 	fresh := committeetest.Rotate(t, g, retired, protocol.Result{Height: 5, Size: 7})
 	v.expect(t, HandOver(g.Handovers()[0]), accepted)
 	const ended = "the committee had already handed over"
-	for result, want := range map[protocol.Result]string{{Height: 5, Size: 7}: accepted, {Height: 6, Size: 7}: ended, {Height: 5, Size: 8}: ended} {
+	for result, want := range map[protocol.Result]string{
+		{Height: 5, Size: 7}: accepted, {Height: 4, Size: 7}: accepted, {Height: 6, Size: 7}: ended, {Height: 5, Size: 8}: ended,
+		{Height: 5, Size: 6}: ended, {Height: 5, Size: 7, Floor: 1}: ended, {Height: 4, Size: 7, Root: protocol.Hash{1}}: ended,
+		{Height: 4, Size: 6, Time: 1}: ended, {Height: 4, Size: 6, Batches: 1}: ended,
+	} {
 		v.expect(t, VerifyCertificate(committeetest.Certify(g, retired, protocol.Commit{Result: result})), want)
 	}
 	handOver := func(by *protocol.Genesis, keys []*protocol.PrivateKey, next protocol.Committee) Invocation {

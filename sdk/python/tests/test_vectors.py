@@ -146,6 +146,14 @@ class VectorTest(TestCase):
         self.assertEqual(verdict(genesis.learn, Value(epochs["forged"], "it")), "bad_proof")
         self.assertEqual(verdict(verify_receipt, genesis, json.dumps(epochs["past_the_seam"])), "bad_proof")
 
+    def test_retired_keys_cannot_contradict_a_handover(self) -> None:
+        epochs = VECTORS["epochs"]
+        genesis = Genesis(json.dumps(epochs["genesis"] | {"handovers": epochs["handovers"]}))
+        with self.subTest("receipts"):
+            self.assertEqual({verdict(verify_receipt, genesis, json.dumps(receipt)) for receipt in epochs["contradictions"]}, {"bad_proof"})
+        for vector in epochs["nevers"]:
+            self.assertEqual(verdict(verify_never, genesis, json.dumps(vector["proof"])) == "valid", vector["valid"], vector["name"])
+
     def test_frames(self) -> None:
         sent = {frame["kind"]: frame for frame in VECTORS["client_frames"]}
         self.assertEqual(frames.watch_frame([unhex(id) for id in sent["Watch"]["fields"]["IDs"]]).hex(), sent["Watch"]["bytes"])
@@ -242,7 +250,7 @@ class VectorTest(TestCase):
         for after_expiry in (0, 1):
             genesis = Genesis(json.dumps(VECTORS["genesis"]))
             seam = decode(SERVER["Page"]).certificate._replace(time=expiry_of(proof.id) * 10_000 + after_expiry)
-            genesis.committees.append(Committee([], [], seam))
+            genesis.committees.append(Committee(genesis.committees[0].keys, [], seam))
             self.assertEqual(shortfall(genesis, proof) is None, after_expiry > 0)
 
     def test_settled_times(self) -> None:

@@ -103,6 +103,12 @@ export function signedBy(committee: Committee, operator: number, signature: stri
   return verdict;
 }
 
+/** Reports whether a result, which has no greater height or size than `end`, can be in one history with it. */
+function mayLeadTo(result: Certificate["result"], end: Certificate["result"]): boolean {
+  if (result.height === end.height) return (["size", "root", "batches", "time", "floor", "checkpoint"] as const).every((field) => result[field] === end[field]);
+  return BigInt(result.time) <= BigInt(end.time) && result.batches <= end.batches && (result.size < end.size || result.root === end.root);
+}
+
 /** @internal */
 export async function verifyCertificate(genesis: Genesis, certificate: Certificate): Promise<void> {
   const { votes, result } = certificate, term = termOf(certificate);
@@ -113,6 +119,7 @@ export async function verifyCertificate(genesis: Genesis, certificate: Certifica
   if (end && (result.height > end.height || result.size > end.size)) {
     throw new TidewaterError("bad_proof", `the committee of epoch ${committee.epoch} ended at height ${end.height} and size ${end.size}`);
   }
+  if (end && !mayLeadTo(result, end)) throw new TidewaterError("bad_proof", `the result cannot lead to the one with which epoch ${committee.epoch} ended`);
   if (votes.length < genesis.quorum) throw new TidewaterError("bad_proof", `${votes.length} votes, where a quorum is ${genesis.quorum}`);
   if (new Set(votes.map(({ operator }) => operator)).size < votes.length) throw new TidewaterError("bad_proof", "an operator votes twice");
   const message = statement(genesis, certificate), subject = toHex(message);

@@ -3,11 +3,11 @@ import { existsSync } from "node:fs";
 import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
+import { Client, Genesis, Key, verifyNever, verifyReceipt } from "../dist/index.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 import { vectors } from "./support/vectors.js";
 
-const { genesis: file, handovers, receipts, forged, past_the_seam } = vectors.epochs;
+const { genesis: file, handovers, receipts, forged, past_the_seam, contradictions, nevers } = vectors.epochs;
 
 test("receipts of every epoch verify once the handovers are known", async () => {
   const genesis = Genesis.parse(file);
@@ -26,6 +26,12 @@ test("retired keys cannot mislead a reader that has pinned", async () => {
   const pinned = Genesis.parse({ ...file, handovers });
   await assert.rejects(pinned.learn(forged), /another committee/);
   await assert.rejects(verifyReceipt(pinned, past_the_seam), /ended at/);
+  for (const receipt of contradictions) await assert.rejects(verifyReceipt(pinned, receipt), /cannot lead to/);
+});
+
+test("retired keys do not count towards a proof of never", async () => {
+  const pinned = Genesis.parse({ ...file, handovers });
+  for (const { valid, proof } of nevers) await (valid ? verifyNever(pinned, proof) : assert.rejects(verifyNever(pinned, proof), /retired/));
 });
 
 test("a changed handover is refused, in a file too", async () => {

@@ -30,7 +30,7 @@ test("a statement with any byte changed, or cut anywhere, is refused with a code
 
 test("trap: retired keys cannot deny a later call", () => {
   const expiry = (BigInt(`0x${proof.id.slice(0, 12)}`) - 2n ** 47n) * 10_000n;
-  const endedAt = (time) => ({ epoch: 1, faulty: 1, committees: [{}, { seam: { result: { time: String(time) } } }] });
+  const endedAt = (time) => ({ epoch: 1, faulty: 1, latest: genesis.latest, committees: [genesis.latest, { seam: { result: { time: String(time) } } }] });
   assert.equal(shortfall(endedAt(expiry + 1n), proof), undefined);
   assert.match(shortfall(endedAt(expiry), proof), /ended before/);
 });

@@ -36,6 +36,12 @@ class Certificate(NamedTuple):
         """The settled time after the block, in Unix milliseconds. It is 0 if the block takes a checkpoint."""
         return 0 if any(self.checkpoint[8:]) else int.from_bytes(self.checkpoint[:8]) // STAMPS_PER_MS
 
+    def may_lead_to(self, end: "Certificate") -> bool:
+        """Says whether this one, which has no greater height or size than `end`, can be in one history with it."""
+        if self.height == end.height:
+            return self[2:-1] == end[2:-1]
+        return self.time <= end.time and self.batches <= end.batches and (self.size < end.size or self.root == end.root)
+
 
 def read_certificate(reader: Reader) -> Certificate:
     commit = _COMMIT.unpack(reader.take(_COMMIT.size))

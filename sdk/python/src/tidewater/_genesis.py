@@ -81,6 +81,8 @@ class Genesis:
         epoch, votes, commit = self.epoch + certificate.term, certificate.votes, certificate.commit
         if (end := self.end_of(epoch)) and (certificate.height > end.height or certificate.size > end.size):
             raise bad_proof(f"the committee of epoch {epoch} ended at height {end.height} and size {end.size}")
+        if end and not certificate.may_lead_to(end):
+            raise bad_proof(f"the result cannot lead to the one with which epoch {epoch} ended")
         if not self.quorum <= len(votes) == len(dict(votes)):
             raise bad_proof(f"a certificate needs one vote each from at least {self.quorum} operators")
         for operator, signature in votes:
