@@ -259,7 +259,7 @@ func (c crowd) blocks(network protocol.Hash, length protocol.Stamp) (blocks []In
 	listing.Wait()
 	parent := consensus.GenesisBlock(c.lanes)
 	for now := start - 200*ms; now < start+length; now += crowdTick {
-		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Edition: bundleEdition}, Segments: make([][]*lane.Segment, c.lanes)}
+		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Edition: marksEdition}, Segments: make([][]*lane.Segment, c.lanes)}
 		for number, entries := range lanes {
 			segment := &lane.Segment{Header: lane.Header{ByID: true}}
 			if !dead(number) {

@@ -311,7 +311,7 @@ func TestRestoreRefusesABrokenWindow(t *testing.T) {
 func FuzzCheckpoint(f *testing.F) {
 	config := testConfig(f, 5, 3*second)
 	s := newScript(config, 1)
-	s.stubsFrom, s.bundlesFrom = 10, 60
+	s.stubsFrom, s.bundlesFrom, s.marksFrom = 10, 60, 90
 	s.riot(start, 120)
 	n := newNode(f, config, s)
 	for _, step := range s.steps {
