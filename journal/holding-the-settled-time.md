@@ -37,7 +37,7 @@ A laggard marks a block only once it has read that block's segments. If it is eq
 
 **The hold ends 9 s behind the watermark.** An entry's digits cannot say that the settled time trails by 10 s. The reviewer's design left the rest of such a block to later ones. That deadlocks: the marks that would free the time are stamped after the entries that wait for it. So after a longer stall, the oldest takers are released as in edition 6. One liar cannot stall for that long. A cure needs a new form of entry in every reader. `TestNoTakerIsReleasedBeforeACancelThatCameBeforeItWasFinal` shows it at 15 s.
 
-**More than f laggards still let a leader hide a lane,** for as long as they have not heard it. Such a lane looks like a dead one that only liars acknowledge. If they are slow to hear just those lanes, and refuse a cancel too, it can be beaten. At most 2f honest operators then have it.
+**More than f laggards still let a leader hide a lane,** for as long as they have not heard it. Such a lane looks like a dead one that only liars acknowledge. If they miss just those lanes and refuse a cancel too, it depends on their relays, which were in time in the simulator. Nothing is promised then, since at most 2f honest operators had it.
 
 ## Cost
 
@@ -50,6 +50,10 @@ Receipts do not wait. Takers wait for one more agreement. `go test ./lab/sim -ru
 
 The reviewer had guessed 150 to 250 ms. A venue can win back most of its 200 ms, which the guarantee no longer needs. With f dead and one more joining, takers wait for the join.
 
+The search for the cleared time took 0.1% of the ordering stage in `BenchmarkCrowd/bundles`.
+
 ## Tests
 
 The reference order and the ledger's model state the rule. The simulator's judge checks the guarantee in every run whose reports it can read whole. Without the rule, 7 of 12 seeds failed it. `hidden_test.go` has a leader that stalls and the laggards, and `lab/races` has twins under both editions.
+
+One run of `workloads/delay.json` on 21 real processes, at 800 tx/s on a busy machine, passed. Twins took the lower position 16 times, and beat no cancel.
