@@ -24,6 +24,8 @@ type verdict struct {
 	final protocol.Stamp
 	// reason is why the follower is behind, once that claim is too old.
 	reason string
+	// refuted says that the certificates are too old for that claim to be true.
+	refuted bool
 	// size is a size that the feed has reached. current says that ready nodes
 	// report it as the present size.
 	size    uint64
@@ -75,7 +77,7 @@ func (v *verdict) state(now time.Duration) desk.State {
 	}
 	age := now - v.met.asOf
 	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed}
-	if age > maxAge {
+	if age > maxAge || v.refuted {
 		state.Behind = cmp.Or(v.reason, "its last word from the operators is too old")
 	}
 	return state
@@ -84,10 +86,11 @@ func (v *verdict) state(now time.Duration) desk.State {
 // judge keeps the verdict up to date.
 type judge struct {
 	*follower
-	pace   pace
-	heard  []time.Time // when the last Head that was noted came, by upstream
-	inStep bool
-	logged time.Time
+	pace      pace
+	certified certified
+	heard     []time.Time // when the last Head that was noted came, by upstream
+	inStep    bool
+	logged    time.Time
 }
 
 func newJudge(f *follower) *judge {
@@ -130,11 +133,21 @@ func (j *judge) judge() error {
 	case v.met == nil:
 		v.reason = tooFew
 	}
+	if v.refuted = j.refutes(now); v.refuted {
+		v.reason = cmp.Or(v.reason, "its upstream nodes give no recent certificate")
+	}
 	state := v.state(j.now())
 	j.client.SetClock(state.Clock)
 	j.verdict.Store(&v)
 	j.report(state.Behind, cause)
 	return nil
+}
+
+// refutes reports whether named upstreams have let the certificates fall behind. Only a network that takes bundles
+// sends those of empty blocks, and only to a reader that is at the feed's end.
+func (j *judge) refutes(now time.Duration) bool {
+	return len(j.config.Upstreams) > 0 && j.takesBundles() && j.archive.Size() >= j.config.From &&
+		j.certified.age(j.archive.Head().Result.Time, now) > maxAge
 }
 
 func (j *judge) report(reason string, cause error) {

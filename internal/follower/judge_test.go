@@ -65,3 +65,17 @@ func TestItLearnsOfAHandoverOnAnIdleFeed(t *testing.T) {
 	network.Rotate()
 	doortest.Eventually(t, "it has the handover", func() bool { return f.call(t, http.MethodGet, "/v1/committees/1", "") == 0 })
 }
+
+func TestAnUpstreamThatWithholdsTheFeedMakesItDenyNothing(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.Settle()
+	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{network.URL()}})
+	doortest.Eventually(t, "the follower has a position, and is ready", func() bool {
+		seal(network, 1)
+		return f.call(t, http.MethodGet, "/v1/positions/0", "") == 0 && f.call(t, http.MethodGet, "/health/ready", "") == 0
+	})
+	doortest.Eventually(t, "it stops believing the Heads", func() bool {
+		network.SetState(desk.State{Final: protocol.StampOf(time.Now())})
+		return f.call(t, http.MethodGet, "/v1/positions/1000000", "") == protocol.CodeBehind
+	})
+}
