@@ -99,6 +99,9 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 	if f.open > 0 {
 		s.takeOff(f, now)
 	}
+	if f.awaiting && f.lastExpiry < min(f.born, s.view.time) {
+		s.seekProof(f, now) // a follower's next inquiries wait for these
+	}
 	return f.open < len(f.items), nil
 }
 

@@ -23,11 +23,11 @@ func (l *link) watch(f *Flight) {
 	}
 }
 
-// watchSoon is like watch, but gathers IDs for up to a heartbeat. Use it for
+// watchSoon is like watch, but gathers a few IDs with others for up to a heartbeat. Use it for
 // expired flights: a failed chain has hundreds a second, and separate frames
 // and statements would cost more than the bundles did.
 func (l *link) watchSoon(f *Flight, now time.Time) {
-	if now.Sub(l.watched) >= protocol.Heartbeat {
+	if now.Sub(l.watched) >= protocol.Heartbeat || f.open >= leastWatch {
 		l.watch(f)
 	} else if l.queueWatch(f) {
 		l.sender.gathering.add(l.number)
