@@ -84,7 +84,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 func (s *Sender) blocked(c *Chain, life, waited time.Duration) bool {
 	passed := s.view.time - s.view.reach - s.stopwatch(c.first.created)
 	refused := c.hole != nil && s.queue.busy() || s.open >= advice.WindowFloor && s.widely(c.first, c.first.items[0].shedders)
-	return c.broken || refused || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Params.Deadline) || waited > life+protocol.MaxLag.Duration()
+	return c.broken || refused || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Latest().Params.Deadline) || waited > life+protocol.MaxLag.Duration()
 }
 
 // AdmitUrgent is Admit for calls that are to go Alone. They pass the advice and a chain that is behind.

@@ -86,6 +86,7 @@ func (s *Sender) noteBusy(it *item, now time.Time) {
 
 // withinWindow reports whether a new flight may be sent.
 func (s *Sender) withinWindow(calls int, now time.Time) bool {
+	s.window.SetTick(s.genesis.Latest().Params.Tick.Duration())
 	s.setAside(now)
 	open, waited := s.open-s.aside, time.Duration(0)
 	if cutOff := s.source == nil || now.Before(s.heldUntil); cutOff && open < outageCalls {

@@ -43,9 +43,14 @@ type Window struct {
 
 // NewWindow returns a window for a network with the given tick.
 func NewWindow(now, tick time.Duration) Window {
-	lag := lagLimit + 2*tick
-	return Window{lag: lag, usual: 2 * lag, least: math.MaxInt64, sampled: now, receipted: now, answered: now, roomy: now, offer: offer{at: now}}
+	w := Window{least: math.MaxInt64, sampled: now, receipted: now, answered: now, roomy: now, offer: offer{at: now}}
+	w.SetTick(tick)
+	w.usual = 2 * w.lag
+	return w
 }
+
+// SetTick gives the network's tick, which a handover can change.
+func (w *Window) SetTick(tick time.Duration) { w.lag = lagLimit + 2*tick }
 
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }

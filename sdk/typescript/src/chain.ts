@@ -144,7 +144,7 @@ export class Chain {
   #blocked(first: Parcel, waitedMs: number, lagMs: number): boolean {
     const { lifetimeMs, nodes } = this;
     const refused = (this.#missing.size > 0 && nodes.pace.busy) || (this.sender.open >= WINDOW_FLOOR && first === this.#spurned);
-    return this.#broken || refused || waitedMs - lagMs > Math.max(lifetimeMs / 3, 3 * nodes.genesis.deadlineMs) || waitedMs > lifetimeMs + MAX_LAG_MS;
+    return this.#broken || refused || waitedMs - lagMs > Math.max(lifetimeMs / 3, 3 * nodes.genesis.latest.deadlineMs) || waitedMs > lifetimeMs + MAX_LAG_MS;
   }
 
   #link(parcel: Parcel): void {

@@ -8,6 +8,8 @@ import * as json from "./json.js";
 export interface Committee {
   readonly epoch: number;
   readonly operators: readonly Operator[];
+  readonly tickMs: number;
+  readonly deadlineMs: number;
   /** The certificate with which it took over. The genesis has none. */
   readonly seam?: Certificate;
 }
@@ -36,5 +38,6 @@ export async function openHandover(genesis: Genesis, handover: unknown): Promise
   }
   await verifyCertificate(genesis, seam);
   const last = genesis.committees[term]?.operators;
-  return { epoch, seam, operators: members.map(({ name, key, url }, seat) => ({ name, key, clientUrl: url || (last?.[seat]?.clientUrl ?? "") })) };
+  const tickMs = json.whole(params.tick_ms, "tick_ms"), deadlineMs = json.whole(params.deadline_ms, "deadline_ms");
+  return { epoch, seam, tickMs, deadlineMs, operators: members.map(({ name, key, url }, seat) => ({ name, key, clientUrl: url || (last?.[seat]?.clientUrl ?? "") })) };
 }

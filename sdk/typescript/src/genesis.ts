@@ -68,7 +68,7 @@ export class Genesis {
       ...[params.tick, params.hold, params.deadline, params.maxExpiry, params.maxPayload].map((value) => unsigned(value, 4)),
     );
     this.network = toHex(this.networkBytes);
-    this.committees.push({ epoch: this.epoch, operators: this.operators });
+    this.committees.push({ epoch: this.epoch, operators: this.operators, tickMs: this.tickMs, deadlineMs: this.deadlineMs });
     this.#file = structuredClone(file);
     this.#handovers = json.array(this.#file.handovers ?? [], "handovers", MAX_HANDOVERS);
   }

@@ -141,6 +141,7 @@ export class Restraint {
 
   #withinWindow({ cutOff, aside, waitedMs }: Outlook, open: number, calls: number): boolean {
     const now = performance.now();
+    this.#window.setTick(this.nodes.genesis.latest.tickMs);
     open -= aside;
     if (cutOff && open < OUTAGE_CALLS) [open, waitedMs] = [0, 0];
     if (!this.#window.admit(now, calls, open, waitedMs) && now - this.#admittedAt <= SCOUT_MS) return false;

@@ -37,7 +37,7 @@ class Offer {
  * Times are milliseconds on one monotonic clock.
  */
 export class CallWindow {
-  readonly #lagMs: number;
+  #lagMs = 0;
   /** The shortest recent wait. */
   #usualMs: number;
   /** The shortest wait since `#sampledAt`. */
@@ -59,10 +59,15 @@ export class CallWindow {
   #queuedAt = 0;
 
   constructor(now: number, tickMs: number) {
-    this.#lagMs = LAG_LIMIT_MS + 2 * tickMs;
+    this.setTick(tickMs);
     this.#offer = new Offer(now);
     this.#usualMs = 2 * this.#lagMs;
     this.#sampledAt = this.#answeredAt = this.#roomyAt = now;
+  }
+
+  /** Takes the network's tick, which a handover can change. */
+  setTick(tickMs: number): void {
+    this.#lagMs = LAG_LIMIT_MS + 2 * tickMs;
   }
 
   /** The wait beyond which a call is late. */
