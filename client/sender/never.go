@@ -39,6 +39,16 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 	return f, nil
 }
 
+// dropFarIDs ends the wait for IDs that no operator would admit, even a little later.
+func (s *Sender) dropFarIDs(f *Flight, now time.Time) {
+	furthest := s.furthest(s.Clock(now.Add(defaultPatience)))
+	for i := 0; i < len(f.items) && f.awaiting && f.lastExpiry > furthest && s.clock.compared; i++ {
+		if it := &f.items[i]; it.id.UnitExpiry() > furthest {
+			s.fail(it, &UnknownError{Cause: protocol.CodeExpiryTooFar.Err()})
+		}
+	}
+}
+
 // seekProof asks nodes for statements once f has expired. While the network is
 // stalled nobody can sign one, so it asks only f+1 nodes, one of which is
 // honest. At the first sign that the network has moved on it asks 2f+1, of
@@ -176,6 +186,9 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 			continue
 		}
 		never := &NeverError{Proof: proof}
+		if refused, ok := errors.AsType[*RefusedError](it.refusal()); ok {
+			never.Refusal = refused.Code
+		}
 		if f.bundle != nil {
 			never.Refusal = f.bundle.refusal
 		}

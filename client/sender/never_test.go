@@ -138,7 +138,7 @@ func TestBeforeTheSeamTheCallerIsSoonToldWhy(t *testing.T) {
 }
 
 func TestAnAwaitedIDGetsItsProofWhileItsSenderGetsTheRefusal(t *testing.T) {
-	s := newStage(t, 5, Config{})
+	s := newStage(t, 5, Config{EndOnRefusal: true})
 	call := s.calls(1, 1)[0]
 	f, err := s.PrepareAwait(call.IDs, nil)
 	if err == nil {
@@ -166,14 +166,14 @@ func TestEachAwaitedIDEndsByItsOwnExpiry(t *testing.T) {
 		if err == nil {
 			_, err = v.Start(f, v.now)
 		}
-		if v.run(defaultPatience+2*time.Second, 0); err != nil || len(v.outcomes) != 1 || v.outcomes[0].Index != 1 || !errors.Is(v.outcomes[0].Err, want) {
+		if v.run(defaultPatience+2*time.Second, 0); err != nil || len(v.outcomes) != 2 || v.outcomes[0].Index != 2 || v.outcomes[1].Index != 1 || !errors.Is(v.outcomes[1].Err, want) {
 			t.Fatalf("they ended as %+v (%v)", v.outcomes, err)
 		}
 		v.asked = 0
 		if v.run(5*time.Second, 0); v.asked > 0 {
 			t.Errorf("%d IDs were asked for again before their expiry", v.asked)
 		}
-		if v.run(stageLifetime, 0); len(v.outcomes) != 2 || !errors.Is(v.outcomes[1].Err, want) {
+		if v.run(stageLifetime, 0); len(v.outcomes) != 3 || !errors.Is(v.outcomes[2].Err, want) {
 			t.Errorf("they ended as %+v", v.outcomes)
 		}
 	}

@@ -271,6 +271,10 @@ class ProxiedTest(NetworkCase):
         with self.assertRaisesRegex(TidewaterError, "too_large"):
             self.stream.send(*[large] * 66)
 
+    async def test_an_id_that_expires_centuries_ahead_is_not_waited_for(self) -> None:
+        with self.assertRaisesRegex(UnknownOutcomeError, "expiry_too_far"):
+            await self.client.outcome(b"\x7f" * 32)
+
     async def test_trap_a_wrong_clock_does_not_stretch_a_calls_life_in_an_outage(self) -> None:
         await asyncio.gather(*(proxy.cut() for proxy in self.proxies[:3]))
         await eventually(lambda: [link.ready for link in self.client._nodes.links] == [False] * 3 + [True] * 2)

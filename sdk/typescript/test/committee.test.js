@@ -112,3 +112,9 @@ test("a client that was given only the first of two handovers is not stranded wh
   t.after(() => client.close());
   await eventually("it is where the operators are", () => client.status().every(({ connected, url }, seat) => connected && url === network.file.operators[seat].client_url));
 });
+
+test("the latest committee has its own tick and deadline", async () => {
+  const genesis = Genesis.parse({ ...file, handovers }), { tick_ms, deadline_ms } = handovers.at(-1).committee.params;
+  await genesis.settle();
+  assert.deepEqual([genesis.latest.tickMs, genesis.latest.deadlineMs], [tick_ms, deadline_ms]);
+});

@@ -18,6 +18,8 @@ from ._restraint import MAX_OPEN_CALLS
 from ._sender import Sender
 from ._stream import Stream
 
+_FAR_MS = 11_000  # `outcome` waits for an ID that operators would admit within this long
+
 
 class Client:
     """Talks to a network, and verifies all that it hears against the genesis. Keep one for a process, and use it from one event loop."""
@@ -75,6 +77,8 @@ class Client:
         check_id(id)
         if len(self._sender.outbox.flights) >= MAX_OPEN_CALLS:
             raise TidewaterError("full", f"{MAX_OPEN_CALLS} IDs await an outcome")
+        if expiry_of(id) > self._nodes.clock_ms() - (self._nodes.skew_ms() or 0) + self._nodes.genesis.max_expiry_ms + _FAR_MS:
+            raise UnknownOutcomeError("expiry_too_far", "no operator would admit that ID yet", [id])
         flight = Flight()
         flight.id, flight.expiry = id, expiry_of(id)
         self._sender.launch(flight)

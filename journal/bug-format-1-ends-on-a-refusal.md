@@ -1,0 +1,32 @@
+# A format 1 call ended as refused, and was then ordered
+
+Model testers found it: up to 1,700 calls in a run with restarts, and some with no fault. They were ordered behind later calls, and no receipt had a mark. A model reviewer proposed the fix.
+
+## Cause
+
+Go and TypeScript ended a call on unsigned refusals. But any operator that has the bytes can list them until the expiry. Python sends no format 1.
+
+## The fix
+
+Refusals now end only the sending, and the Release still goes out. The caller waits in a sequel, for a receipt or a proof of never. The sequel keeps the call's turn, so a late receipt is marked `OutOfOrder` and `ReachedTooFew`. A `NeverError` carries the operators' reason. With neither answer 10 s after the expiry, the call ends as unknown.
+
+A call still ends at once if nothing was written, or if its expiry is beyond the network's cap. `Await` likewise no longer waits in silence for an ID that expires centuries ahead.
+
+## Why a sequel is not in the queue
+
+The first draft put it there. But the oldest flight is resent and chased free of the budgets, and new flights make a client count as busy. A refused call would have held the first privilege for 12 s.
+
+## Costs
+
+- A refused call stays open for its life and about 2 s more, and counts against `MaxPending` meanwhile. The default life stays 10 s, because calls are kept through outages for that long.
+- Each refused call costs statements from 2f+1 operators after its expiry. Before that it costs them nothing.
+
+`EndOnRefusal` keeps the quick answer for those that pass refusals on or send the same bytes again: followers, the rollup's gateway, the load generator, and `tidewater submit`, which already waited for the true outcome by itself.
+
+## What has no fix
+
+A call can still be ordered after a later one. Format 1 signs no predecessor, so operators cannot tell a liar's late listing from a client's late call. Streams rule it out.
+
+## Tests
+
+`client/sender/sequel_test.go` and `sdk/typescript/test/sequel.test.js`.
