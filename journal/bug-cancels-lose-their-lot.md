@@ -8,4 +8,28 @@
 | Fix | The door keeps a served bundle's state, in the room that chains' last bundles leave. A second follower shares its lot. A chain that is sent again from a hole still draws anew. The desk favours no bundle that the door spared. |
 | Test | The four in `internal/door/admit/lots_test.go`. |
 | Cost | No more memory. A reserved account's calls beyond its rate lose that favour too. |
-| Left open | A cancel draws its own lot once the table has forgotten its order, which doors do at different times, or if it comes on another connection. It also loses if the level has fallen below its order's lot. |
+
+## The cancel of a resting order
+
+That fix missed the commonest cancel. A client names an order only until it has its position, so the cancel of a resting order looks like the start of a chain, and drew its own lot. So did one whose order the door had forgotten.
+
+Now each call that wins in an overload lets one such call of its account through, on the same connection, at whatever level then holds. Doors that read the same frames count alike. A call that passes so earns nothing, and what follows it goes by its chain's own lot.
+`TestAServedOrderLetsOneCancelOfItsAccountThrough` shows it.
+
+It costs a connection up to 2,304 bytes in an overload. An account that sends only single bundles gets up to twice its share. Each of those stands for its likes in the measure of the offer, so the level should fall to make room. The purse still pays for each, so a flood gains nothing in a deep overload.
+
+| Other design | Why not |
+|---|---|
+| One count for each connection | Built. On a shared connection, other accounts' losing chains spent it on their first bundles, and were served in part. |
+| A lot for each account and turn | A bundle may have many accounts, and a resting order outlasts its turn. |
+| Counting orders from before the overload too | A whole crowd would pass as the overload began. |
+| A flag by which a client marks a cancel | It would keep new orders from spending the count. It needs a new wire format in three clients and the followers, and is the next to try. |
+
+## Left open
+
+A cancel still draws its own lot, anew at each try, if:
+
+- it comes on another connection, or a new chain of its account has spent the count (`TestEveryServedOrderCanBeCancelled`, expected to fail);
+- its order came before the overload, or 64 other accounts have won on its connection since.
+
+It also loses if its connection's purse is empty, or if it names an order whose lot the level has fallen below. No design serves every cancel at once, since more orders can rest than the network orders in a second.

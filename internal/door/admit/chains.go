@@ -71,10 +71,10 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	}
 	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
 	tries, root := key^1<<62, rootOf(id)
-	branch := chain.followed
+	branch, begins := chain.followed, !known
 	if pressed && (!known || branch) {
 		if earlier, tried := c.take(tries); tried {
-			chain, known, root = tip{}, false, earlier.root+1
+			chain, known, begins, root = tip{}, false, false, earlier.root+1
 		}
 	}
 	chain.followed = false
@@ -88,7 +88,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	if pressed {
 		part, spared = usualOf(sieve, accountsOf(bundle))
 	} else {
-		purse.credit, purse.usual = 0, 0
+		purse.credit, purse.usual, purse.cancels = 0, 0, nil
 	}
 	calls := float32(header.CallCount())
 	if part = chain.count(calls, part, gap); spared {
@@ -96,13 +96,20 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 		return 0, 1
 	}
 	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)
+	cancel := lot >= mesh && begins && purse.cancels.cover(bundle)
+	if cancel {
+		lot *= mesh // what follows it still goes by its root
+	}
 	if purse.earn(calls, part, mesh); lot < mesh && mesh < 1.0/doorError {
 		if chain.broke = chain.broke || !purse.pay(calls); chain.broke {
 			lot = 1
 		}
 	}
 	switch served := !chain.lost; {
+	case lot < mesh && cancel:
+		purse.cancels.spend(bundle)
 	case lot < mesh:
+		purse.cancels.earn(bundle)
 	case !known:
 		c.put(tries, chain)
 	case served: // the hole begins here

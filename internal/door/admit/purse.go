@@ -24,6 +24,8 @@ type Purse struct {
 	credit float32 // in calls
 	usual  float32 // the calls within usual rates that it has sent in about a turn
 	read   time.Duration
+
+	cancels cancels
 }
 
 // Advance takes the door's time of the next bundle. Expiries would not do, since the client picks them.

@@ -1,0 +1,61 @@
+package door_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tidewater/internal/knownbug"
+	"tidewater/protocol"
+)
+
+// drawing returns a call of an account that wins or loses its own lot at every level that these tests use.
+func (s *shedder) drawing(account uint64, wins bool, after protocol.Bundle) protocol.Bundle {
+	for {
+		if b := s.sign(account, 1, after); wins && lotOf(b) < flooded.Rest || !wins && lotOf(b) > 0.6 {
+			return b
+		}
+	}
+}
+
+// A cancel names no order that has its position, and a door may have forgotten one that it does name.
+func TestAServedOrderLetsOneCancelOfItsAccountThrough(t *testing.T) {
+	s := newShedder(t, flooded)
+	for i := range uint64(40) {
+		var forgotten protocol.Bundle
+		trader := 1000 + i
+		if i%2 == 1 {
+			forgotten = s.sign(trader, 1, nil)
+		}
+		loser := func() protocol.Bundle { return s.drawing(trader, false, forgotten) }
+		refused, order, cancel := loser(), s.drawing(trader, true, nil), loser()
+		s.dial(1).send(refused, order, s.drawing(0, false, nil), cancel, s.sign(trader, 1, cancel), loser())
+		if admitted, _ := s.taken(); !slices.Equal(admitted, []protocol.ID{idOf(order), idOf(cancel)}) {
+			t.Fatalf("trader %d has %d bundles admitted, want its order and its cancel", i, len(admitted))
+		}
+	}
+}
+
+// A door cannot tell a cancel from a new order, and trusts no connection's word about another.
+func TestEveryServedOrderCanBeCancelled(t *testing.T) {
+	for name, between := range map[string]func(*shedder, *wire) *wire{
+		"on a new connection": func(s *shedder, _ *wire) *wire { return s.dial(1) },
+		"after another order": func(s *shedder, w *wire) *wire { w.send(s.drawing(1000, false, nil)); return w },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShedder(t, flooded)
+			w, order, cancel := s.dial(1), s.drawing(1000, true, nil), s.drawing(1000, false, nil)
+			w.send(order)
+			between(s, w).send(cancel)
+			admitted, _ := s.taken()
+			if !slices.Contains(admitted, idOf(order)) {
+				t.Fatal("the order is refused")
+			}
+			var seen error
+			if !slices.Contains(admitted, idOf(cancel)) {
+				seen = errors.New("the order is served, and its cancel refused")
+			}
+			knownbug.Always(t, seen)
+		})
+	}
+}
