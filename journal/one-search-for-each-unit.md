@@ -62,7 +62,7 @@ The target of 667 ns is met only with merged sessions. The crowd **misses** it, 
 One run of 525bfab3 had all of the above. Its hosts were not the earlier ones, so this is no clean comparison.
 Under planted cycles the median order was 48% busy at 406,000 tx/s. It had been 51% busy at 217,000. The voter was now busier than it.
 
-As the liars began to reverse, the floor rose to 1.1 s, and the order was 74% busy for the 2 s of a profile. **Why the floor rose so far is not traced.**
+As the liars began to reverse, the floor rose to 1.1 s, and the order was 74% busy for the 2 s of a profile. [Only slow relays can lift it so far](bug-slow-relays-lift-the-floor.md).
 About a twentieth of that was a second search, to confirm a blocker that was not ready. The first search now confirms it. With eight silent lanes that took searches from 4.8 to 3.0 a unit.
 
 ## What failed, and wrong guesses

@@ -18,13 +18,16 @@ const (
 	raceMargin = 1 << 14
 )
 
+// publishedTilt is the longest lead that planted cycles overturn in docs/fairness.md. It is one of report.Leads.
+const publishedTilt report.Millis = 100
+
 // race is a pair whose first led at every honest operator, and whose second took a position.
 type race struct {
 	first, second int
 	scores        [2]*report.Race // of the run and of the phase
 }
 
-// measureRaces scores the liars' races and the probes by the victim's least lead.
+// measureRaces scores the liars' races and the probes by the victim's least lead. It fails the run if liars win one past publishedTilt.
 func (c *checker) measureRaces(ctx context.Context) error {
 	all := []*report.Figures{&c.report.Figures}
 	for i := range c.report.Phases {
@@ -77,6 +80,11 @@ func (c *checker) measureRaces(ctx context.Context) error {
 		c.scoreRaces(numbers[i], spans[numbers[i]])
 		return nil
 	})
+	for _, race := range c.report.Races {
+		if race.Lead >= publishedTilt && race.Won > 0 {
+			c.fail("liars won %d races against leads past the published tilt of %v", race.Won, publishedTilt)
+		}
+	}
 	untried := func(race report.Race) bool { return race.Tried == 0 }
 	for _, figures := range all {
 		figures.Races, figures.Probes = slices.DeleteFunc(figures.Races, untried), slices.DeleteFunc(figures.Probes, untried)

@@ -1,0 +1,100 @@
+package order
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewater/internal/knownbug"
+)
+
+// slowestRelay is the longest that a pending transaction went from f+1 reports to 2f+1, as a cut shows it.
+func (w *world) slowestRelay(cut []Stamp, done []bool) (slowest Stamp) {
+	f := w.Lanes / 4
+	for tx, stamps := range w.stamps {
+		seen := row(w.Lanes, func(lane int) Stamp {
+			if done[tx] || stamps[lane] > cut[lane] {
+				return Missing
+			}
+			return stamps[lane]
+		})
+		slices.Sort(seen)
+		slowest = max(slowest, min(seen[2*f], nthLowest(cut, f+1))-seen[f])
+	}
+	return slowest
+}
+
+// Only a root with a blocker costs anything. That blocker has the higher key, yet
+// f+1 lanes listed it more than the floor before the root's key. A notch adds a quarter at most.
+func TestTheFloorRisesOnlyAsFarAsRelaysAreSlow(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) (err error) {
+		x, done, block := newIndexed(w.Params), make([]bool, len(w.refs)), 0
+		var before valve
+		var watermark Stamp
+		w.play(x, func(out []placed) {
+			if debt, ok := w.debts[block]; ok {
+				before.debt = debt
+			}
+			before.drain(x.Watermark() - watermark)
+			slowest := w.slowestRelay(w.cuts[block], done)
+			if x.Floor() > max(before.floor, leastFloor, slowest+slowest/4) {
+				err = fmt.Errorf("block %d lifts the floor to %d, and its slowest relay took %d", block, x.Floor(), slowest)
+			}
+			for _, p := range out {
+				done[txOf(p.ref)] = true
+			}
+			before, watermark, block = x.valve, x.Watermark(), block+1
+		})
+		return err
+	})
+}
+
+// slowRelays has no cycle and no liar. One transaction is in 2f lanes alone. After a delay, a burst of under 2 ms reaches just one lane more.
+func slowRelays(delay Stamp) (stamps [][]Stamp) {
+	in := func(lanes int, at Stamp) []Stamp {
+		return append(slices.Repeat([]Stamp{at}, lanes), slices.Repeat([]Stamp{Missing}, 21-lanes)...)
+	}
+	stamps = append(stamps, in(10, ms))
+	for i := range Stamp(6000) {
+		stamps = append(stamps, in(11, ms+delay+2*i))
+	}
+	return stamps
+}
+
+func TestSlowRelaysLiftTheFloorToTheirDelay(t *testing.T) {
+	for _, delay := range []Stamp{10 * ms, 100 * ms, 1000 * ms} {
+		w, x := newWorld(defaults(21), slowRelays(delay)), newIndexed(defaults(21))
+		w.cutAt(delay + 310*ms)
+		if w.play(x, nil); x.Floor() < delay || x.Floor() > (delay+2*ms)*5/4 {
+			t.Errorf("a delay of %v gives a floor of %v", delay.Duration(), x.Floor().Duration())
+		}
+	}
+}
+
+// The pair is on no cycle, and comes 300 ms after all that opened the valve.
+func TestAnOpenValveLetsOneLiarReorderNoBystanders(t *testing.T) {
+	const victim, thief, lead = 0, 1, 50 * ms
+	stolen := func(others [][]Stamp) bool {
+		// The liar and ten others are near, and the rest 100 ms away.
+		arrival := func(lane int) Stamp { return 1311*ms + 100*ms*Stamp(lane/11) }
+		w := newWorld(defaults(21), append([][]Stamp{row(21, arrival), row(21, arrival)}, others...))
+		shift(w.stamps[thief], lead)
+		w.liar[0], w.stamps[victim][0] = true, Missing
+		w.cutAt(1310 * ms)
+		w.cutAt(1470 * ms)
+		out := w.play(newIndexed(w.Params), nil)
+		out = slices.DeleteFunc(out, func(p placed) bool { return txOf(p.ref) > thief })
+		if len(out) != 2 {
+			t.Fatalf("%d of the pair are ordered", len(out))
+		}
+		return txOf(out[0].ref) == thief
+	}
+	if stolen(nil) {
+		t.Fatal("the thief wins with the valve shut")
+	}
+	var seen error
+	if stolen(slowRelays(1000 * ms)) {
+		seen = fmt.Errorf("one liar of 21 overturns a lead of %v", lead.Duration())
+	}
+	knownbug.Always(t, seen)
+}
