@@ -11,7 +11,7 @@
 
 ## The cancel of a resting order
 
-That fix missed the commonest cancel. A client names an order only until it has its position, so the cancel of a resting order looks like the start of a chain, and drew its own lot. So did one whose order the door had forgotten.
+That fix missed the commonest cancel. A client names an order only until it has its position, so the cancel of a resting order looks like the start of a chain, and drew its own lot.
 
 Now each call that wins in an overload lets one such call of its account through, on the same connection, at whatever level then holds. Doors that read the same frames count alike. A call that passes so earns nothing, and what follows it goes by its chain's own lot.
 `TestAServedOrderLetsOneCancelOfItsAccountThrough` shows it.
@@ -21,6 +21,7 @@ It costs a connection up to 2,304 bytes in an overload. An account that sends on
 | Other design | Why not |
 |---|---|
 | One count for each connection | Built. On a shared connection, other accounts' losing chains spent it on their first bundles, and were served in part. |
+| Letting through a bundle whose predecessor the door does not know | Built. That predecessor may have been refused. A simulated surge then ordered 593 bundles where it had ordered 614, and failed its test. |
 | A lot for each account and turn | A bundle may have many accounts, and a resting order outlasts its turn. |
 | Counting orders from before the overload too | A whole crowd would pass as the overload began. |
 | A flag by which a client marks a cancel | It would keep new orders from spending the count. It needs a new wire format in three clients and the followers, and is the next to try. |
@@ -30,6 +31,7 @@ It costs a connection up to 2,304 bytes in an overload. An account that sends on
 A cancel still draws its own lot, anew at each try, if:
 
 - it comes on another connection, or a new chain of its account has spent the count (`TestEveryServedOrderCanBeCancelled`, expected to fail);
+- it names an order that the door has forgotten;
 - its order came before the overload, or 64 other accounts have won on its connection since.
 
 It also loses if its connection's purse is empty, or if it names an order whose lot the level has fallen below. No design serves every cancel at once, since more orders can rest than the network orders in a second.

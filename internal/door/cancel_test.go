@@ -18,18 +18,15 @@ func (s *shedder) drawing(account uint64, wins bool, after protocol.Bundle) prot
 	}
 }
 
-// A cancel names no order that has its position, and a door may have forgotten one that it does name.
+// A cancel names no order that has its position. One that names an unknown bundle may be behind a hole.
 func TestAServedOrderLetsOneCancelOfItsAccountThrough(t *testing.T) {
 	s := newShedder(t, flooded)
 	for i := range uint64(40) {
-		var forgotten protocol.Bundle
 		trader := 1000 + i
-		if i%2 == 1 {
-			forgotten = s.sign(trader, 1, nil)
-		}
-		loser := func() protocol.Bundle { return s.drawing(trader, false, forgotten) }
+		loser := func() protocol.Bundle { return s.drawing(trader, false, nil) }
 		refused, order, cancel := loser(), s.drawing(trader, true, nil), loser()
-		s.dial(1).send(refused, order, s.drawing(0, false, nil), cancel, s.sign(trader, 1, cancel), loser())
+		stuck := s.drawing(trader, false, s.sign(trader, 1, nil))
+		s.dial(1).send(refused, order, stuck, s.drawing(0, false, nil), cancel, s.sign(trader, 1, cancel), loser())
 		if admitted, _ := s.taken(); !slices.Equal(admitted, []protocol.ID{idOf(order), idOf(cancel)}) {
 			t.Fatalf("trader %d has %d bundles admitted, want its order and its cancel", i, len(admitted))
 		}

@@ -71,7 +71,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	}
 	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
 	tries, root := key^1<<62, rootOf(id)
-	branch, begins := chain.followed, !known
+	branch, begins := chain.followed, !linked
 	if pressed && (!known || branch) {
 		if earlier, tried := c.take(tries); tried {
 			chain, known, begins, root = tip{}, false, false, earlier.root+1
