@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/node"
 	"tidewater/protocol"
 )
 
@@ -91,18 +93,34 @@ func checkMove(ctx context.Context, g *protocol.Genesis, seat int, now protocol.
 // history. Its peers cannot fetch from it after the seam.
 func checkHistory(leavers, stayers []operatorStatus) error {
 	for _, leaver := range leavers {
-		// If the leaver prunes, any ready operator will do. Operators that prune
-		// differ a little, but mean to drop that history anyway.
-		prunes := leaver.Status != nil && leaver.Status.First > 0
-		holds := func(row operatorStatus) bool { return row.State == "ready" && (row.Status.First == 0 || prunes) }
-		if slices.ContainsFunc(stayers, holds) {
+		if slices.ContainsFunc(stayers, func(stayer operatorStatus) bool {
+			return stayer.State == "ready" && stayer.Status.covers(leaver.Status)
+		}) {
 			continue
 		}
-		remedy := "wait until one is ready with all of it"
+		remedy := "wait until one is ready with all of it, which may take as large a retain, or a copy of the leaver's bucket"
 		if leaver.Status == nil {
 			remedy = "start it, or pass --force if its data is gone"
 		}
 		return fmt.Errorf("nothing was submitted: %s may hold history that those who stay lack; %s", leaver.Name, remedy)
 	}
 	return nil
+}
+
+// covers reports whether a ready operator keeps all that a leaver means to keep. One that gave no answer may keep everything.
+func (a *operatorAnswer) covers(leaver *operatorAnswer) bool {
+	own := cmp.Or(a.Node.History, &node.History{WholeFrom: a.First})
+	if own.WholeFrom == 0 || leaver == nil {
+		return own.WholeFrom == 0
+	}
+	switch its := leaver.Node.History; {
+	case its != nil && own.WholeFrom <= its.Oldest:
+		return true
+	case its != nil && its.RetainBytes == 0, its == nil && leaver.First == 0:
+		return false
+	case its != nil && a.Node.History != nil: // Operators with equal settings prune at different moments.
+		return own.RetainBytes == 0 || own.RetainBytes >= its.RetainBytes
+	}
+	// An earlier release does not tell its setting. An equal one promises half of what the leaver holds.
+	return own.WholeFrom <= max(leaver.First, leaver.First/2+leaver.Size/2)
 }

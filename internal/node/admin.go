@@ -23,6 +23,8 @@ type Summary struct {
 	// because transactions that an earlier edition named by Ref may still be
 	// pending.
 	AwaitsReferences bool `json:"awaits_references,omitempty"`
+	// History is absent in earlier releases.
+	History *History `json:"history,omitempty"`
 	// Peers counts the operators connected.
 	Peers int `json:"peers"`
 	// Doors counts the live doors in other processes. EarlierDoors counts those
@@ -50,7 +52,7 @@ func (n *node) summary() Summary {
 	status, now := n.status.Load(), n.clock.Now()
 	s := Summary{Operator: n.self, View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
 		Edition: rules.Reached(status.Consensus.Edition), NewestEdition: rules.Known.Newest(),
-		NextKey: n.nextKey.Load(), Forked: status.Forked}
+		NextKey: n.nextKey.Load(), Forked: status.Forked, History: n.history()}
 	s.Doors, s.EarlierDoors = n.liveDoors()
 	s.AwaitsReferences = s.Edition < s.NewestEdition && n.replica.CheckChange(&protocol.Change{Edition: s.NewestEdition}) != nil
 	for operator, frontier := range status.Frontiers {

@@ -21,3 +21,27 @@ func (n *node) otherDoors() (urls []string) {
 	}
 	return urls
 }
+
+// History says how much of the feed an operator keeps.
+type History struct {
+	// RetainBytes is how much it means to keep. It is 0 for all, on its disk or in a bucket.
+	RetainBytes int64 `json:"retain_bytes"`
+	// Oldest is the first position that it keeps. From WholeFrom on it keeps every one, once it is ready.
+	Oldest    uint64 `json:"oldest"`
+	WholeFrom uint64 `json:"whole_from"`
+}
+
+func (n *node) history() *History {
+	first := n.archive.First()
+	h := &History{Oldest: first, WholeFrom: first}
+	if n.bucket == nil {
+		h.RetainBytes = n.RetainBytes
+		return h
+	}
+	for _, r := range n.bucket.Served() {
+		if h.Oldest = min(h.Oldest, r.From); r.To >= first {
+			h.WholeFrom = min(h.WholeFrom, r.From)
+		}
+	}
+	return h
+}

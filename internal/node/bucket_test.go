@@ -88,6 +88,9 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 		n.start(operator)
 		n.awaitReady(operator)
 	}
+	if history := n.firstStatus().Node.History; *history != (History{}) {
+		t.Errorf("with all of the feed in its bucket, it says that it keeps %+v", history)
+	}
 	c := n.via(first.ClientListen)
 	audited := func(address string) {
 		url := fmt.Sprintf("http://%s/v1/reports?to=%d", address, n.statusOf(1).Height)

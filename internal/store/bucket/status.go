@@ -3,7 +3,10 @@ package bucket
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"tidewater/internal/store/catchup"
 )
 
 // Status is what a bucket has done since the start, and what waits for it.
@@ -65,4 +68,12 @@ func (b *Bucket) foundUnreadable(v volume, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.listed, b.unread = b.listed.without(cover{}.with(v)), b.unread.with(v)
+}
+
+// Served returns the positions that the place or the disk is known to have.
+func (b *Bucket) Served() catchup.Ranges {
+	held := b.held().positions
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return catchup.Union(slices.Concat(held, b.entrusted[byPosition.name].Without(b.doubted.positions)))
 }
