@@ -145,6 +145,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err = f.openArchive(ctx, fsys); err != nil {
 		return err
 	}
+	if err = committees.Complete(fsys, config.DataDir, f.config.Genesis); err != nil {
+		return err
+	}
 	defer func() { _ = f.archive.Seal() }() // on failure, the next start fetches the unsealed part again
 	f.accounts = filter.NewIndex(f.next.Load(), filter.IndexSize)
 	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true, ForStrangers: true}); err != nil {

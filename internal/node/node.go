@@ -177,6 +177,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := claimant.Claim(n.FS, n.DataDir); err != nil {
 		return err
 	}
+	if err := committees.Complete(n.FS, n.DataDir, n.Genesis); err != nil {
+		return err
+	}
 	if n.Claimed != nil {
 		if err := n.Claimed(); err != nil {
 			return err

@@ -284,7 +284,9 @@ func (a *Archive) load(parts []part, room *[]byte) (*protocol.Proven, *protocol.
 	if err == nil && a.foreign {
 		err = a.verifyBundles(p)
 	}
-	if err != nil {
+	if errors.Is(err, protocol.ErrUnknownCommittee) {
+		return nil, nil, fmt.Errorf("position %d: %w", p.Start(), err)
+	} else if err != nil {
 		return nil, nil, damagef("positions %d to %d: %w", p.Start(), p.End()-1, err)
 	}
 	return p, span, nil

@@ -44,6 +44,8 @@ func (b *Bucket) try(ctx context.Context, volumes []volume, chunk int64, read fu
 			return refused.error
 		case from.failure != nil:
 			outcome = b.unreadable(ctx, from.failure)
+		case errors.Is(err, protocol.ErrUnknownCommittee):
+			outcome = b.unreadable(ctx, err)
 		case protocol.CodeOf(err) != protocol.CodePruned:
 			outcome = b.blame(ctx, v, err)
 		}

@@ -103,7 +103,9 @@ func (v *Volume) prove(wanted []span, final func(*consensus.Block) bool, store f
 			}
 			return nil
 		})
-		if err != nil {
+		if errors.Is(err, protocol.ErrUnknownCommittee) {
+			return err
+		} else if err != nil {
 			return cmp.Or[error](blameless, protocol.Errorf(protocol.CodeNotHeld, "a volume's reports are false: %s", err.Error()))
 		}
 	}

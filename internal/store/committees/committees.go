@@ -56,6 +56,17 @@ func Open(fsys disk.FS, dir string, g *protocol.Genesis, logger *slog.Logger, fa
 	return kept, nil
 }
 
+// Complete stores the handovers that g has from elsewhere, such as its genesis file, so that the folder can be
+// read wherever it is moved. The caller must hold the folder's lock. A full disk leaves it to the next start.
+func Complete(fsys disk.FS, dir string, g *protocol.Genesis) error {
+	if handovers := g.Handovers(); len(handovers) > 0 {
+		if err := Write(fsys, filepath.Join(dir, File), handovers); !disk.IsFull(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // Write durably replaces a file that Read reads.
 func Write(fsys disk.FS, name string, handovers []*protocol.Handover) error {
 	return disk.Replace(fsys, name, func(w io.Writer) error { return json.NewEncoder(w).Encode(file{handovers}) })
