@@ -9,4 +9,5 @@
 | Test | `TestAHolderThatWasSurveyingIsAwaitedUntilItsPeersFetch`, `TestABlockThatAPeerCannotCopyHidesNoOlderOnes`, `TestAHolderIsAskedAsSoonAsItsReadsWorkAgain` |
 | Cost | An operator that was asked during its survey is ready up to 5 s later. If its first bundle takes longer than that, all can still be ready for the difference. So they were for 6 s after a holder's start had hung for 50 s, since silence still doubles the pause: a silent liar would otherwise hold requests open. |
 | Later | While reports are lost, a silent peer is asked every 3 s. A liar could hold those requests open already, by stalling. See `TestAHolderIsAskedAsSoonAsALongStartEnds`. |
+| A slow first bundle | The holder now stays not ready while it makes copies, for up to a minute after it last said `behind`. A liar can use that minute. `TestAHolderIsAwaitedUntilASlowFirstCopyEnds` fails without it. |
 | Tried and failed | Giving no verdict while a peer says `behind` was rejected: one liar could keep every operator from being ready wherever reports are truly lost. |

@@ -64,6 +64,7 @@ type Exchange struct {
 	partners []partner
 	lastID   uint64
 	putOff   time.Time // When a peer was last told that the survey is not done.
+	asked    time.Time // When a copy was last being made for a peer.
 	verdicts
 }
 

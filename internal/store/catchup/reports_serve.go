@@ -71,11 +71,12 @@ func (x *Exchange) serve(ctx context.Context, peer int) {
 }
 
 // Awaited reports whether a peer that asked during the survey may not know yet what this operator holds.
-// Such a peer can call reports lost, and be ready, though the only copy is here.
+// Such a peer can call reports lost, and be ready, though the only copy is here. It knows at its first
+// bundle, so this lasts while copies are being made, but no longer than one may take.
 func (x *Exchange) Awaited() bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return time.Since(x.putOff) < giveUpAfter
+	return time.Since(x.putOff) < giveUpAfter || time.Since(x.putOff) < copyLimit && time.Since(x.asked) < giveUpAfter
 }
 
 // copy sends the blocks asked for, up to the first hole, and on to a certificate.
@@ -83,7 +84,14 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	var beating sync.WaitGroup
 	defer beating.Wait()
 	defer u.cancel()
-	beating.Go(func() { wait.Every(u.ctx, copyPatience/5, func() { x.Send(peer, copyMessage(kindCopyData, u.id)) }) })
+	beating.Go(func() {
+		wait.Every(u.ctx, copyPatience/5, func() {
+			x.Send(peer, copyMessage(kindCopyData, u.id))
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			x.asked = time.Now()
+		})
+	})
 	if !take(u.ctx, x.copying) {
 		return u.ctx.Err()
 	}
