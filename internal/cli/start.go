@@ -50,7 +50,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	if err := settings.CheckNotes(); err != nil {
 		return err
 	}
-	volume, err := settings.CheckVolume()
+	volume, err := settings.CheckVolume(o.Owner())
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	if c.MarkNewKey {
-		return markNewKey(out, settings, o.Key.Public())
+		return markNewKey(out, settings, o)
 	}
 	markers, warnings := settings.FindMarkers(o.Key.Public())
 	setup.warnings = append(setup.warnings, warnings...)
@@ -75,7 +75,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 			"tls", o.TLS != nil, "retain", settings.Retain, "bucket", settings.Bucket, "memory", settings.Memory)
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		keyNote, err := settings.OpenKeyNote(markers, stop)
+		keyNote, err := settings.OpenKeyNote(o.Owner(), markers, stop)
 		if err != nil {
 			return err
 		}
@@ -91,8 +91,8 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	})
 }
 
-func markNewKey(out *console, settings config.Settings, key protocol.PublicKey) error {
-	marker, err := settings.MarkNewKey(key)
+func markNewKey(out *console, settings config.Settings, o *config.Operator) error {
+	marker, err := settings.MarkNewKey(o.Owner(), o.Key.Public())
 	if err == nil {
 		fmt.Fprintf(out.err, "Wrote %s. Now start the node, or restart it, without --mark-new-key.\n", marker)
 	}

@@ -9,6 +9,11 @@ import (
 	"tidewater/internal/store/owner"
 )
 
+// Owner names the operator in its data and its notes.
+func (o *Operator) Owner() owner.Owner {
+	return owner.Owner{Network: o.Genesis.Network(), Operator: o.Number}
+}
+
 // CheckData reports whether DataDir has none of the operator's data yet. It fails
 // if the folder may not be used, or if its name is a slip: an operator that
 // starts without its data has a lost disk, and a few of those halt a network.
@@ -16,7 +21,7 @@ import (
 // A slip and an empty disk differ in that after a slip the data is still there, in
 // one of the folders given as known: the default one, and the one last used.
 func (o *Operator) CheckData(known ...string) (empty bool, err error) {
-	self := owner.Owner{Network: o.Genesis.Network(), Operator: o.Number}
+	self := o.Owner()
 	version, err := self.Check(disk.OS{}, o.DataDir)
 	if err != nil {
 		return false, fmt.Errorf("data_dir: %w", err)

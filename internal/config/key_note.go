@@ -1,24 +1,22 @@
 package config
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
-	"tidewater/internal/store/disk"
+	"tidewater/internal/store/owner"
 )
 
 const (
 	keyNoteInterval = time.Second
-	maxKeyNoteBytes = 16 << 10
+	keyNoteSuffix   = ".signed"
 )
 
 // KeyNote keeps the last report that an operator signed among its notes, where it
 // is found whatever has become of the data. It is a replica.KeyNote.
 type KeyNote struct {
 	Markers
-	name       string
+	note       note
 	failed     func()
 	err        error
 	last       []byte
@@ -28,10 +26,10 @@ type KeyNote struct {
 
 // OpenKeyNote reads the file, and writes it once a second until Close. If a write fails it
 // calls failed, which must stop the operator, and Close gives the cause.
-func (s Settings) OpenKeyNote(markers Markers, failed func()) (*KeyNote, error) {
-	w := &KeyNote{Markers: markers, name: s.signedNote(), failed: failed, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
+func (s Settings) OpenKeyNote(of owner.Owner, markers Markers, failed func()) (*KeyNote, error) {
+	w := &KeyNote{Markers: markers, note: s.note(of, keyNoteSuffix), failed: failed, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
 	var err error
-	if w.last, err = disk.ReadFile(disk.OS{}, w.name, maxKeyNoteBytes); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if w.last, _, err = w.note.read(); err != nil {
 		return nil, fmt.Errorf("notes_dir: %w", err)
 	}
 	go w.run()
@@ -69,7 +67,7 @@ func (w *KeyNote) run() {
 			}
 			continue
 		}
-		if w.err = writeNote(w.name, header); w.err != nil {
+		if w.err = w.note.write(header); w.err != nil {
 			w.failed()
 			return
 		}

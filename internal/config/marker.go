@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/store/disk"
+	"tidewater/internal/store/owner"
 	"tidewater/protocol"
 )
 
@@ -65,11 +66,11 @@ func writeMarker(path string, key protocol.PublicKey) error {
 func (s Settings) dataMarker() string { return filepath.Join(s.DataDir, "key"+markerSuffix) }
 
 // MarkNewKey records a person's word that key has never run, and returns the marker's path.
-func (s Settings) MarkNewKey(key protocol.PublicKey) (string, error) {
-	if _, err := os.Stat(s.signedNote()); err == nil {
-		return "", fmt.Errorf("%s shows that this operator has run, and a second history would give out its positions again; only for a network with a new name, delete that file first", s.signedNote())
-	} else if !errors.Is(err, fs.ErrNotExist) {
+func (s Settings) MarkNewKey(of owner.Owner, key protocol.PublicKey) (string, error) {
+	if _, path, err := s.note(of, keyNoteSuffix).read(); err != nil {
 		return "", err
+	} else if path != "" {
+		return "", fmt.Errorf("%s shows that this operator has run, and a second history would give out its positions again; only for a network with a new name, delete that file first", path)
 	}
 	if err := (disk.OS{}).MkdirAll(s.DataDir); err != nil {
 		return "", fmt.Errorf("data_dir: %w", err)

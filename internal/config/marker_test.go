@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/store/owner"
 )
 
 func TestOnlyItsOwnMarkerCallsAKeyNew(t *testing.T) {
@@ -49,12 +51,12 @@ func TestOnlyItsOwnMarkerCallsAKeyNew(t *testing.T) {
 		}, false, "may come from a backup"},
 		"marked by hand after a run": {func(t *testing.T) {
 			must(t, os.Rename("key.new", "key.signed"))
-			_, err := settings.MarkNewKey(testKey(1).Public())
+			_, err := settings.MarkNewKey(owner.Owner{}, testKey(1).Public())
 			wantError(t, err, "has run")
 		}, false, ""},
 		"marked by hand": {func(t *testing.T) {
 			must(t, os.Remove("key.new"))
-			_, err := settings.MarkNewKey(testKey(1).Public())
+			_, err := settings.MarkNewKey(owner.Owner{}, testKey(1).Public())
 			must(t, err)
 		}, true, ""},
 		"restored over a fresh key": {func(t *testing.T) { must(t, writeMarker("key.new", testKey(2).Public())) }, false, "another key"},

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"tidewater/internal/store/owner"
 )
 
 func TestAnOperatorNeedsAFolderForItsNotes(t *testing.T) {
@@ -27,7 +29,7 @@ func TestANoteThatCannotBeWrittenStopsTheOperator(t *testing.T) {
 	settings := Settings{Key: "/secret/key", NotesDir: t.TempDir()}
 	stopped := false
 	open := func() *KeyNote {
-		note, err := settings.OpenKeyNote(nil, func() { stopped = true })
+		note, err := settings.OpenKeyNote(owner.Owner{}, nil, func() { stopped = true })
 		must(t, err)
 		return note
 	}
@@ -55,7 +57,7 @@ func FuzzNotesAndMarkers(f *testing.F) {
 		if text != "" && checkMarker(path, testKey(1).Public()) == nil {
 			t.Error("a marker that names no origin of its own counts")
 		}
-		if v := (Volume{path, "/data", "/", "/data", placeIn(text, "/data")}); v.check() != nil && v.LastDir() != v.dir {
+		if v := (Volume{note{path: path}, "/data", "/", "/data", placeIn(text, "/data")}); v.check() != nil && v.LastDir() != v.dir {
 			t.Error("another folder's note stops the start")
 		}
 	})

@@ -3,80 +3,88 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/owner"
 )
 
 // Volume is where an operator's data folder lies. If its volume is not mounted, the folder
 // looks like a lost or old disk. So each start notes where it lay, and the next checks that.
 type Volume struct {
-	note, dir, mount string
+	note       note
+	dir, mount string
 	// target is dir behind its links, and place is its path within its own file system. In a
 	// container the folder is a mount point whatever lies behind it, so only its place shows a change.
 	target, place string
 }
 
-// volumeVersion is a note's second line. Version 1 has only the folder and its mount point.
-const volumeVersion = "version 2"
-
 // CheckVolume fails if the data folder was on a volume that is not mounted now.
 // Any other disk may be mounted in its place.
-func (s Settings) CheckVolume() (Volume, error) {
+func (s Settings) CheckVolume(of owner.Owner) (Volume, error) {
 	dir, err := filepath.Abs(s.DataDir)
 	if err != nil {
 		return Volume{}, fmt.Errorf("data_dir: %w", err)
 	}
-	v := Volume{note: s.volumeNote(), dir: dir, mount: mountOf(dir), target: targetOf(dir)}
-	if v.place, err = placeOf(v.target); err != nil {
+	v := Volume{note: s.note(of, ".volume"), dir: dir, mount: mountOf(dir), target: targetOf(dir)}
+	if v.place, err = placeOf(v.target); err == nil {
+		err = v.check()
+	}
+	if err != nil {
 		return Volume{}, fmt.Errorf("data_dir: %w", err)
 	}
-	return v, v.check()
+	return v, nil
 }
 
-// last returns what the last start noted, as far as it did.
-func (v Volume) last() (Volume, error) {
-	text, err := ReadText(v.note)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Volume{}, fmt.Errorf("data_dir: %w", err)
+// placeNote counts only beside the first note, which earlier releases read too.
+func (v Volume) placeNote() note { return note{v.note.path + ".place", v.note.besideKey + ".place"} }
+
+// readPair returns the two lines of a note, and its file.
+func readPair(n note) (first, second, path string, _ error) {
+	text, path, err := n.read()
+	first, second, _ = strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
+	return first, second, path, err
+}
+
+func writePair(n note, first, second string) error {
+	text := first + "\n" + second + "\n"
+	if old, _ := os.ReadFile(n.path); string(old) == text {
+		return nil
 	}
-	lines := strings.Split(string(text)+"\n\n\n\n", "\n")
-	if lines[1] != volumeVersion {
-		return Volume{dir: lines[0], mount: lines[1]}, nil
-	}
-	return Volume{dir: lines[0], mount: lines[2], target: lines[3], place: lines[4]}, nil
+	return n.write([]byte(text))
 }
 
 func (v Volume) check() error {
-	last, err := v.last()
-	if err != nil || last.dir != v.dir {
+	dir, mount, path, err := readPair(v.note)
+	if err != nil || dir != v.dir {
 		return err
 	}
-	uncovered := last.mount != v.mount && within(last.mount, v.mount)
+	target, place, _, err := readPair(v.placeNote())
+	uncovered := mount != v.mount && within(mount, v.mount)
 	// Another disk in the old one's stead keeps the place, and one mounted further down shortens it.
-	rebound := last.target == v.target && v.place != "/" && !strings.HasSuffix(last.place, v.place)
+	rebound := target == v.target && v.place != "/" && !strings.HasSuffix(place, v.place)
 	if uncovered || rebound {
-		return fmt.Errorf("data_dir: %s was on the volume at %s, which is not mounted; mount it, or to do without it on purpose, delete %s",
-			v.dir, last.mount, v.note)
+		return fmt.Errorf("%s was on the volume at %s, which is not mounted; mount it, or to do without it on purpose, delete %s", v.dir, mount, path)
 	}
-	return nil
+	return err
 }
 
 // LastDir returns the data folder of the last start, or "" if none is noted.
 func (v Volume) LastDir() string {
-	last, _ := v.last() // CheckVolume has read it
-	return last.dir
+	dir, _, _, _ := readPair(v.note) // CheckVolume has read it
+	return dir
 }
 
 // Note records the folder and its volume for the next start.
 func (v Volume) Note() error {
-	text := strings.Join([]string{v.dir, volumeVersion, v.mount, v.target, v.place, ""}, "\n")
-	if old, _ := os.ReadFile(v.note); string(old) == text {
-		return nil
+	err := writePair(v.placeNote(), v.target, v.place)
+	if disk.IsFull(err) {
+		err = nil // an upgrade has no such note to write over, and must start in order to prune
 	}
-	return writeNote(v.note, []byte(text))
+	return errors.Join(err, writePair(v.note, v.dir, v.mount))
 }
 
 // within reports whether a clean, absolute path is folder or lies below it.

@@ -1,11 +1,14 @@
 package config
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater/internal/store/owner"
 )
 
 func TestOnlyAVolumeThatIsNotMountedStopsAStart(t *testing.T) {
@@ -21,13 +24,13 @@ func TestOnlyAVolumeThatIsNotMountedStopsAStart(t *testing.T) {
 		"a volume above it shows": {"/mnt/disk1/data", "/mnt", true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			note := filepath.Join(t.TempDir(), "note")
+			note := note{path: filepath.Join(t.TempDir(), "note")}
 			before, now := Volume{note: note, dir: "/mnt/disk1/data", mount: "/mnt/disk1"}, Volume{note: note, dir: test.dir, mount: test.mount}
 			must(t, before.check())
 			must(t, before.Note())
 			if test.refused {
 				wantError(t, now.check(), "the volume at /mnt/disk1, which is not mounted")
-				must(t, os.Remove(note))
+				must(t, os.Remove(note.path))
 			}
 			must(t, now.check())
 			must(t, now.Note())
@@ -50,7 +53,7 @@ func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
 		"the root's disk, as it was":   {"8:1 /var/lib/tidewater", "8:1 /var/lib/tidewater", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			note := filepath.Join(t.TempDir(), "note")
+			note := note{path: filepath.Join(t.TempDir(), "note")}
 			bound := func(source string) Volume {
 				table := "1 0 0:5 / / rw - overlay overlay rw\n2 1 " + source + ` /var/lib/tide\040water rw - ext4 disk rw` + "\n3 1 8:1 /other /var/lib/tide rw - ext4 disk rw\n"
 				return Volume{note: note, dir: dir, mount: dir, target: dir, place: placeIn(table, dir)}
@@ -65,11 +68,21 @@ func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesNoteOfAVolumeStillGuardsIt(t *testing.T) {
-	note := filepath.Join(t.TempDir(), "note")
-	must(t, os.WriteFile(note, []byte("/mnt/data\n/mnt\n"), 0o600))
-	must(t, Volume{note, "/mnt/data", "/mnt", "/mnt/data", "/data"}.check())
-	wantError(t, Volume{note, "/mnt/data", "/", "/mnt/data", "/mnt/data"}.check(), "the volume at /mnt")
+func TestTheNoteOfAVolumeOutlastsGoingBackAndANewNotesDir(t *testing.T) {
+	t.Chdir(t.TempDir())
+	volume := func(notesDir string, operator int, mount string) Volume {
+		settings := Settings{Key: "key", NotesDir: notesDir}
+		return Volume{note: settings.note(owner.Owner{Operator: operator}, ".volume"), dir: fmt.Sprint("/mnt/", operator), mount: mount}
+	}
+	must(t, volume("", 0, "/mnt").Note())
+	if text, _ := os.ReadFile("key.volume"); string(text) != "/mnt/0\n/mnt\n" {
+		t.Errorf("the last release cannot read %q", text)
+	}
+	wantError(t, volume(".", 0, "/").check(), "delete key.volume")
+	must(t, os.Remove("key.volume"))
+	must(t, volume(".", 0, "/mnt").Note())
+	must(t, volume(".", 1, "/mnt").Note()) // another operator shares the folder
+	wantError(t, volume(".", 0, "/").check(), "the volume at /mnt")
 }
 
 // /dev is a volume on every system that Tidewater runs on.
