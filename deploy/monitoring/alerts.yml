@@ -274,14 +274,16 @@ groups:
 
       - alert: TidewaterCertificateExpiring
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+          unless tidewater_certificate_expiry_timestamp_seconds - time() > tidewater_certificate_lifetime_seconds / 6
         labels: {severity: warn}
         annotations:
-          summary: "The certificate that clients see expires within 14 days."
+          summary: "The certificate that clients see expires within 14 days, and is in the last sixth of its life."
           description: "Replace the files of tls_cert and tls_key. The node needs no restart."
 
       - alert: TidewaterCertificateExpired
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 86400
+          unless tidewater_certificate_expiry_timestamp_seconds - time() > tidewater_certificate_lifetime_seconds / 24
         labels: {severity: page}
         annotations:
-          summary: "The certificate that clients see has expired, or will within a day."
+          summary: "The certificate that clients see has expired, or is about to."
           description: "After that no client can connect. If the files are new, the log says why they are not used."

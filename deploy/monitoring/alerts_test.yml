@@ -362,6 +362,9 @@ tests:
     input_series:
       - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="ill"}', values: '1200000+0x20'}
       - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="well"}', values: '1300000+0x20'}
+      - {series: 'tidewater_certificate_lifetime_seconds{instance="ill"}', values: '7776000+0x20'}
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="daily"}', values: '86400+0x20'}
+      - {series: 'tidewater_certificate_lifetime_seconds{instance="daily"}', values: '86400+0x20'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TidewaterCertificateExpiring",alertstate="firing"})
         eval_time: 10m
@@ -372,6 +375,9 @@ tests:
     input_series:
       - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="ill"}', values: '80000+0x20'}
       - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="well"}', values: '90000+0x20'}
+      - {series: 'tidewater_certificate_lifetime_seconds{instance="ill"}', values: '7776000+0x20'}
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="daily"}', values: '86400+0x20'}
+      - {series: 'tidewater_certificate_lifetime_seconds{instance="daily"}', values: '86400+0x20'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TidewaterCertificateExpired",alertstate="firing"})
         eval_time: 10m

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/certchain"
 	"tidewater/internal/wait"
 )
 
@@ -90,10 +91,13 @@ func (c *Certificate) check(pair *tls.Certificate, clientURL string) (warning st
 			return fmt.Sprintf("tls_cert: clients of %s will refuse %s: %v", clientURL, c.chainPath, mismatch), nil
 		}
 	}
-	if leaf.NotAfter.Sub(now) < min(expiryNotice, leaf.NotAfter.Sub(leaf.NotBefore)/6) {
-		return fmt.Sprintf("tls_cert: %s expires at %s; renew it", c.chainPath, end), nil
+	switch first := certchain.FirstToEnd(pair); {
+	case first.NotAfter.Sub(now) >= min(expiryNotice, first.NotAfter.Sub(first.NotBefore)/6):
+		return "", nil
+	case first != leaf: // no failure either, since a client may know another path to a root
+		return fmt.Sprintf("tls_cert: the issuer %q in %s is valid only until %s; renew the chain", first.Subject, c.chainPath, first.NotAfter.Format(time.RFC3339)), nil
 	}
-	return "", nil
+	return fmt.Sprintf("tls_cert: %s expires at %s; renew it", c.chainPath, end), nil
 }
 
 // Watch serves renewals as their files appear, and logs what is wrong once and then hourly, until ctx ends.
