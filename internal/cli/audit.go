@@ -85,9 +85,21 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	case err != nil:
 		return err
 	case c.JSON:
-		return out.printJSON(report)
+		err = out.printJSON(report)
+	default:
+		err = report.Print(out.out)
 	}
-	return report.Print(out.out)
+	if err == nil && c.missed(report) {
+		return errors.New("some of the blocks that were asked for were NOT CHECKED, as the report says; to audit only the others, name them with --from")
+	}
+	return err
+}
+
+// missed reports whether the audit left out the start of a saved file, or may have left out the latest history.
+func (c *auditCommand) missed(report *audit.Report) bool {
+	return c.Last > 0 && report.EndUnknown || !c.Explain && slices.ContainsFunc(report.PassedOver, func(h audit.Heights) bool {
+		return c.From <= h.Last && h.Last < report.FirstHeight
+	})
 }
 
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {

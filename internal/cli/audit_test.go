@@ -135,14 +135,17 @@ func TestASavedRangeIsAuditedFromItsFirstBlockOrSaysWhatItPassedOver(t *testing.
 	}))
 	defer follower.Close()
 	var output string
-	doortest.Eventually(t, "a file with a checkpoint passes, with only the feed to be had", func() bool {
+	doortest.Eventually(t, "a file with a checkpoint is audited, with only the feed to be had", func() bool {
 		export, status := httptest.NewRecorder(), 0
 		proxy.ServeHTTP(export, httptest.NewRequest(http.MethodGet, "/v1/reports?from=2", nil))
 		if os.WriteFile("reports.bin", export.Body.Bytes(), 0o600) != nil {
 			return false
 		}
 		status, output = runCommand(t, "audit", "--reports", "reports.bin", "--via", follower.URL)
-		return status == 0
+		if status == 0 {
+			t.Fatalf("it passes blocks that it did not check:\n%s", output)
+		}
+		return strings.Contains(output, "match their")
 	})
 	if !strings.Contains(output, "NOT CHECKED: the saved blocks 2 to") {
 		t.Errorf("it says:\n%s", output)
