@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/maphash"
 	"net"
 	"net/http"
@@ -178,6 +179,9 @@ func (l *link) askForDoors(ctx context.Context) bool {
 // connect opens a stream at the best door that answers. It lasts until it is closed or ctx ends.
 func (l *link) connect(ctx context.Context, options string) (*connection, error) {
 	home, first := l.doors.homeURL(), l.doors.ranked()[0]
+	if home == "" {
+		return nil, fmt.Errorf("the client URL of operator %d is not like http[s]://HOST[:PORT]", l.number)
+	}
 	s, err := l.race(ctx, l.doors.ranked(), options, connectTimeout)
 	if protocol.CodeOf(err) == protocol.CodeLimit && l.askForDoors(ctx) {
 		first = l.doors.ranked()[0]

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tidewater/protocol"
 )
@@ -96,7 +97,9 @@ func checkOperator(o protocol.Operator) error {
 	if ip := net.ParseIP(host); err != nil || host == "" || port == 0 || ip.IsUnspecified() || !validAddress.MatchString(o.PeerAddress) {
 		return fmt.Errorf("peer address %q is not a HOST:PORT that others can dial", o.PeerAddress)
 	}
-	_, err = urlAddress(o.ClientURL)
+	if _, err = urlAddress(o.ClientURL); err == nil && strings.ContainsAny(o.ClientURL, "@?#") {
+		return fmt.Errorf("client URL %q would be refused by clients: leave out any @, ? or #", o.ClientURL)
+	}
 	return err
 }
 

@@ -2,11 +2,13 @@ import * as json from "./json.js";
 
 /** Where a node is. A user name and password are kept apart from `url`, so that no error or status can show them. */
 export class Address {
-  readonly url: string;
+  /** Empty for an operator whose URL is unusable. */
+  readonly url: string = "";
   readonly #login: string = "";
 
   /** An error shows `name` instead of `text`, because any part of a bad URL could be the password. */
-  constructor(text: string, name: string) {
+  constructor(text: string | null, name: string) {
+    if (text === null) return;
     if (!/^https?:\/\/[^/]/i.test(text) || !URL.canParse(text)) json.refuse(name, "an http or https URL");
     const url = new URL(text);
     if (url.username || url.password) {
@@ -18,6 +20,15 @@ export class Address {
     if (text.includes("@")) json.refuse(name, "a URL in which the password, and any @ after the host, is percent-encoded");
     if (/[?#]/.test(text)) json.refuse(name, "a URL with no query or fragment");
     this.url = text.replace(/\/+$/, "");
+  }
+
+  /** Reads a committee's URL. One that is unusable leads nowhere, so that one operator cannot stop a client. */
+  static ofOperator(text: string): Address {
+    try {
+      return new Address(text, "client_url");
+    } catch {
+      return new Address(null, "client_url");
+    }
   }
 
   /**

@@ -153,6 +153,7 @@ export class Doors {
   /** Opens a stream at the best door that answers. `signal` ends only the opening. */
   async connect(signal: AbortSignal, settled = false): Promise<Connection> {
     const doors = this.#ranked(), { home } = this;
+    if (!home.url) throw new TidewaterError("unreachable", "its client_url is not an http or https URL with no query or fragment");
     let connection = await this.#race(doors, CONNECT_MS, signal, settled).catch(async (error: unknown) => {
       // A browser hides why a stream did not open.
       const maybeFull = [FULL, UNEXPLAINED].some((cause) => messageOf(error).includes(cause));

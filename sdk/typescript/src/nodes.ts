@@ -214,7 +214,7 @@ export class Nodes {
     this.faulty = this.relayed ? 0 : genesis.faulty;
     const homes = this.relayed
       ? relays.map((url, index) => new Address(url, `relays[${index}]`))
-      : genesis.latest.operators.map(({ clientUrl }, index) => new Address(clientUrl, `operators[${index}].client_url`));
+      : genesis.latest.operators.map(({ clientUrl }) => Address.ofOperator(clientUrl));
     this.seats = new Seats(this);
     this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed), this.pace));
   }

@@ -53,6 +53,13 @@ test("a URL may have an IPv6 address, a path prefix and a trailing slash", async
   await tradeThrough(port ? `http://[::1]:${port}/tw/` : `http://127.0.0.1:${await listen(t, net.createServer(pass))}/tw/`);
 });
 
+test("an operator with an unusable URL is only down", async (t) => {
+  const [first, ...others] = network.file.operators;
+  const client = await Client.connect(Genesis.parse({ ...network.file, operators: [{ ...first, client_url: `${first.client_url}/@op0` }, ...others] }));
+  t.after(() => client.close());
+  await eventually("the others are connected", () => client.status().every(({ connected }, seat) => connected === seat > 0));
+});
+
 test("a full door leads to the others", async (t) => {
   const [first, ...others] = network.file.operators;
   const port = await listen(t, createServer(({ url }, response) => {

@@ -69,9 +69,16 @@ def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
 def parse_url(text: str, name: str) -> URL:
     """Parses a node's URL. An error shows `name` instead of `text`, which may hold a password."""
     with suppress(ValueError, IndexError):  # yarl raises both, and finds some bad ports only when it reads its own output
-        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host and URL(str(URL(text))).port:
+        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text, re.IGNORECASE) and URL(text).host and URL(str(URL(text))).port:
             return URL(text)
     raise malformed(f"{name} must be an http or https URL with no query, in which any password is percent-encoded")
+
+
+def operator_url(text: str) -> URL:
+    """Parses a committee's URL. One that is unusable becomes empty, so that one operator cannot stop a client."""
+    with suppress(TidewaterError):
+        return parse_url(text, "client_url")
+    return URL()
 
 
 def _login(url: URL) -> dict[str, str]:
@@ -209,6 +216,8 @@ class Doors:
 
     async def connect(self, settled: bool = False) -> Connection:
         """Opens a stream at the best door that answers."""
+        if not self.home:
+            raise TidewaterError("unreachable", "its client_url is not an http or https URL with no query or fragment")
         failures: dict[URL, TidewaterError] = {}
         home, learning = self.home, not self._ranks
         while len(failures) <= _MAX_DOORS and (door := next((door for door in self._ranked() if door not in failures), None)):

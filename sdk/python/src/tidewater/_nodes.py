@@ -12,7 +12,7 @@ from yarl import URL
 
 from ._bytes import T
 from ._clock import stopwatch
-from ._doors import Doors, parse_url
+from ._doors import Doors, operator_url, parse_url
 from ._errors import TidewaterError, bad_proof
 from ._frames import Cutback
 from ._genesis import Genesis
@@ -27,7 +27,7 @@ class Nodes:
         self.genesis, self.named = genesis, bool(via)
         self.faulty = 0 if via else genesis.faulty  # nothing is known of named nodes, so each one's word counts
         self._urls = via or genesis.committees[-1].urls
-        homes = [parse_url(url, f"via[{index}]" if via else f"operators[{index}].client_url") for index, url in enumerate(self._urls)]
+        homes = [parse_url(url, f"via[{index}]") if via else operator_url(url) for index, url in enumerate(self._urls)]
         self.pace = Pace()
         self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace) for home in homes]
         self.closed = False
