@@ -25,7 +25,6 @@ type claim struct {
 	// weight counts against the account's rates, where a call is at least 1, and cost against the capacity.
 	weight, cost float32
 	reserved     float32 // the account's rate
-	spared       bool    // doors take it for reserved, and draw no lot for its unit
 
 	// These are set while its batch is judged.
 	item        int32
@@ -56,7 +55,7 @@ func (c *Controller) appendClaims(claims []claim, unit protocol.Unit) []claim {
 func (c *Controller) claimOf(account protocol.PublicKey, weight, cost float32) claim {
 	claim := claim{account: c.hasher.hash((*[32]byte)(&account)), weight: weight, cost: cost}
 	if len(c.config.Reserved) > 0 {
-		claim.reserved, claim.spared = c.config.Reserved[account], spares(c.spared, account)
+		claim.reserved = c.config.Reserved[account]
 	}
 	return claim
 }

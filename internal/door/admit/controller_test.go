@@ -221,7 +221,7 @@ func TestStrangersGainNothingFromAChainThatDrewNoLot(t *testing.T) {
 			t.Fatal(err)
 		}
 		id, codes := bundle.Header().ID(), make([]protocol.Code, 1)
-		controller.Judge(0, []deskapi.Item{{ID: id, Ref: protocol.Ref(id), Body: protocol.Unit(bundle)}}, []Frame{{End: 1, Drawn: true}}, codes)
+		controller.Judge(0, []deskapi.Item{{ID: id, Ref: protocol.Ref(id), Body: protocol.Unit(bundle)}}, []Frame{{End: 1, Drawn: true, Spared: c.keys[0] == lookalike}}, codes)
 		if codes[0] != protocol.CodeBusy {
 			t.Errorf("with %s, the bundle's code is %v", name, codes[0])
 		}

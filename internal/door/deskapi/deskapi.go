@@ -122,6 +122,9 @@ const (
 	Never
 	// Settled is the same for protocol.SettledParameter.
 	Settled
+	// Spared is on a Submit for which the door drew no lot in an overload, because a key in it begins
+	// like a reserved one. Anybody can make such a key. A desk that does not know the flag ignores it.
+	Spared
 )
 
 // Event is a client's frame, or news of its stream.
