@@ -63,6 +63,7 @@ func (b backend) Strain() admit.Strain {
 		}
 	})
 	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
+	status := b.status.Load()
 	return admit.Strain{Queueing: Queueing(replica, disk, time.Duration(q.blocks.Load())), Busy: q.processors.Share(),
-		Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Listed: b.status.Load().Counts.Listed}
+		Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Listed: status.Counts.Listed, Window: status.Window}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
@@ -82,6 +83,8 @@ type listingForExecution interface {
 
 // executionForListing says how far the ledger has come, and so what is still worth listing.
 type executionForListing interface {
+	// storedWatermark is that of the last block whose receipts clients can have.
+	storedWatermark() protocol.Stamp
 	// result is that of the last block published.
 	result() protocol.Result
 	// horizon is that block's too.
@@ -151,6 +154,7 @@ type ownStatus struct {
 	bundles   bool // a final block's rules take them
 
 	relayedUntil protocol.Stamp
+	window       backlog.State
 }
 
 // The limits on which two parts must agree.

@@ -27,6 +27,7 @@ type execution struct {
 	sealer    atomic.Pointer[ledger.Sealer]
 	lingering atomic.Pointer[Lingering]
 	stored    atomic.Int64 // Status.Horizon
+	archived  atomic.Int64 // the watermark of the last block that the archive has been given
 	// pastReferences is that of the last final checkpoint.
 	pastReferences atomic.Bool
 }
@@ -43,6 +44,8 @@ func (ex *execution) result() protocol.Result { return ex.chain.result }
 func (ex *execution) horizon() protocol.Stamp { return ex.chain.horizon }
 
 func (ex *execution) storedHorizon() protocol.Stamp { return protocol.Stamp(ex.stored.Load()) }
+
+func (ex *execution) storedWatermark() protocol.Stamp { return protocol.Stamp(ex.archived.Load()) }
 
 func (ex *execution) decided(id protocol.ID) bool {
 	return ex.sealer.Load().Decided(id, ex.chain.result.Size, ex.chain.horizon)

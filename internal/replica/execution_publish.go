@@ -48,7 +48,7 @@ func (ex *execution) committed(block protocol.Hash) {
 // publish puts final steps, of which the last has a certificate, in the archive.
 func (ex *execution) publish(steps []*step) {
 	last := steps[len(steps)-1]
-	final := finalsOf(steps, last.certificate)
+	final, watermark := finalsOf(steps, last.certificate), last.ordered.Watermark
 	for _, s := range steps {
 		markDone(s.ordered.Txs, true)
 		markDone(s.ordered.Ignored, false)
@@ -59,7 +59,10 @@ func (ex *execution) publish(steps []*step) {
 		}
 	}
 	// The page goes first, so that no checkpoint in the log lacks its window.
-	ex.storeAfter(cmp.Or(last.committed, ex.Log.End()), func() { ex.failOn(ex.Archive.Append(final.page())) })
+	ex.storeAfter(cmp.Or(last.committed, ex.Log.End()), func() {
+		ex.failOn(ex.Archive.Append(final.page()))
+		ex.archived.Store(int64(watermark))
+	})
 	ex.chain.publish(steps)
 	ex.listing.noteRoom(last.block, last.ordered.Room)
 	ex.listing.notePublished(last.ordered)

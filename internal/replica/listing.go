@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
@@ -14,9 +15,10 @@ type listing struct {
 	execution executionForListing
 	machine   agreementForListing
 
-	own   ownLane
-	rival rival
-	forms forms
+	own    ownLane
+	window backlog.Window
+	rival  rival
+	forms  forms
 
 	gate          gate
 	turns         turns
@@ -40,7 +42,7 @@ func (ls *listing) open(c *common, exchange exchangeForListing, execution execut
 
 func (ls *listing) status() ownStatus {
 	return ownStatus{rejoined: ls.own.rejoined, stale: ls.own.stale, displaced: ls.rival.waiting,
-		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), relayedUntil: ls.relayed.until, bundles: ls.gate.enabled}
+		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), relayedUntil: ls.relayed.until, bundles: ls.gate.enabled, window: ls.window.State()}
 }
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -19,13 +20,18 @@ import (
 // A pass lists up to maxWoken held bundles, which take about 10 ms. Votes would wait for a longer chain.
 const maxWoken = 4096
 
+// A held bundle is stale after staleAfter. Until then it wakes at once, so that a chain that peers list soon needs no more relays.
+const staleAfter = 2 * relayRetry
+
 // gate is the state of that rule.
 type gate struct {
 	// enabled says that a final block's rules take bundles.
 	enabled bool
 	held    held
-	window  window
 	woken   int // held bundles, in this pass
+	// trickle is the cost that has been woken since trickleFrom, which the watermark has yet to pass.
+	trickle     float64
+	trickleFrom protocol.Stamp
 	// shutAt is the height of the own lane up to which forgetSuccessors has looked.
 	shutAt uint64
 	// words are the sources of what is held on each lane's word. The own lane's has what the order needs.
@@ -90,7 +96,6 @@ func (ls *listing) noteDecided(o *ledger.Ordered) {
 		}
 	}
 	g.held.openDead(o.Horizon)
-	g.window.pass(o.Watermark, ls.now.Clock)
 }
 
 // reviewHeld looks at all that waits, when bundles have been listed or decided with no word of each.
@@ -107,7 +112,7 @@ func (ls *listing) reviewHeld() {
 func (ls *listing) listReady(stamp protocol.Stamp) {
 	for g := &ls.gate; g.woken < maxWoken; g.woken++ {
 		b := g.held.takeReady(&g.held.ready, &g.held.ready)
-		if b == nil && g.window.hasRoom() {
+		if b == nil && ls.mayWakeStale() {
 			b = g.held.takeStale()
 		}
 		if b == nil {
@@ -119,18 +124,27 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 			ls.bringIn(b.run, stamp, b.source)
 		} else {
 			b.arrival.Stamp = stamp
-			before := g.window.all.listed
+			if g.trickle == 0 {
+				g.trickleFrom = stamp
+			}
+			g.trickle += costOf(b.run)
 			ls.place(b.arrival, ls.pool.Revive(b.run), b.source)
-			g.window.all.woken += g.window.all.listed - before
 		}
 	}
 }
 
+// mayWakeStale paces the bundles that waited behind a hole, whose turns all come together. They leave most of the
+// window to the doors, or every other chain would get a hole too. A trickle always goes, so that no chain is stuck.
+func (ls *listing) mayWakeStale() bool {
+	return ls.window.HasRoom() && (ls.gate.trickle < backlog.Least/2 || ls.window.Shallow())
+}
+
 // endPass lists what has had its turn since the pass's arrivals.
 func (ls *listing) endPass() {
+	ls.passWindow()
 	ls.listReady(ls.now.Clock)
 	ls.gate.woken, ls.gate.held.fresh = 0, ls.now.Clock-protocol.SpanOf(staleAfter)
-	ls.gate.window.mark(ls.now.Clock)
+	ls.window.Mark(ls.now.Clock)
 }
 
 // makeWay reports whether a run that another lane lists is in turn, once its unlisted predecessors have been brought in.

@@ -210,7 +210,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
 	// as in a lane that an earlier release wrote, it blocks others until it is ordered.
 	switch {
-	case few && (ls.crowded() || ls.breaking() || !ls.pay(run, open, unchecked)):
+	case few && (!ls.window.HasRoom() || ls.crowded() || ls.breaking() || !ls.pay(run, open, unchecked)):
 		return refused
 	case few && unchecked:
 		return underway

@@ -29,7 +29,7 @@ func (ls *listing) roomLeft() int {
 	if ls.own.granted < 2*ls.reserve() {
 		return math.MaxInt // lonely IDs have taken it, and no frame should wait for those
 	}
-	return ls.own.room - 2*ls.reserve()
+	return min(ls.own.room-2*ls.reserve(), int(ls.window.State().Room()))
 }
 
 // noteRoom takes the room that a final block left, less what the lane has listed since.

@@ -68,7 +68,7 @@ func (ls *listing) moveSweep() {
 			}
 		case !ls.mayRelay(tx, s.lonely):
 			continue
-		case len(kept) == 0 && ls.own.room > 0 && ls.mayList() && ls.affordsEntry(1, s.lonely):
+		case len(kept) == 0 && ls.own.room > 0 && (!s.lonely || ls.window.HasRoom()) && ls.mayList() && ls.affordsEntry(1, s.lonely):
 			if run := ls.pool.Single(tx); ls.makeWay(run, ls.now.Clock, s.share) {
 				ls.countRelayed(run, ls.list(run, ls.now.Clock, pool.Stubs, func(int) bool { return false }))
 			}

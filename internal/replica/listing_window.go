@@ -1,57 +1,62 @@
 package replica
 
 import (
-	"tidewater/internal/fifo"
+	"cmp"
+	"slices"
+
+	"tidewater/internal/core/backlog"
+	"tidewater/internal/core/pool"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
-// Doors admit bundles at the rate that the network carries, but those behind a hole wait for seconds, and their turns come
-// together, even if the doors have shut since. To list them all at once could break promise 4. So they wake only
-// while less waits to be final than has just become final. What finds no room before it dies was promised nothing.
+// While the own lane's backlog.Window is full, it takes nothing that f or fewer other lanes list, from the gate, relays or
+// the sweep. What f+1 list must be ordered anyway, and so needs no room. For clients' frames it is admission that
+// keeps to the window, since that knows whom to refuse first.
 
-const (
-	// A bundle needs no room if it has waited under staleAfter. A chain that peers list then soon needs no more relays.
-	staleAfter = 2 * relayRetry
-	// The lane's window is the calls that have become final in the last windowSpan.
-	windowSpan = protocol.Second
-	// leastWindow calls that were held may always be on their way, so that no chain is stuck for want of room.
-	leastWindow = maxWoken
-)
+// An operator that keeps up acknowledges a segment within a round trip, a tick and prompt.
+const prompt = protocol.Second / 10
 
-// window follows the own lane's calls until the final watermark has passed them.
-type window struct {
-	// These count all since the start, those that are final, and those that were final a windowSpan ago.
-	all, final, earlier tally
-	// waiting has all as of each pass that listed any, and so is bounded by the lane's room. passed has final as of each block.
-	waiting, passed fifo.Queue[tally]
-	marked          int
-}
-
-type tally struct {
-	at            protocol.Stamp
-	listed, woken int
-}
-
-func (w *window) hasRoom() bool {
-	return w.all.woken-w.final.woken < leastWindow || w.all.listed-w.final.listed < w.final.listed-w.earlier.listed
-}
-
-// mark ends a pass.
-func (w *window) mark(now protocol.Stamp) {
-	if w.all.at = now; w.all.listed > w.marked {
-		w.marked = w.all.listed
-		w.waiting.Push(w.all)
+// costOf returns what a run counts for in the window.
+func costOf(run *pool.Run) (cost float64) {
+	for _, tx := range run.Txs {
+		if run.IsBundle() && tx.Body != nil {
+			cost += float64(backlog.Cost(tx.Body.Bundle().Header()))
+		} else {
+			cost += float64(advice.Weigh(protocol.Tx(tx.Body)))
+		}
 	}
-	for w.passed.First() != nil && w.passed.First().at < now-windowSpan {
-		w.earlier = w.passed.Pop()
+	return cost
+}
+
+// passWindow tells the window of blocks that have been stored. Until then their clients still wait.
+func (ls *listing) passWindow() {
+	watermark := ls.execution.storedWatermark()
+	if ls.window.Pass(watermark, ls.now.trueClock()); watermark > ls.gate.trickleFrom {
+		ls.gate.trickle = 0
 	}
 }
 
-// pass takes a final block's watermark.
-func (w *window) pass(watermark, now protocol.Stamp) {
-	for w.waiting.First() != nil && w.waiting.First().at <= watermark {
-		w.final = w.waiting.Pop()
+// tickWindow takes whether a certified block is being ordered here.
+func (ls *listing) tickWindow(ordering bool) { ls.window.Tick(ls.now.trueClock(), ls.awaits(ordering)) }
+
+// awaits returns what the next block waits for.
+func (ls *listing) awaits(ordering bool) backlog.Hold {
+	// An idle lane rests, and then its acknowledgements are old though nobody is slow.
+	since, tick := cmp.Or(ls.window.Oldest(), ls.now.Clock), ls.Genesis.Latest().Params.Tick
+	var room [protocol.MaxOperators]protocol.Stamp
+	late := room[:ls.Genesis.N()]
+	for peer := range late {
+		if peer != ls.Self {
+			late[peer] = max(ls.now.Clock-max(ls.lanes.ReadUntil(peer), since)-protocol.SpanOf(ls.RoundTrip(peer)), 0)
+		}
 	}
-	w.final.at = now
-	w.passed.Push(w.final)
+	slices.Sort(late)
+	switch needed, most := late[len(late)-1-ls.Genesis.F()], late[len(late)/2]; {
+	case needed-most > prompt+tick:
+		return backlog.Straggler
+	case ordering || needed > prompt+2*tick:
+		return backlog.Work
+	}
+	return backlog.Leader
 }

@@ -12,7 +12,7 @@ import (
 func (c *chainBench) backlog(wait time.Duration) (items []pool.Item) {
 	items = append(items, c.bundle("", protocol.ID{}, 10*time.Second, 1))
 	for range 100 {
-		items = append(items, c.bundle("", items[len(items)-1].ID, 10*time.Second, leastWindow/8))
+		items = append(items, c.bundle("", items[len(items)-1].ID, 10*time.Second, maxWoken/8))
 	}
 	c.send(items[1:]...)
 	c.commitFor(wait)
@@ -34,10 +34,11 @@ func TestWhatWaitedBehindAHoleIsListedNoFasterThanItBecomesFinal(t *testing.T) {
 		}
 		final = int(c.counts.Listed)
 		c.commit()
+		c.sync()
 	}
 }
 
-func TestAFullWindowHoldsUpNoRelayAndNoShortWait(t *testing.T) {
+func TestStaleBundlesHoldUpNoRelayAndNoShortWait(t *testing.T) {
 	c := newBench(t).onChain()
 	c.send(c.backlog(time.Second)[0])
 	c.listing.endPass()
@@ -67,4 +68,17 @@ func TestOneChainCatchesUpBeforeTheNextBegins(t *testing.T) {
 	c.listing.endPass()
 	c.listing.endPass()
 	c.expectLane("AXBCYZ")
+}
+
+func TestAFullWindowRelaysOnlyWhatTheOrderNeeds(t *testing.T) {
+	c := newBench(t).onChain()
+	c.listing.window.List(c.listing.window.State().Room())
+	item := c.chain("A")[0]
+	for author := 1; author <= c.Genesis.F()+1; author++ {
+		c.expectLane("")
+		c.peerLists(author, item)
+		c.advance(time.Millisecond)
+		c.listing.moveLines()
+	}
+	c.expectLane("A")
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/standing"
@@ -50,6 +51,8 @@ type Status struct {
 	Following bool
 	Consensus consensus.Status
 	Counts    Counts
+	// Window is the own lane's.
+	Window backlog.State
 	// Held is the number of units in memory, and Load what they weigh: see pool.Pool.Load.
 	Held, Load int
 	// RelayedUntil is a time such that whatever expires before it is in the own lane, or cannot be ordered any more.
@@ -66,7 +69,7 @@ func (r *Replica) Status() Status {
 		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
 	s.RelayedUntil, s.Bundles, s.Horizon = own.relayedUntil, own.bundles, r.execution.storedHorizon()
-	s.Notary = r.notary()
+	s.Notary, s.Window = r.notary(), own.window
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)

@@ -48,6 +48,7 @@ type processor struct {
 	running bool
 	owed    time.Duration // by the job that is running
 	used    time.Duration
+	rivals  int // other programs, which each take as much of the core
 }
 
 type job struct {
@@ -93,10 +94,10 @@ func (p *process) nextJob() {
 		j, c.jobs[next], c.least = c.jobs[next][0], c.jobs[next][1:], c.had[next]
 		cost = j.cost()
 	}
-	took := (c.owed + cost) * time.Duration(p.Slowness)
+	took := (c.owed + cost) * time.Duration(p.Slowness*(1+c.rivals))
 	c.owed = 0
 	p.after(took, func() {
-		c.used += took
+		c.used += took / time.Duration(1+c.rivals)
 		j.do()
 		if next != workers {
 			c.had[next] += (cost + c.owed) / next.weight()

@@ -22,7 +22,8 @@ func (s *strained) Strain() admit.Strain {
 	}
 	busy := float64(s.processor.used-s.used) / float64(max(s.now-s.at, 1))
 	s.used, s.at = s.processor.used, s.now
-	return admit.Strain{Queueing: node.Queueing(wait, 0, s.replica.Backlog()), Busy: min(busy, 1), Room: s.replica.Room(), Listed: s.replica.Counts().Listed}
+	return admit.Strain{Queueing: node.Queueing(wait, 0, s.replica.Backlog()), Busy: min(busy, 1),
+		Room: s.replica.Room(), Listed: s.replica.Counts().Listed, Window: s.replica.Status().Window}
 }
 
 func (p *process) agree(wish admit.Level) admit.Level {

@@ -1,16 +1,28 @@
 package admit
 
-import "tidewater/protocol"
+import "tidewater/internal/core/backlog"
 
-// bound returns the most that may be admitted, whatever the governor believes. The capacity that it remembers may
-// have gone, as when refusals or other programs take the processors. So while the feed moves but falls behind,
-// no more may wait than it passes in MaxLag at its present rate. A pause says nothing of that rate.
-func (g *governor) bound(o offer) float64 {
-	latest := g.samples.last()
-	falling := latest.lag > g.samples.asOf(latest.at-response).lag+smoothing || latest.lag > protocol.MaxLag.Duration()
-	if latest.lag < calmLag || !falling || !g.steady(latest) {
-		return unlimited
+// windowShare is how full the agreed level lets the lane's window get. Windows fill at different
+// moments, so what a full one refuses other operators may admit.
+const windowShare = 0.85
+
+// bound returns the most that may be admitted, whatever the governor believes, and what that is while the window is full.
+// A light load goes on then. So do usual rates in a flood, for as long as the feed carries a third as much.
+func (g *governor) bound(w backlog.State, o offer) (most, least float64) {
+	if w.Limit == 0 {
+		return unlimited, unlimited
 	}
-	spared := g.spared(o, (o.reserved+o.usual)/usualShare, latest.passed)
-	return max(latest.passed+(latest.passed*MaxLag.Seconds()-latest.backlog())/smoothing.Seconds(), spared, minRate)
+	least = max(min(g.spared(o, (o.reserved+o.usual)*(1+2*ripple)/usualShare, w.Rate), 3*w.Rate), minRate)
+	// Room is given out slowly, since clients go on sending for heedTime after it is gone.
+	room := windowShare*w.Limit - w.Waiting
+	return max(w.Rate+min(room/(2*smoothing).Seconds(), room/smoothing.Seconds()), least), least
+}
+
+// inForce returns the level that frames are judged by. No poll can lift that of a full window.
+func (c *Controller) inForce() Level {
+	level := c.level
+	if c.admitted >= c.room {
+		level.Usual, level.Rest = min(level.Usual, c.full.Usual), min(level.Rest, c.full.Rest)
+	}
+	return level
 }

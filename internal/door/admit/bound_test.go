@@ -12,3 +12,14 @@ func TestWhatIsAdmittedIsFinalInTimeThoughTheCapacityFalls(t *testing.T) {
 		n.require(during.worstWait.Seconds() < 2+slower, "waits are under 4 s at a half, and 5 s at a third", during)
 	})
 }
+
+func TestNoPollOpensADoorWhoseWindowIsFull(t *testing.T) {
+	n := newNetwork(t)
+	for _, o := range n.operators {
+		o.lie = &open
+	}
+	n.run(4*second, 0.5)
+	n.capacity /= 2
+	during := n.run(10*second, 2)
+	n.require(during.worstWait < 5*second, "promise 4 holds", during)
+}

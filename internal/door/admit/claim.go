@@ -1,23 +1,10 @@
 package admit
 
 import (
+	"tidewater/internal/core/backlog"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
-
-// What a bundle costs the network, where a format 1 transaction in a long frame costs 1: see journal/admitting-bundles.md.
-const (
-	callCost      = 0.4
-	signatureCost = 0.4
-	// unitCost is for reading, listing and ordering it by itself.
-	unitCost = 1.2
-)
-
-// Cost returns how many transactions a bundle counts as against the capacity.
-func Cost(header *protocol.BundleHeader) float32 {
-	work := unitCost + signatureCost*float32(header.AccountCount()) + callCost*float32(header.CallCount())
-	return max(work, float32(header.BundleSize())/advice.UnitBytes)
-}
 
 // claim is one account's part of a unit.
 type claim struct {
@@ -44,7 +31,7 @@ func (c *Controller) appendClaims(claims []claim, unit protocol.Unit) []claim {
 	calls := c.calls[:header.AccountCount()]
 	clear(calls)
 	bundle.CountCalls(calls)
-	each := Cost(header) / float32(header.CallCount())
+	each := backlog.Cost(header) / float32(header.CallCount())
 	for account := range bundle.Accounts() {
 		count := float32(calls[0])
 		claims, calls = append(claims, c.claimOf(account, count*max(each, 1), count*each)), calls[1:]

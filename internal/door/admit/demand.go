@@ -100,7 +100,7 @@ func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64
 	offered, g := c.gauge.offer(), &c.governor
 	rate = min(rate, bound)
 	c.demand.add(offered, c.level.Cutback, elapsed)
-	if g.trial > smoothing && offered.all < g.capacity*2/3 { // the surge is over, and those who ignored the cutback would keep it up
+	if g.trial > smoothing && offered.all < min(g.capacity, bound)*2/3 { // the surge is over, and those who ignored the cutback would keep it up
 		followOver(&c.demand.most, 0, elapsed, response/2)
 	}
 	var wanted offer
@@ -114,8 +114,8 @@ func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64
 	if g.overrun > 0 { // it hides in the sockets
 		excess = max(excess, 2)
 	}
-	safe := min(offered.all, c.gauge.offerOf(&c.gauge.quick).all) < max(g.limit, carried) // or the backlog, at least, is not growing
-	hopeful := c.gauge.mostlyChains() && offered.unheeding < g.capacity                   // a crowd does not cut back
+	safe := min(offered.all, c.gauge.offerOf(&c.gauge.quick).all) < min(max(g.limit, carried), max(bound, largeSurge*carried)) // or the backlog, at least, is not growing
+	hopeful := c.gauge.mostlyChains() && offered.unheeding < g.capacity                                                        // a crowd does not cut back
 	if c.demand.heeded(excess, elapsed) && hopeful && c.admitting >= 1 && safe {
 		return unlimited
 	}

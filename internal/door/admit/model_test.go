@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
@@ -62,9 +63,16 @@ type operator struct {
 	*Controller
 	poll   *Poll
 	listed uint64
+	window backlog.Window
+	final  time.Duration // the watermark
 	read   int           // batches of the feed
 	slow   time.Duration // its own queueing and lag, on top of the others'
 	lie    *Level        // what it tells the others, if it lies
+}
+
+func (o *operator) list(it *deskapi.Item) {
+	o.listed++
+	o.window.List(float64(advice.Weigh(it.Body.Tx())))
 }
 
 // batch is what all senders sent in one step.
@@ -250,9 +258,9 @@ func (n *network) judge() {
 			b.codes[i] = make([]protocol.Code, len(b.items))
 			o.Count(deskapi.Flow{Read: uint64(len(b.items))})
 			o.Judge(n.now, b.items, b.sift(o.Sieve(), b.codes[i]), b.codes[i])
-			for _, code := range b.codes[i] {
+			for k, code := range b.codes[i] {
 				if code == 0 {
-					o.listed++
+					o.list(&b.items[k])
 				}
 			}
 		}
@@ -277,7 +285,8 @@ func (n *network) judge() {
 		disputed := 0
 		for i, o := range n.operators {
 			if b.codes[i][k] != 0 {
-				o.listed, disputed = o.listed+1, 1
+				o.list(&it)
+				disputed = 1
 			}
 		}
 		n.outcome.disputed += disputed
@@ -359,6 +368,7 @@ func (n *network) observe() {
 		if n.crowded || n.busy && len(n.queue) > 0 {
 			load.Busy = 1
 		}
+		load.Window = n.moveWindow(o, n.now-load.Lag)
 		o.Observe(n.now, load)
 		if o.slow > 0 {
 			continue
@@ -372,6 +382,21 @@ func (n *network) observe() {
 			fmt.Printf("%v lag %v q %v cap %.0f base %.2f trial %v shed %v offer %.0f %.2f %.2f %.0f %.2f\n", n.now, load.Lag, load.Queueing, g.capacity, g.base, g.trial, g.shedding > 0, o.offer, o.level.Usual, o.level.Rest, math.Round(float64(o.level.Advice)), o.level.Cutback)
 		}
 	}
+}
+
+// moveWindow tells an operator's lane of the watermark. With no capacity only a leader is missing.
+func (n *network) moveWindow(o *operator, watermark time.Duration) backlog.State {
+	now := protocol.SpanOf(n.now)
+	hold := backlog.Work
+	if n.stalled > 0 && n.now-n.stalled <= n.delay {
+		hold = backlog.Leader
+	}
+	o.window.Tick(now, hold)
+	if o.window.Mark(now); watermark > o.final {
+		o.final = watermark
+		o.window.Pass(protocol.SpanOf(watermark), now)
+	}
+	return o.window.State()
 }
 
 // require reports an outcome, and fails the test unless it is good.
