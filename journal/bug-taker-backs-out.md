@@ -4,15 +4,22 @@
 
 **How it showed.** While its buy was held, the trader offered inside the spread from a second key. That offer rested at once, and its own taker took it.
 
-**Cause.** A held taker matched whatever the book held at its release.
+**Cause.** A held taker matched the best maker at its release, however late that had come.
 
-**Fix.** A taker claims its makers as its wait begins, after the claims of those before it. At its release it trades with those that still rest. What is left counts as a new order, and waits again if it would take from anybody else.
+**Fix.** A taker matches first the makers that came before it. **Cost:** it can pay more than an offer that came during its wait.
 
-**What failed, on paper.**
+## What is open
 
-- Holding any order that crosses a held taker. One absurd taker then makes every new quote wait, and with it that quote's cancel.
-- Preferring the makers that rested on arrival. The trader rests its own offer first, and cancels it when it wants the maker behind it.
+The trader can rest its own offer first, and cancel it when it wants the maker behind it. The book cannot tell that from a decoy in front of a rival's taker. So when a taker's maker cancels, it has three choices:
 
-**Cost.** A taker whose maker cancels waits 200 ms more for the next one. At most 10,000 wait at once.
+| The taker | Then any trader can |
+|---|---|
+| Goes on to the next maker at once | Choose late whether its own taker trades. Each unused choice is a trade with itself, which fees would make costly. |
+| Waits again | Overtake a rival with a decoy. If later takers wait too, it can stall them all, and never trades. |
+| Is dropped | Kill every taker with a decoy, and never trades. |
 
-**Tests.** `examples/orderbook/takers_test.go`. Three cases of `TestATakerCannotChooseItsTradeWhileItIsHeld` fail without the fix.
+1fc75288 built the second, with claims on makers. A second model tester then overtook a higher, earlier bid in 8 of 8 rounds, and made a buyer pay 150 while 101 rested. Plain cancels swapped takers too. So the book takes the first choice.
+
+Holding every order that crosses a held taker fails too. One absurd taker then makes each new quote wait, and with it that quote's cancel.
+
+**Tests.** `TestNoLaterOrderKeepsAHeldTakerFromItsMaker` fails on both earlier designs. `TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt` is expected to fail.

@@ -57,8 +57,6 @@ func TestOrderBookSurvivesKills(t *testing.T) {
 			text = string(content)
 			return strings.Contains(text, fmt.Sprintf("\n%d ", last.Entry.Position)) && strings.HasSuffix(text, "\n")
 		})
-		// What is left of a taker waits again, so a book may have gone on after that position.
-		text, _, _ = strings.Cut(text, fmt.Sprintf("\n%d ", last.Entry.Position))
 		return text
 	}
 	for _, name := range []string{"killed", "replayed"} {

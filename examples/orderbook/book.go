@@ -22,6 +22,7 @@ type order struct {
 	Nonce    uint64             `json:"nonce"`
 	Quantity uint64             `json:"quantity"`
 	Price    uint64             `json:"price"`
+	Position uint64             `json:"position"`
 }
 
 func (o order) String() string { return fmt.Sprintf("%x/%d", o.Account[:4], o.Nonce) }
@@ -62,7 +63,7 @@ func sayer(entry protocol.Entry, events io.Writer) func(string, ...any) {
 func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer) {
 	b.settle(entry.Settled(), events)
 	b.advance(entry.Time)
-	say, o := sayer(entry, events), order{Account: call.Account, Nonce: call.Nonce}
+	say, o := sayer(entry, events), order{Account: call.Account, Nonce: call.Nonce, Position: entry.Position}
 	if !b.authorize(entry, call, &o, say) {
 		return
 	}
@@ -142,7 +143,7 @@ func (b *book) sides(a action) (own, other *[]order) {
 // order has not come yet, cancel spends its nonce instead.
 func (b *book) cancel(o order, say func(string, ...any)) {
 	switch {
-	case remove(&b.Bids, o.is) || remove(&b.Asks, o.is) || remove(&b.Takers.Held, o.isHeldAs):
+	case remove(&b.Bids, o.is) || remove(&b.Asks, o.is):
 		say("cancelled %v", o)
 	case b.spend(o) == nil:
 		say("cancelled %v in advance", o)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -21,9 +22,6 @@ const maxHeld = 10_000
 type action struct {
 	Verb  string `json:"verb"`
 	Order order  `json:"order"`
-	// Claims are the makers that a held taker may trade with, and how much. They are
-	// fixed as its wait begins, or its trader could steer it with other orders.
-	Claims []order `json:"claims,omitempty"`
 }
 
 // beats reports whether a offers more than o's price.
@@ -50,55 +48,35 @@ func (b *book) take(entry protocol.Entry, a action, say func(string, ...any)) {
 	case len(b.Takers.Held) >= maxHeld:
 		say("dropped %v: too many takers wait", a.Order)
 	default:
-		a.Claims = b.claim(a, *makers)
 		b.Takers.Add(entry, a)
 	}
 }
 
-// claim returns what a would trade if the takers before it traded now.
-func (b *book) claim(a action, makers []order) (claims []order) {
-	claimed := map[order]uint64{}
-	for _, held := range b.Takers.Held {
-		for _, claim := range held.Item.Claims {
-			claimed[claim.name()] += claim.Quantity
-		}
-	}
-	for _, maker := range makers {
-		if a.Order.Quantity == 0 || !a.crosses(maker) {
-			break
-		}
-		if maker.Quantity = min(a.Order.Quantity, maker.Quantity-claimed[maker.name()]); maker.Quantity > 0 {
-			a.Order.Quantity -= maker.Quantity
-			claims = append(claims, maker)
-		}
-	}
-	return claims
-}
-
-// settle executes what is due at a settled time. What is left of a taker then counts as a new
-// order, so it waits again before it takes from any other maker.
+// settle executes what is due at a settled time.
 func (b *book) settle(settled protocol.Stamp, events io.Writer) {
 	for entry, a := range b.Takers.Due(settled) {
-		if say := sayer(entry, events); a.Verb == "cancel" {
+		say := sayer(entry, events)
+		if a.Verb == "cancel" {
 			b.cancel(a.Order, say)
-		} else if a.Order.Quantity -= b.trade(a, say); a.Order.Quantity > 0 {
-			entry.Time = max(entry.Time+protocol.SpanOf(takerDelay), b.Time)
-			b.take(entry, a, say)
+			continue
+		}
+		// Makers that came later go last, or its trader could back out with a better offer of its own.
+		b.trade(&a, entry.Position, say)
+		if b.trade(&a, math.MaxUint64, say); a.Order.Quantity > 0 {
+			b.rest(a, say)
 		}
 	}
 }
 
-// trade executes a taker's claims on the makers that still rest, and returns their quantity.
-func (b *book) trade(a action, say func(string, ...any)) (traded uint64) {
-	_, makers := b.sides(a)
-	for _, claim := range a.Claims {
-		if i := slices.IndexFunc(*makers, claim.is); i >= 0 {
-			say("trade %d at %d: %v takes from %v", claim.Quantity, claim.Price, a.Order, claim)
-			traded += claim.Quantity
-			if (*makers)[i].Quantity -= claim.Quantity; (*makers)[i].Quantity == 0 {
-				*makers = slices.Delete(*makers, i, i+1)
-			}
+// trade matches a taker with the makers up to a position, best first.
+func (b *book) trade(a *action, upTo uint64, say func(string, ...any)) {
+	_, makers := b.sides(*a)
+	for i := 0; i < len(*makers) && a.Order.Quantity > 0 && a.crosses((*makers)[i]); i++ {
+		if maker := &(*makers)[i]; maker.Position <= upTo {
+			quantity := min(a.Order.Quantity, maker.Quantity)
+			say("trade %d at %d: %v takes from %v", quantity, maker.Price, a.Order, *maker)
+			a.Order.Quantity, maker.Quantity = a.Order.Quantity-quantity, maker.Quantity-quantity
 		}
 	}
-	return traded
+	remove(makers, func(o order) bool { return o.Quantity == 0 })
 }

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -35,22 +37,31 @@ func race(live bool, calls ...timed) string {
 	return names.Replace(events.String())
 }
 
-func TestATakerCannotChooseItsTradeWhileItIsHeld(t *testing.T) {
-	quote, shield, buy := timed{0, maker, 1, "sell 10 at 101"}, timed{0, taker, 2, "sell 10 at 100"}, timed{20, taker, 1, "buy 10 at 101"}
-	for name, test := range map[string]struct {
-		calls  []timed
-		trades bool
-	}{
-		"by a better offer":               {[]timed{quote, buy, {80, taker, 2, "sell 10 at 100"}}, true},
-		"by cancelling its own offer":     {[]timed{quote, shield, buy, {200, taker, 3, "cancel 2"}, {380, maker, 2, "cancel 1"}}, false},
-		"which only delays a quote's end": {[]timed{quote, shield, buy, {200, taker, 3, "cancel 2"}}, true},
-		"by a cancel in its second wait":  {[]timed{quote, shield, buy, {200, taker, 3, "cancel 2"}, {300, taker, 4, "cancel 1"}}, true},
-		"but a cancel ends what is left":  {[]timed{quote, shield, buy, {60, taker, 4, "cancel 1"}, {200, taker, 3, "cancel 2"}}, false},
+var (
+	quote, decoy = timed{0, maker, 1, "sell 10 at 101"}, timed{0, taker, 2, "sell 10 at 100"}
+	buy, pull    = timed{20, taker, 1, "buy 10 at 105"}, timed{200, taker, 3, "cancel 2"}
+)
+
+const hit = "trade 10 at 101: taker/1 takes from maker/1"
+
+func TestNoLaterOrderKeepsAHeldTakerFromItsMaker(t *testing.T) {
+	for name, calls := range map[string][]timed{
+		"a better offer":              {quote, buy, {80, taker, 2, "sell 10 at 100"}},
+		"its cancel":                  {quote, buy, {80, taker, 2, "cancel 1"}},
+		"a later bid, behind a decoy": {quote, decoy, buy, {60, taker, 4, "buy 10 at 101"}, pull},
 	} {
-		if events := race(true, test.calls...); strings.Contains(events, "trade 10 at 101: taker/1 takes from maker/1") != test.trades {
+		if events := race(true, calls...); !strings.Contains(events, hit) {
 			t.Errorf("%s:\n%s", name, events)
 		}
 	}
+}
+
+func TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt(t *testing.T) {
+	var seen error
+	if !strings.Contains(race(true, quote, decoy, buy), hit) && strings.Contains(race(true, quote, decoy, buy, pull, timed{240, maker, 2, "cancel 1"}), hit) {
+		seen = errors.New("a choice at 200 ms beat a cancel at 240 ms")
+	}
+	knownbug.Always(t, seen)
 }
 
 func TestHeldTakersShareMakersInTheirOrder(t *testing.T) {
