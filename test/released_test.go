@@ -72,6 +72,14 @@ func (r release) start(t *testing.T) *network {
 	return n
 }
 
+// claim returns an operator's owner file, and whether the release could read all of its folder.
+func (r release) claim(t *testing.T, n *network, operator int) (text string, readable bool) {
+	text = readText(t, n.data(operator), "owner")
+	volumes, err := filepath.Glob(filepath.Join(n.data(operator), "*.volume"))
+	must(t, err)
+	return text, r.sameVersion && len(volumes) == 0
+}
+
 func (r release) receipts(t *testing.T) (receipts []protocol.Receipt) {
 	t.Helper()
 	for line := range strings.Lines(readText(t, "testdata", r.dir, "receipts.jsonl")) {
@@ -123,9 +131,9 @@ func (r release) opensWhole(t *testing.T) {
 			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", i, report)
 		}
 
-		if claim := readText(t, n.data(i), "owner"); !r.sameVersion && claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
+		if claim, same := r.claim(t, n, i); !same && claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
 			t.Errorf("the release would start again on what operator %d has now stored: its claim is still %q", i, claim)
-		} else if r.sameVersion && claim != readText(t, "testdata", r.dir, operator.Name, "owner") {
+		} else if same && claim != readText(t, "testdata", r.dir, operator.Name, "owner") {
 			t.Errorf("operator %d has stored nothing new, and its claim is now %q", i, claim)
 		}
 

@@ -48,7 +48,7 @@ func (r release) crossesTheSeam(t *testing.T) {
 	if submitted(t, n, "before").ID.InBundle() {
 		t.Error("a bundle was ordered before the seam")
 	}
-	before := readText(t, n.data(0), "owner")
+	before, readable := r.claim(t, n, 0)
 	release.run(append(release.approveRules(), "--force")...)
 
 	c := dial(t, n.Genesis)
@@ -56,7 +56,7 @@ func (r release) crossesTheSeam(t *testing.T) {
 	if !traded[len(traded)-1].ID.InBundle() || submitted(t, n, "after").ID.InBundle() {
 		t.Error("after the seam a stream must send bundles, and the command format 1")
 	}
-	if after := readText(t, n.data(0), "owner"); r.sameVersion && (!strings.HasPrefix(before, "version 4") || after == before) {
+	if after := readText(t, n.data(0), "owner"); readable && (!strings.HasPrefix(before, "version 4") || after == before) {
 		t.Errorf("the folder said %q before the seam, and says %q after it", before, after)
 	}
 

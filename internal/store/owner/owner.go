@@ -25,6 +25,9 @@ var Version = 6
 // leastVersion is that of what this release writes in any case.
 const leastVersion = 4
 
+// VolumesVersion is the first whose releases all read volumes.
+const VolumesVersion = 5
+
 // Every version of the file must begin with these lines.
 const header = "version %d\nnetwork %s\noperator %d\n"
 

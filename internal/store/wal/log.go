@@ -21,6 +21,8 @@ const (
 
 // Log is an open log.
 type Log struct {
+	beforeVolume func() error // or nil
+
 	fsys      disk.FS
 	dir       string
 	fileBytes Loc

@@ -26,6 +26,7 @@ func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{fsys: fsys, dir: dir, lock: lock}
+	l.beforeVolume = options.BeforeVolume
 	l.fileBytes = Loc(max(cmp.Or(options.FileBytes, DefaultFileBytes), minimumFileSize))
 	l.readers.byBase = map[Loc]*handle{}
 	l.readers.open = l.openFile
