@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -73,4 +75,20 @@ func TestJunkIsLoggedAheadOnlyInProportionToWhatLanesList(t *testing.T) {
 	if c.refuse(items[1:]...); c.Log.End() == end || c.Log.End()-end > creditPerUnit {
 		t.Errorf("one listed unit let %d bytes be logged", c.Log.End()-end)
 	}
+}
+
+func TestJunkThatIsLoggedAheadAtMostDoublesWhatLanesList(t *testing.T) {
+	c, items := forecasting(t, 100)
+	c.forecast.behind.Store(true)
+	start := c.Log.End()
+	c.refuse(items[0])
+	unit := c.Log.End() - start
+	c.forecast.credit.Store(0)
+	c.unheard(items[1])
+	end := c.Log.End()
+	var seen error
+	if c.refuse(items[2:]...); c.Log.End()-end > unit {
+		seen = fmt.Errorf("one listed unit of %d bytes let %d be logged", unit, c.Log.End()-end)
+	}
+	knownbug.Always(t, seen)
 }
