@@ -14,9 +14,11 @@
 | After a fixed time | Unsound: it kills a bundle whose honest relays are slow. |
 | At each final checkpoint, over each counted own report whose body is missing | Kept. It stores nothing and never asks why the body is gone. It takes up to one checkpoint longer. |
 
-**Upgrades.** The last release cannot read a header with marks. So an operator signs one only after a final block of edition 7. It drops a peer's while it knows that the rules are older. While it does not know, as in a join, it stores one but neither acknowledges it nor votes for it.
+**Upgrades.** The last release cannot read a header with marks. So an operator signs one only after a final block of edition 7. It drops a peer's until a block, or marks from f+1 peers, tell it that the rules have changed. The second is for a join, which needs the lanes before it has a block.
 
 **What failed.** At first an operator learnt the rules only from new blocks. If all restarted exactly at a checkpoint, none acknowledged a marked segment, so no block came. One of 600 fresh simulator seeds found that.
+
+A model tester found two more faults. An operator that did not yet know the rules stored a liar's mark, and could then not go back to the last release. And a liar's badly signed copy passed for the lost body, so no mark came.
 
 **Cost.** Sixteen bytes in a header, with the [second mark](holding-the-settled-time.md), and eight in a checkpoint for each lane. A data folder that holds either has version 6. A format 1 ID is still abandoned only after two to four minutes.
 

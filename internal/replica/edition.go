@@ -3,7 +3,7 @@ package replica
 import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
-	"tidewater/protocol"
+	"tidewater/internal/set"
 )
 
 // editionState is what follows from the editions that blocks name.
@@ -12,8 +12,8 @@ type editionState struct {
 	outdated bool
 	// marked is the version that this process has given the data folder.
 	marked int
-	// final is the last final block that this process has taken, or nil.
-	final *consensus.Block
+	// markers have sent a segment of their own with marks.
+	markers set.Set
 }
 
 // requireRules stops the node if it lacks the rules of a block, and reports whether it may go on. The
@@ -39,17 +39,19 @@ func (c *common) noteFinalRules(b *consensus.Block) {
 	if c.Rules.Check(b) != nil {
 		return
 	}
-	if c.edition.final = b; b.Edition != 0 {
+	if b.Edition != 0 {
 		c.finalRules = c.Rules.Of(b, true)
 	}
 	c.requireRules(b)
 }
 
-// premature reports whether a header has marks that the rules are known not to take yet. Only a
-// liar signs one. It is neither stored nor passed on, since the last release could not read it.
-func (c *common) premature(h *lane.Header) bool {
-	b := c.edition.final
-	return h.Marked() && b != nil && !c.Rules.After(b).Marks && protocol.TermOfView(b.View) == c.Genesis.Latest().Term()
+// noteMarker takes a header from a peer. Marks from more than f peers tell the rules to an operator that has no block yet.
+func (c *common) noteMarker(from int, h *lane.Header) {
+	if from == h.Lane && c.lanes.Premature(h) {
+		if c.edition.markers.Add(from); c.edition.markers.Len() > c.Genesis.F() {
+			c.lanes.TakeMarks()
+		}
+	}
 }
 
 // markFolder keeps a release that could not read a block from opening the data folder. Call it before the block is logged.

@@ -27,7 +27,7 @@ type sender struct {
 
 // receive takes a segment in which the link has found what it could, if it has guessed at all.
 func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
-	if xc.premature(&p.Header) {
+	if xc.noteMarker(from, &p.Header); xc.lanes.Premature(&p.Header) {
 		return
 	}
 	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
@@ -104,7 +104,7 @@ func (xc *exchange) accept(from int, w *waiting) {
 }
 
 func (xc *exchange) accuse(f *lane.Fork) {
-	if xc.premature(&f.Low) || xc.premature(&f.High) || !xc.lanes.Accuse(f) {
+	if xc.lanes.Premature(&f.Low) || xc.lanes.Premature(&f.High) || !xc.lanes.Accuse(f) {
 		return
 	}
 	if f.Low.Marked() || f.High.Marked() {

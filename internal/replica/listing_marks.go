@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
 )
 
 // notePublished renews the own lane's marks, once a final block is executed.
@@ -14,12 +15,15 @@ func (ls *listing) notePublished(o *ledger.Ordered) {
 	}
 }
 
-// withdrawBodiless raises the lane's mark over each report whose body this operator lacks. It asks
+// withdrawBodiless raises the lane's mark over each report of which this operator has no valid body. It asks
 // only the ledger and the pool, so it covers any loss of a disk, and a seat's earlier holder too.
 func (ls *listing) withdrawBodiless(reports []ownReport, pending *ledger.Frozen) {
 	answerable := func(c ledger.Copy) bool {
 		tx := ls.pool.Best(c.Tx)
-		return tx.Body != nil || tx.Done
+		if tx.Body != nil && tx.Check.Verdict() == pool.Unknown && !ls.checks.full() {
+			ls.checks.add(tx) // it may be a liar's forgery, which the next checkpoint will know
+		}
+		return tx.Body != nil && tx.Check.Verdict() != pool.Invalid || tx.Done
 	}
 	var copies []ledger.Copy
 	for _, r := range reports {

@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/rules"
 	"tidewater/internal/replica"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -54,7 +59,8 @@ func (marker) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segm
 // The last release could read neither such a block, nor a log with such a segment.
 func TestNoMarkIsTakenBeforeItsEdition(t *testing.T) {
 	t.Parallel()
-	w := newWorld(story(10*second), nil)
+	w := newWorld(story(20*second), nil)
+	var marked [][]byte // signatures
 	outcome := w.guard(func() {
 		w.begin()
 		for _, m := range w.machines {
@@ -64,7 +70,28 @@ func TestNoMarkIsTakenBeforeItsEdition(t *testing.T) {
 		liar, began := w.status(0).Consensus.Leader, w.trueTime()
 		w.machines[liar].process.replica.Author = marker{}
 		w.judge.signers[liar].swaps++ // which excuses the mark
-		w.runUntil(7 * second)
+		joiner := w.machines[(liar+1)%w.Operators]
+		joiner.end(Kill, 10*ms)
+		joiner.disk, joiner.stale, joiner.staleSince = disk.NewMemory(1), true, w.now
+		w.judge.swapped(joiner, 0)
+		w.network.loses = func(from, to int, message []byte) bool {
+			if from == liar && message[0] == replica.TagSegment {
+				if h := lane.ReadHeader(protocol.NewReader(message[1:]), w.genesis); h.Marked() {
+					marked = append(marked, h.Signature[:])
+				}
+			}
+			return to == joiner.operator && message[0] == replica.TagConsensus && w.now < 4*second
+		}
+		w.runUntil(12 * second)
+		log := joiner.process.log
+		if err := log.Scan(log.First(), func(record wal.Record) error {
+			if slices.ContainsFunc(marked, func(signature []byte) bool { return bytes.Contains(record.Data, signature) }) {
+				return errors.New("an operator with an empty disk stored a marked segment")
+			}
+			return nil
+		}); err != nil {
+			t.Error(err)
+		}
 		if late := began + protocol.Second; w.judge.finalFrontier(liar) > late || w.judge.finalTime() < late {
 			t.Error("a block took a marked segment, or the network stopped")
 		}

@@ -123,8 +123,8 @@ func (c *chain) remember(h *Header) {
 }
 
 // advance moves have as far as it can go.
-func (c *chain) advance(now time.Duration, ceiling protocol.Stamp, takesMarks bool) {
-	for s := c.next(c.have); s != nil && s.Frontier <= ceiling && (takesMarks || !s.Marked()); s = c.next(c.have) {
+func (c *chain) advance(now time.Duration, ceiling protocol.Stamp) {
+	for s := c.next(c.have); s != nil && s.Frontier <= ceiling; s = c.next(c.have) {
 		c.have, c.acks, c.advanced = s.after(c.have), s.Acks, now
 	}
 }

@@ -135,7 +135,7 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 	for lane := range cut {
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		for _, s := range segments[lane] {
-			if cut[lane].full() || s.Height < l.chains[lane].least || s.Marked() && !l.takesMarks {
+			if cut[lane].full() || s.Height < l.chains[lane].least {
 				return consensus.Invalid
 			}
 			cut[lane].take(s)

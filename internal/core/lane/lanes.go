@@ -88,14 +88,14 @@ func (l *Lanes) Tick() {
 func (l *Lanes) advance(lane int) {
 	c := &l.chains[lane]
 	if lane == l.self {
-		c.advance(l.now.Since, protocol.MaxStamp, true)
+		c.advance(l.now.Since, protocol.MaxStamp)
 		c.acknowledge(false)
 		return
 	}
 	// Store a lane that is out once f+1 acknowledge it, but do not acknowledge
 	// it. Otherwise f liars and one operator that has not put the lane out could
 	// force every cut to take it.
-	if c.advance(l.now.Since, l.now.Clock+maxAhead, l.takesMarks); !l.out(lane) {
+	if c.advance(l.now.Since, l.now.Clock+maxAhead); !l.out(lane) {
 		c.acknowledge(true)
 	}
 }

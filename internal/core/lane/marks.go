@@ -37,6 +37,9 @@ func (w *Writer) Mark(marks Marks, at protocol.Stamp) {
 	w.sightings.Add(at, marks.Seen)
 }
 
-// TakeMarks says that every operator can read marks. Until then, a segment that has
-// them gets no acknowledgement and no vote, so no liar can put one in a cut.
+// TakeMarks says that every operator can read marks.
 func (l *Lanes) TakeMarks() { l.takesMarks = true }
+
+// Premature reports whether a header has marks before that. It must be neither
+// stored nor passed on, since the last release could not read it.
+func (l *Lanes) Premature(h *Header) bool { return h.Marked() && !l.takesMarks }
