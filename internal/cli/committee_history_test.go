@@ -14,17 +14,21 @@ func TestALeaverThatKeepsFarMoreThanTheRestIsRefused(t *testing.T) {
 		}
 		return []operatorStatus{row}
 	}
-	const history = `"history": {"retain_bytes": %d, "oldest": %d, "whole_from": %d}`
+	const history = `"history": {"retain_bytes": %d, "oldest": %d, "whole_from": %d, "bucket": %v}`
 	earlier := func(first int) []operatorStatus { return status(first, "") }
 	disk := func(retain, first int) []operatorStatus {
-		return status(first, fmt.Sprintf(history, retain, first, first))
+		return status(first, fmt.Sprintf(history, retain, first, first, false))
 	}
-	bucket := func(oldest, whole int) []operatorStatus { return status(900, fmt.Sprintf(history, 0, oldest, whole)) }
+	bucket := func(oldest, whole int) []operatorStatus {
+		return status(900, fmt.Sprintf(history, 1, oldest, whole, true))
+	}
 	for name, c := range map[string]struct {
 		leaver, stayer []operatorStatus
 		allowed        bool
 	}{
 		"the largest retain":              {disk(9, 1), disk(1, 900), false},
+		"the only one yet to prune":       {disk(1, 0), disk(1, 100), false},
+		"a new bucket and a small disk":   {disk(9, 1), bucket(900, 900), false},
 		"equal settings":                  {disk(1, 850), disk(1, 900), true},
 		"the only bucket":                 {bucket(0, 0), disk(9, 800), false},
 		"the oldest bucket":               {bucket(10, 10), bucket(20, 20), false},

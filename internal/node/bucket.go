@@ -24,8 +24,9 @@ func (n *node) otherDoors() (urls []string) {
 
 // History says how much of the feed an operator keeps.
 type History struct {
-	// RetainBytes is how much it means to keep. It is 0 for all, on its disk or in a bucket.
+	// RetainBytes is how much its disk keeps, or 0 for all. Bucket says that it uploads the rest.
 	RetainBytes int64 `json:"retain_bytes"`
+	Bucket      bool  `json:"bucket"`
 	// Oldest is the first position that it keeps. From WholeFrom on it keeps every one, once it is ready.
 	Oldest    uint64 `json:"oldest"`
 	WholeFrom uint64 `json:"whole_from"`
@@ -33,9 +34,8 @@ type History struct {
 
 func (n *node) history() *History {
 	first := n.archive.First()
-	h := &History{Oldest: first, WholeFrom: first}
+	h := &History{RetainBytes: n.RetainBytes, Bucket: n.bucket != nil, Oldest: first, WholeFrom: first}
 	if n.bucket == nil {
-		h.RetainBytes = n.RetainBytes
 		return h
 	}
 	for _, r := range n.bucket.Served() {
