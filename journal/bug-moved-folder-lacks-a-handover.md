@@ -8,4 +8,4 @@
 | Fix | Each start stores all known handovers. What an unknown committee signed is neither damaged nor false, and can be read once the handover comes. |
 | Test | `TestAFolderKeepsTheHandoversOfItsGenesisAndIsNotDamagedWithoutThem` fails without the fix. |
 | Cost | One small write at each start after the first handover. |
-| Tried and failed | Nothing. |
+| Tried and failed | A plain error for such a read. A start with a damaged `committees` file then failed, as the simulator showed. With `not_held` it joins again. |

@@ -75,7 +75,9 @@ func (a *Archive) inspectPieces(t *table, within func(wal.Loc, uint32) bool) err
 }
 
 // undecided reports whether a read failed without showing that its data is bad or gone.
-func undecided(err error) bool { return err != nil && !errors.As(err, new(*protocol.Error)) }
+func undecided(err error) bool {
+	return err != nil && !errors.As(err, new(*protocol.Error)) || errors.Is(err, protocol.ErrUnknownCommittee)
+}
 
 // verifyTable reads a sealed table's own records, and drops the table if one is damaged.
 func (a *Archive) verifyTable(t *table) error {

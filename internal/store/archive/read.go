@@ -285,7 +285,7 @@ func (a *Archive) load(parts []part, room *[]byte) (*protocol.Proven, *protocol.
 		err = a.verifyBundles(p)
 	}
 	if errors.Is(err, protocol.ErrUnknownCommittee) {
-		return nil, nil, fmt.Errorf("position %d: %w", p.Start(), err)
+		return nil, nil, errors.Join(protocol.Errorf(protocol.CodeNotHeld, "this node has yet to learn the committee that signed position %d", p.Start()), err)
 	} else if err != nil {
 		return nil, nil, damagef("positions %d to %d: %w", p.Start(), p.End()-1, err)
 	}
