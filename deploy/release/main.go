@@ -109,8 +109,11 @@ func (r release) writeClient() error {
 	if _, err := output(dir, nil, "npm", "ci", "--ignore-scripts"); err != nil {
 		return err
 	}
-	_, err := output(dir, nil, "npm", "pack", "--pack-destination", r.out)
-	return err
+	name, err := output(dir, nil, "npm", "pack", "--silent", "--pack-destination", r.out)
+	if err != nil {
+		return err
+	}
+	return resetModes(filepath.Join(r.out, strings.TrimSpace(name)))
 }
 
 func (r release) writeChecksums() error {
