@@ -9,4 +9,4 @@
 | Test | `TestOnlyItsOwnMarkerCallsAKeyNew` |
 | Cost | One who copies the key or reboots before the first start must run `start --mark-new-key`. The status and the log say so. |
 | Not chosen | An expiry leaves a window, and needs a figure. With no marker from `keygen`, every trial network would need the extra step. |
-| What is left | A person's word is still taken. A script that marks every key at each start defeats the guard. So does a hand-made empty marker that is copied without its times, or a file system that is rolled back with no reboot. Each takes all n operators. |
+| What is left | A person's word is still taken. A script that marks every key at each start defeats the guard. So does a hand-made empty marker that is copied without its times, or a file system that is rolled back with no reboot. So does a start from the ceremony's own folder, before a reboot, after a copy of the key has run: nothing there shows that. Each takes all n operators. |

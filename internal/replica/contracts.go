@@ -123,6 +123,7 @@ type executionForExchange interface {
 type agreementForListing interface {
 	Status() consensus.Status
 	Displaced(resume time.Duration)
+	Seat(now time.Duration, key *protocol.PrivateKey)
 }
 
 // agreementForExecution is the part of consensus.Machine that takes results and checkpoints.

@@ -22,6 +22,8 @@ type rival struct {
 	inGap uint64
 	// wholeLog says that the heights which a start skips are a gap too, as far as is known.
 	wholeLog bool
+	// taken and joins are the lane's final height and the count of joins, as of the last pass.
+	taken, joins uint64
 }
 
 // gap is the heights between two that this process signed one after the other.
@@ -38,11 +40,23 @@ func (ls *listing) noteTaken(height uint64) {
 	}
 }
 
+// noteJoins asks the peers as at a start if a join has taken the lane past a gap, since no
+// block will then show whether another process signed there.
+func (ls *listing) noteJoins(taken uint64) {
+	v := &ls.rival
+	if v.joins != ls.counts.Joins && ls.own.rejoined &&
+		slices.ContainsFunc(v.gaps, func(g gap) bool { return v.taken < g.before && g.before <= taken }) {
+		ls.suspend()
+		ls.machine.Seat(ls.now.Since, ls.seat.key)
+	}
+	v.taken, v.joins = taken, ls.counts.Joins
+}
+
 // noteRival stops all signing if a final block takes heights of the own lane that this
 // process has not signed. Another has then used the key, and has voted with it too.
 func (ls *listing) noteRival() {
 	height := ls.lanes.Taken().Height
-	if height <= ls.own.writer.Height() {
+	if ls.noteJoins(height); height <= ls.own.writer.Height() {
 		height = ls.rival.inGap
 	}
 	if ls.SharesKey || ls.seat.key == nil || height <= max(ls.rival.height, ls.leastHeight()) {

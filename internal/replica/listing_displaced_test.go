@@ -39,3 +39,21 @@ func TestAStandInIsFoundOutThoughTheLaneHasRestartedAboveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinThatCouldHideAStandInRepeatsTheStartUpExchange(t *testing.T) {
+	for _, c := range []struct {
+		height, joins uint64
+		asks          bool
+	}{{10, 1, false}, {2000, 0, false}, {2000, 1, true}} {
+		b := newBench(t)
+		b.Start()
+		b.ready().advance(time.Second)
+		b.listing.sealLane()
+		b.listing.rival.skip(10, 2000)
+		b.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: c.height}}, b.Genesis.N())})
+		b.counts.Joins = c.joins
+		if b.listing.noteRival(); b.listing.maySign() == c.asks {
+			t.Errorf("after %+v, it is behind for the reason %q", c, b.behind())
+		}
+	}
+}

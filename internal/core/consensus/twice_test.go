@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 // wantOneRenewal demands that the first view has been renewed, as a start requires, and nothing more.
@@ -75,4 +78,19 @@ func TestRestartsOfAnOperatorThatTheQuorumNeedsAreNotRationed(t *testing.T) {
 	if w.leader().operator != 0 {
 		t.Error("a healthy leader was replaced")
 	}
+}
+
+// Two scripts with one seed stand for a process and a snapshot of its memory, which resumes with no start.
+func TestASnapshotOfARunningOperatorSignsNoConflict(t *testing.T) {
+	first, resumed := newScript(t), newScript(t)
+	first.propose(child(origin, 0, 1))
+	for peer := range 4 {
+		resumed.node.machine.Disconnected(resumed.now, peer)
+	}
+	resumed.propose(child(origin, 0, 2))
+	var seen error
+	if a, b := first.node.machine.promises.prepared, resumed.node.machine.promises.prepared; a.Rank == b.Rank && a != b {
+		seen = errors.New("it prepared two blocks at one rank")
+	}
+	knownbug.Always(t, seen)
 }
