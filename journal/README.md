@@ -110,6 +110,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The page for support staff](support-page.md) | What the browser verifies, and what the follower does. |
 | [Grants](grants.md) | How wallets and passkeys trade, and why a revocation is permanent. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
+| [Holding the settled time](holding-the-settled-time.md) | Why a leader can no longer choose its taker, and what takers pay for it. |
+| [What a cut owes](what-a-cut-owes.md) | Two cures for a hidden lane, and what each leaves open. |
+| [Short names](short-names.md) | Why a shortened ID is only a hint. |
 | [Reading bundles](reading-bundles.md) | Who checks signatures, what the audit adds, and what released readers see after the seam. |
 | [One unit for both formats](one-unit.md) | Bundles in the pool, the ledger and the archive, and what the ledger's own scratch space costs. |
 | [The lane gate](lane-gate.md) | How an honest lane keeps bundles to their turn, where they wait, and what each limit counts. |
@@ -132,6 +135,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Admitting bundles](admitting-bundles.md) | Lots for some and an allowance for chains, and why chains with no window collapsed. |
 | [Cutting chains](cutting-chains.md) | Doors serve some chains whole and refuse the rest, and what still falls short. |
 | [Lots for chains](lots-for-chains.md) | One lot for a chain replaces pacing and the cut, and trouble makes no handshakes. The targets are still missed. |
+| [One limit on the backlog](one-limit-on-the-backlog.md) | Listing no more than has just become final, and the limits that it could not replace. |
 | [Keeping promise 4 in a flood of chains](keeping-promise-4.md) | Eight causes of a breach, a purse for each connection, and why Streams with no window still get little. |
 | [Cutting back](cutting-back.md) | Why the level swung, and one agreed signal in place of a window for chains. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
