@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	runtimemetrics "runtime/metrics"
+
+	"tidewater/internal/store/wal"
 )
 
 // How a node's memory is shared out. The door and the desk take their parts themselves,
@@ -19,6 +21,9 @@ func (c Config) lingerBytes() int { return c.memory() / 8 }
 
 // heldBytes bounds the bundles that wait for their predecessors.
 func (c Config) heldBytes() int { return c.memory() / 16 }
+
+// unsyncedBytes bounds what waits for the disk. As much again is kept of the bodies in it.
+func (c Config) unsyncedBytes() int { return min(c.memory()/16, wal.MaxBacklogBytes/2) }
 
 // retainTxs is how many usual transactions, with their records and every lane's entries, fill an eighth of the memory.
 func (c Config) retainTxs() int { return c.memory() / 8 / 512 }

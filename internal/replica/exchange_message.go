@@ -18,6 +18,9 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	var event Event
 	switch tag := in.Uint8(); tag {
 	case TagSegment:
+		if xc.forecast.clogged.Load() {
+			return func() {}, nil
+		}
 		return xc.decodeSegment(from, message)
 	case tagRequest:
 		request := lane.Request{Peer: from, Lane: int(in.Uint8()), From: in.Uint64(), To: in.Uint64(), Blocking: in.Uint8() == 1, Tip: in.Hash()}

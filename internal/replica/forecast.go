@@ -29,6 +29,16 @@ type forecast struct {
 	credit atomic.Int64
 	// behind says that the network goes on, and this operator refuses clients.
 	behind atomic.Bool
+	// clogged says that too much waits for the disk. The node then takes no segment, and catches up or joins afterwards.
+	clogged atomic.Bool
+}
+
+// noteClogged sets forecast.clogged, and returns it.
+func (c *common) noteClogged() bool {
+	synced := c.Log.Synced()
+	clogged := c.UnsyncedBytes > 0 && c.Log.End()-synced > wal.Loc(c.UnsyncedBytes)
+	c.forecast.clogged.Store(clogged)
+	return clogged
 }
 
 // earn takes a stored segment's units, in one of n lanes.
@@ -38,7 +48,7 @@ func (f *forecast) earn(units, n int) {
 
 // affords charges for a draft that no door has admitted, and reports whether it may be logged.
 func (f *forecast) affords(draft *pool.Run) bool {
-	return f.credit.Load() > 0 && draft.Whole() && f.credit.Add(-int64(draft.BodyBytes()+pool.RecordBytes)) >= 0
+	return !f.clogged.Load() && f.credit.Load() > 0 && draft.Whole() && f.credit.Add(-int64(draft.BodyBytes()+pool.RecordBytes)) >= 0
 }
 
 // borrow returns a recorder for drafts, until giveBack.

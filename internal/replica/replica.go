@@ -89,6 +89,8 @@ type Config struct {
 	LingerBytes int
 	// HeldBytes, unless zero, lowers the limit on bundles that wait for their predecessors.
 	HeldBytes int
+	// UnsyncedBytes, unless zero, is how much of the log may wait for the disk before the node stops following the others.
+	UnsyncedBytes int
 	// RetainTxs, unless zero, is the pool.Pool.Load past which less is kept for slow peers.
 	RetainTxs int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
@@ -189,7 +191,9 @@ func (r *Replica) Tick() {
 	r.listing.noteRelayed()
 	r.exchange.ask()
 	r.exchange.supplyAll()
-	r.exchange.chaseSegments()
+	if !r.noteClogged() {
+		r.exchange.chaseSegments()
+	}
 	r.machine.SetRest(r.rest())
 	r.machine.Tick(r.now.Since)
 	r.poll()

@@ -39,7 +39,7 @@ type Joined struct {
 	Certificate *protocol.Certificate
 	Checkpoint  *ledger.Checkpoint
 
-	runs    [][]protocol.Entry
+	runs    []run
 	archive *archive.Archive
 }
 
@@ -48,9 +48,9 @@ type Joined struct {
 func (j *Joined) Window(from, to uint64) ([]protocol.Entry, error) {
 	const mostFromDisk = 1 << 18
 	if i := after(j.runs, from); i < len(j.runs) {
-		run := spanOf(j.runs[i])
+		run := &j.runs[i]
 		if run.From <= from {
-			return j.runs[i][from-run.From : min(to, run.To)-run.From], nil
+			return run.entries(from, min(to, run.To)), nil
 		}
 		to = min(to, run.From)
 	}

@@ -20,7 +20,7 @@ type window struct {
 	genesis *protocol.Genesis
 	archive *archive.Archive
 	bounds  span
-	runs    [][]protocol.Entry // Sorted and disjoint.
+	runs    []run // Sorted and disjoint.
 	// unfetched is all positions less the runs, so it has few spans.
 	unfetched []span
 	progress  time.Duration // When entries last came.
@@ -29,10 +29,6 @@ type window struct {
 
 func newWindow(config Config) *window {
 	return &window{genesis: config.Genesis, archive: config.Archive, unfetched: []span{{To: 1 << 63}}}
-}
-
-func spanOf(run []protocol.Entry) span {
-	return span{From: run[0].Position, To: run[0].Position + uint64(len(run))}
 }
 
 func (w *window) wanted() (spans []span) {
@@ -61,25 +57,25 @@ func (w *window) check(asked span, answer message) (uint64, error) {
 }
 
 func (w *window) accept(now time.Duration, answer message) {
-	run := answer.(*entries).pages[0].Entries
-	got := spanOf(run)
+	list := answer.(*entries).pages[0].Entries
+	got := span{From: list[0].Position, To: list[0].Position + uint64(len(list))}
 	for _, s := range w.unfetched {
 		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
-			w.runs, w.progress = slices.Insert(w.runs, after(w.runs, from), run[from-got.From:to-got.From]), now
+			w.runs, w.progress = slices.Insert(w.runs, after(w.runs, from), runOf(list[from-got.From:to-got.From])), now
 		}
 	}
 	w.unfetched = subtract(w.unfetched, got)
 }
 
 // after returns the index of the first run that ends above position.
-func after(runs [][]protocol.Entry, position uint64) int {
-	return sort.Search(len(runs), func(i int) bool { return spanOf(runs[i]).To > position })
+func after(runs []run, position uint64) int {
+	return sort.Search(len(runs), func(i int) bool { return runs[i].To > position })
 }
 
 // dropBelow frees the runs that lie wholly below a position.
 func (w *window) dropBelow(position uint64) {
 	if n := after(w.runs, position); n > 0 {
-		end := spanOf(w.runs[n-1]).To
+		end := w.runs[n-1].To
 		w.runs = slices.Delete(w.runs, 0, n)
 		w.unfetched = slices.Insert(subtract(w.unfetched, span{To: end}), 0, span{To: end})
 	}

@@ -1,0 +1,34 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/protocol"
+)
+
+func TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll(t *testing.T) {
+	var feed []protocol.Entry
+	for unit, calls := range []int{5, 1, 0, 0, 9, 3} {
+		id := protocol.ID{31: byte(unit)}
+		if calls == 0 {
+			feed = append(feed, protocol.Entry{Position: uint64(len(feed)), ID: id, Ref: protocol.Ref{1, byte(unit)}})
+		}
+		for index := range calls {
+			feed = append(feed, protocol.Entry{Position: uint64(len(feed)), Batch: uint64(unit), Time: 7, ID: id.Call(index), Ref: protocol.Ref(id)})
+		}
+	}
+	if kept := len(runOf(feed).heads); kept != 6 {
+		t.Errorf("%d entries are kept for 6 units", kept)
+	}
+	for start := range feed {
+		r := runOf(feed[start:])
+		for from := r.From; from < r.To; from++ {
+			for to := from + 1; to <= r.To; to++ {
+				if !slices.Equal(r.entries(from, to), feed[from:to]) {
+					t.Fatalf("a run from %d gives other entries from %d to %d", start, from, to)
+				}
+			}
+		}
+	}
+}
