@@ -57,3 +57,11 @@ func (c *Client) Status() []NodeStatus {
 	}
 	return nodes
 }
+
+// Advice returns the rate that the nodes ask each account to keep to, and what they ask Streams to hold back.
+// Both are zero outside an overload. A program that sends what others sign should pass them on.
+func (c *Client) Advice() (rate float32, cutback protocol.Cutback) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sender.Advised(time.Now())
+}

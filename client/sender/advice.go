@@ -8,6 +8,14 @@ import (
 	"tidewater/protocol"
 )
 
+// Advised returns what the nodes ask of clients, or zeros while they shed nothing.
+func (s *Sender) Advised(now time.Time) (rate float32, cutback protocol.Cutback) {
+	if advised := s.advice(now); !math.IsInf(advised, 1) {
+		return float32(advised), s.cutback(now)
+	}
+	return 0, cutback
+}
+
 // advice returns how many transactions a second the nodes ask of each account, or infinity.
 func (s *Sender) advice(now time.Time) float64 {
 	return s.advised(now, func(l *link) float32 { return l.advice })

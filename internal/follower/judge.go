@@ -33,6 +33,9 @@ type verdict struct {
 	// closed has the expiries of what can no longer be ordered. Questions about those from decided on wait.
 	closed  protocol.Periods
 	decided desk.Lingering
+	// These are what the upstream nodes ask of clients.
+	advice  float32
+	cutback protocol.Cutback
 }
 
 // State implements desk.Backend. It reports no lag, because only operators shed
@@ -76,7 +79,8 @@ func (v *verdict) state(now time.Duration) desk.State {
 		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason, Lingering: &v.decided}
 	}
 	age := now - v.met.asOf
-	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed}
+	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed,
+		Advice: v.advice, Cutback: v.cutback}
 	if age > maxAge || v.refuted {
 		state.Behind = cmp.Or(v.reason, "its last word from the operators is too old")
 	}
@@ -119,6 +123,7 @@ func (j *judge) judge() error {
 	next := min(j.next.Load(), j.archive.Size())
 	v := j.verdict.Load().meeting(j.pace.reach(next), now)
 	v.closed = j.vouchedClosed()
+	v.advice, v.cutback = j.client.Advice()
 	// Just after a start, the upstreams' first answers about expiries are still
 	// on their way.
 	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {

@@ -50,6 +50,9 @@ type State struct {
 	// Behind is empty while the node is in step with the network. Otherwise it
 	// says why not; readiness then fails and transactions are refused.
 	Behind string
+	// Advice and Cutback are what a follower passes on from upstream. Advice is zero if there is none.
+	Advice  float32
+	Cutback protocol.Cutback
 	// Lag is how far the final watermark trails Clock.
 	Lag time.Duration
 	// ArchiveLag is the same for what the archive serves, which follows later. It

@@ -1,9 +1,11 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -31,4 +33,25 @@ func TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
+	const answers = 32
+	w, kept := newWindow(Config{}), 0
+	for answer := range answers {
+		list := make([]protocol.Entry, windowEntries)
+		for i := range list {
+			list[i] = protocol.Entry{Position: uint64(answer*windowEntries + i), Ref: protocol.Ref{1, byte(i)}}
+		}
+		m := &entries{pages: []*protocol.Proven{{Entries: list}}}
+		w.accept(0, m)
+	}
+	for _, r := range w.runs {
+		kept += len(r.heads)
+	}
+	var seen error
+	if kept == answers*windowEntries {
+		seen = fmt.Errorf("all %d entries are in memory", kept)
+	}
+	knownbug.Always(t, seen)
 }

@@ -1,0 +1,24 @@
+package follower
+
+import (
+	"testing"
+
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
+)
+
+func TestAFollowerPassesOnAdviceAndItsEnd(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.KeepSealing()
+	first := start(t, Config{Genesis: network.Genesis})
+	second := start(t, Config{Genesis: network.Genesis, Upstreams: []string{first.url}})
+	for _, state := range []desk.State{{Advice: 500, Cutback: protocol.Cutback{Usual: 0.25, Rest: 0.5}}, {}} {
+		network.SetState(state)
+		doortest.Eventually(t, "a follower's client hears what the operators ask", func() bool {
+			second.client.Status() // an idle client hears nothing unless it asks
+			rate, cutback := second.client.Advice()
+			return rate == state.Advice && cutback == state.Cutback
+		})
+	}
+}

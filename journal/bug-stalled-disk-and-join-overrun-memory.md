@@ -1,0 +1,31 @@
+# A stalled disk or a join took an operator past its memory
+
+**Found by** a model tester, on real operators with `memory` at 512 MiB.
+
+## A stalled disk
+
+**How it showed.** One operator's syncs stalled for 30 s while the others ordered 16 MB/s. It took about 1,200 MiB.
+
+**Cause.** It went on taking every lane's segments. Their records waited in the log's buffers, whose only bound was 1 GiB, and their bodies waited for the same sync.
+
+**Fix.** While over a sixteenth of `memory` waits for the disk, it takes no segment, asks for none, and logs nothing ahead. Afterwards it fetches what it missed, or joins.
+
+It then took 464 MiB, in one run.
+
+**Cost.** A long stall under load now ends in a join.
+
+**Test.** `TestAStalledDiskIsGivenNoMoreUntilItHasSynced`.
+
+## A join
+
+**How it showed.** An operator came back at 250,000 calls a second, while one trader's lifetimes of 29 s stretched the checkpoint's window. It took about 800 MiB.
+
+**Cause.** A join kept 88 bytes for each position of that window.
+
+**Fix.** It keeps only the first call of each bundle (`internal/store/catchup/run.go`).
+
+**Cost.** Each other call's ID is hashed once more.
+
+**Test.** `TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll`.
+
+**What is left.** The same case, at 193,000 calls a second, still took 575 MiB where its peers took 459. That was not traced. Single calls and format 1 still cost 88 bytes each, so 30 s of 150,000 a second take 400 MB. The window would have to go to disk as it arrives. `TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls` shows it.
