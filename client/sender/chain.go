@@ -93,7 +93,7 @@ func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.T
 	switch {
 	case s.full(len(calls), Size(calls)):
 		return NotSent(ErrFull)
-	case s.source == nil && !s.mayConnect(now):
+	case s.source == nil && (!s.clock.compared || !s.mayConnect(now)):
 		return errNoWay
 	case now.Before(c.disabled):
 		return NotSent(protocol.CodeNotEnabled.Err())

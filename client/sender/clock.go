@@ -133,16 +133,18 @@ func (s *Sender) measureClock() {
 	}
 }
 
-// AskTheTime probes the nodes whose last Head came before since. It reports whether too many of them are left.
+// AskTheTime probes the nodes whose last Head came before since, and dials those that are down. It reports whether to wait for them.
 func (s *Sender) AskTheTime(since, now time.Time) bool {
 	old := 0
 	for _, l := range s.links {
-		if l.up && l.heard.Before(since) {
+		if !l.up {
+			l.hurry(now)
+		} else if l.heard.Before(since) {
 			l.probe(now)
 			old++
 		}
 	}
-	return old > s.genesis.F() || old > 0 && old == s.up.count()
+	return old > s.genesis.F() || old == s.up.count() && (old > 0 || s.mayConnect(now))
 }
 
 // Jumped says that the wall clock has moved against the monotonic clock. Heads from before since no longer count.

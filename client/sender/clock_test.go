@@ -86,3 +86,30 @@ func TestARelayOnlyChoosesBetweenThisMachinesClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientAsksTheTimeAgainAfterASlowGreeting(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.Down(0, Broken, s.now)
+	if s.Up(0, Greeting{Head: *s.head(), Dialled: s.now.Add(-4 * time.Second), Heard: s.now}, s.now); s.links[0].probed.IsZero() {
+		t.Error("it sent no probe")
+	}
+}
+
+func TestAStatementBeforeTheExpiryMakesAClientAskTheTime(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	ids, _ := s.refuseFirst(1)
+	s.now = s.now.Add(time.Second)
+	if s.Hear(0, s.statement(0, ids[0]), s.now); s.links[4].probed.IsZero() {
+		t.Error("it sent no probe")
+	}
+}
+
+func TestAfterAJumpAnIdleClientWaitsForItsDials(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	for node := range s.links {
+		s.Down(node, Broken, s.now)
+	}
+	if later := s.now.Add(3 * time.Second); s.AskTheTime(s.now, s.now) || !s.AskTheTime(later, later) {
+		t.Error("it must wait only if its last dials are old")
+	}
+}

@@ -60,6 +60,9 @@ func (s *Sender) Up(node int, greeting Greeting, now time.Time) {
 	l.advice, l.cutback, l.roamed, s.upset = 0, protocol.Cutback{}, 0, now
 	l.woken = false
 	l.replay()
+	if !greeting.Dialled.IsZero() && greeting.Heard.Sub(greeting.Dialled) > maxBreak {
+		l.probe(now) // the first Head may have waited out a pause
+	}
 	s.survey(now)
 	s.regroup(+1, now)
 }

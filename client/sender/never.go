@@ -166,6 +166,9 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 		if f.due = now; q.statements == nil {
 			q.statements = map[protocol.ID][]*protocol.Never{}
 		}
+		if s.Clock(now) < it.id.UnitExpiry() {
+			s.Refresh(now) // the client's clock is behind
+		}
 		if q.patient { // the others get their time to answer too
 			q.patient, q.asked = false, now
 		}

@@ -8,7 +8,8 @@ export const MAX_SKEW_MS = 1000;
 /** A change of over `JUMP_MS` is a jump. The nodes then have `PATIENCE_MS` to give their time. */
 const JUMP_MS = 100, PATIENCE_MS = 1000;
 /** The program must run for `DOUBT_MS`, with no break over `BREAK_MS`, before it believes that a node's clock has gone back. */
-const DOUBT_MS = 2000, BREAK_MS = 500, BEAT_MS = 100;
+const DOUBT_MS = 2000, BEAT_MS = 100;
+export const BREAK_MS = 500;
 /** A node's clock loses at most one part in so many against the stopwatch. */
 const SLEW_PARTS = 100;
 
@@ -97,8 +98,12 @@ export class Clock {
   /** If no node answers, the client trusts the wall clock, because a sleep has probably killed the connections. */
   async #settle(jumpMs: number): Promise<void> {
     const { links, faulty } = this.nodes, began = performance.now(), old = new Set(links.map(({ head }) => head));
-    for (const link of links) link.connection?.probe(link.patienceMs);
-    while (links.filter(({ head }) => head && old.has(head)).length > faulty && performance.now() - began < PATIENCE_MS) await sleep(2);
+    for (const link of links) {
+      if (link.connection) link.connection.probe(link.patienceMs);
+      else link.refresh();
+    }
+    const awaited = () => links.filter(({ head }) => head && old.has(head)).length > faulty || (links.every(({ head }) => !head) && links.some(({ reachable }) => reachable));
+    while (awaited() && performance.now() - began < PATIENCE_MS) await sleep(2);
     [this.#old, this.#skewMs, this.#byStopwatch] = [old, undefined, this.#leadMs];
     this.#byWall += jumpMs;
   }
