@@ -30,11 +30,14 @@ func (f *fakeNetwork) asked() (count int) {
 func TestAnIdleClientSendsNothingAndKeepsItsConnections(t *testing.T) {
 	t.Parallel()
 	f, line := newFakeNetwork(t, 5), new(line)
-	f.dial(t, client.Config{Dial: line.dial})
+	began, probes := time.Now(), 0
+	if f.dial(t, client.Config{Dial: line.dial}); time.Since(began) > 500*time.Millisecond {
+		probes = 1 // after a slow greeting it asks for the time again
+	}
 	time.Sleep(4 * time.Second) // longer than a probe has
 	line.mu.Lock()
 	defer line.mu.Unlock()
-	if read := f.counts(f.read); slices.Max(read) > 0 || len(line.conns) != 5 {
+	if read := f.counts(f.read); slices.Max(read) > probes || len(line.conns) != 5 {
 		t.Errorf("it sent %v frames and pings, on %d connections", read, len(line.conns))
 	}
 }

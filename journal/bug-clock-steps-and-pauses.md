@@ -21,13 +21,19 @@ A Head can be late but never early. So a reading falls by at most 1% of the time
 
 After a jump, relays or a few operators choose between the machine's two clocks, and cannot supply a third.
 
+## What the first fix missed
+
+A third model tester paused clients while they connected, and all three then lost 12 of 12 calls. The first Head was believed whatever its age, and an idle client never asked again. Python did the same after its machine was frozen with its stopwatch.
+
+Clients now ask again after a greeting that took over 0.5 s. They also ask when a statement of never comes before the expiry by their own clock, whatever made that clock slow. Python looks for jumps of the wall clock too. After a jump, Go and TypeScript wait for new dials.
+
 ## What was rejected
 
 The tester proposed believing a promptly answered probe. An answer cannot be told from an old Head that is read just after the probe leaves. A new connection would give a Head of known age, but a paused client would then drop all its connections at once.
 
 ## Cost and limits
 
-After a jump that no node has yet confirmed, a Stream says "not sent". Format 1's `Sign` works without connections, so it then trusts the wall clock, as before.
+After a jump that no node has yet confirmed, a Stream says "not sent". Format 1's `Sign` works without connections, so it then trusts the wall clock, as before. If every Head was late, as on a very slow line, one call can still be lost before the clock is mended. So can a Python cancel that is the first call after a freeze.
 
 ## Tests
 

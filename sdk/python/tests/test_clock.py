@@ -50,3 +50,10 @@ class ClockTest(IsolatedAsyncioTestCase):
     async def test_the_wall_clock_moves_no_expiry_in_an_outage(self) -> None:
         await self.say(0, ready=False)
         self.want(0)
+
+    async def test_a_frozen_machine_waits_for_the_operators_time(self) -> None:
+        with patch("tidewater._nodes.time", return_value=14):
+            self.assertTrue(self.nodes.settling() and all(link._probe_due for link in self.nodes.links))
+            await self.say(14_000)
+            self.assertFalse(self.nodes.settling())
+        self.want(14_000)

@@ -35,6 +35,7 @@ export class Connection {
   /** Runs only while the node owes an answer. */
   #timer: ReturnType<typeof setInterval> | undefined;
   #silentBeats = 0;
+  readonly #dialledAt = performance.now();
   #spokeAt = performance.now();
   #spokeOn = Date.now();
   #failure: Error | undefined;
@@ -97,6 +98,10 @@ export class Connection {
     this.#timer ??= setInterval(() => {
       if (++this.#silentBeats * BEAT_MS >= limitMs) this.close(`the node has been silent for ${Math.round(limitMs)} ms, and owes an answer`);
     }, BEAT_MS);
+  }
+
+  get ageMs(): number {
+    return performance.now() - this.#dialledAt;
   }
 
   /** How long the node has owed an answer. */

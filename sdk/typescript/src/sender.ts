@@ -300,6 +300,7 @@ export class Sender implements Listener, Swept {
     for (const pending of new Set(seekers())) {
       const { flight } = pending, proof = (flight.quest ??= new Quest()).add(genesis, pending.id, statement);
       flight.rest = 0;
+      if (this.nodes.now() < pending.expiry) this.nodes.refresh(); // The client's clock is behind.
       if (proof) this.fail(pending, new NeverError(proof, flight.bundle?.parcel.refusal));
     }
   }

@@ -6,8 +6,8 @@ from collections.abc import Callable
 from math import inf
 
 MAX_SKEW_MS = 1000  # with a clock that is further off, calls would expire on the way, or live longer than their owner meant
-# The program must run for _DOUBT_MS, with no break over _BREAK_MS, before it believes that a node's clock has gone back.
-_DOUBT_MS, _BREAK_MS, _BEAT_MS = 2000, 500, 100
+# The program must run for _DOUBT_MS, with no break over BREAK_MS, before it believes that a node's clock has gone back.
+_DOUBT_MS, BREAK_MS, _BEAT_MS = 2000, 500, 100
 _SLEW_PARTS = 100  # a node's clock loses at most one part in so many against the stopwatch
 
 _CLOCK: int | None = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
@@ -51,7 +51,7 @@ class Reading:
     def _has_run(self) -> bool:
         """Notes that the program is running. It reports whether it has run for long enough to have read every old Head."""
         now = stopwatch()
-        if now - self._awake_at > _BREAK_MS:
+        if now - self._awake_at > BREAK_MS:
             self._doubted_at = now
         self._awake_at, self._timer = now, self._timer or asyncio.get_running_loop().call_later(_BEAT_MS / 1000, self._beat)
         return now - self._doubted_at >= _DOUBT_MS

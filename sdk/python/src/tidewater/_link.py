@@ -7,7 +7,7 @@ from math import inf
 from random import uniform
 from typing import Protocol
 
-from ._clock import Reading, stopwatch
+from ._clock import BREAK_MS, Reading, stopwatch
 from ._doors import Connection, Doors
 from ._errors import TidewaterError
 from ._frames import MAX_ITEMS, Advice, Cutback, DoorList, Frame, Head, watch_frame
@@ -112,8 +112,13 @@ class Link:
         if self.head is None:
             if now - self._paused_at >= _BUSY_REDIAL_MS << min(self._misses, 3):
                 self._hurry.set()
-        elif now - self._heard_at > HEARTBEAT_MS + _LATE_MS and not self._beat:
-            self._probe_due, self._probed_at, self._overdue_ms = True, now, -BEAT_MS
+        elif now - self._heard_at > HEARTBEAT_MS + _LATE_MS:
+            self.probe()
+
+    def probe(self) -> None:
+        """Asks a connected node for a Head, unless one is on its way."""
+        if self.head and not self._beat:
+            self._probe_due, self._probed_at, self._overdue_ms = True, stopwatch(), -BEAT_MS
             self._count_silence()
             self.wake.set()
 
@@ -175,6 +180,8 @@ class Link:
                 frame: Frame = connection.head
                 while True:
                     self._hear(frame)
+                    if frame is connection.head and self.doors.connect_ms > BREAK_MS:
+                        self.probe()  # the first Head may have waited out a pause
                     await listener.take(self, frame)
                     frame = await connection.next()
         except (TidewaterError, TimeoutError) as error:

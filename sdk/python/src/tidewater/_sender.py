@@ -111,6 +111,8 @@ class Sender:
     def _take_statement(self, link: Link, statement: Statement) -> None:
         self.outbox.answered(link, len(statement.ids))
         for flight in [flight for id in statement.ids for flight in self._by_id.get(id, ())]:
+            if self.nodes.clock_ms() < flight.expiry:
+                self.nodes.refresh()  # the client's clock is behind
             if flight.patient:  # the others get their time to answer too
                 flight.patient, flight.sought_at = False, stopwatch()
             if flight.statements.setdefault(statement.operator, statement).epoch < statement.epoch:

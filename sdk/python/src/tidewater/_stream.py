@@ -67,9 +67,16 @@ class Stream:
             return ticket
         if not self._gathering:
             wait_ms = self._left_at + self._gather_ms - stopwatch()
-            self._gathering, self._timer = flight, loop.call_later(wait_ms / 1000, self.flush) if wait_ms > 0 else loop.call_soon(self.flush)
+            self._gathering = flight
+            self._timer = loop.call_later(wait_ms / 1000, self._flush_in_time) if wait_ms > 0 else loop.call_soon(self._flush_in_time)
         self._calls += checked
         return ticket
+
+    def _flush_in_time(self) -> None:
+        if self._sender.nodes.settling():
+            self._timer = asyncio.get_running_loop().call_later(0.002, self._flush_in_time)
+        else:
+            self.flush()
 
     def flush(self) -> None:
         """Sends the gathered calls now."""
@@ -82,6 +89,7 @@ class Stream:
 
     def _launch(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
         nodes, before = self._sender.nodes, awaited_of(after)
+        nodes.settling()  # a cancel cannot wait, but later calls get the right time
         # The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
         life_ms = min(self._chain.lifetime_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.genesis.max_expiry_ms)
         flight.before, flight.expiry = before, max(int(nodes.clock_ms() + life_ms), before.expiry if before else 0)
