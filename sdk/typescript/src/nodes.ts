@@ -1,5 +1,5 @@
 import { Address } from "./address.js";
-import { Clock, Reading } from "./clock.js";
+import { BREAK_MS, Clock, Reading } from "./clock.js";
 import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import type { ClientFrame, Head, NodeFrame } from "./frames.js";
@@ -399,6 +399,8 @@ export class Nodes {
         throw last?.kind === "error" ? new TidewaterError(last.code, last.message, { hearsay: true }) : error;
       }));
       if (frame.kind === "head") {
+        // The first Head may have waited out a pause.
+        if (link.connection !== connection && connection.ageMs > BREAK_MS) connection.probe(link.patienceMs);
         link.connection = connection;
         link.hear(frame);
         this.clock.measure();

@@ -106,6 +106,7 @@ class Genesis:
         if known is None:
             urls = [member["client_url"].text() or last for member, last in zip(members, self.committees[-1].urls, strict=True)]
             self.committees.append(Committee([member["key"].hex() for member in members], urls, seam))
+            self.tick_ms, self.deadline_ms = given["params"]["tick_ms"].whole(), given["params"]["deadline_ms"].whole()
         elif known.block != block:
             raise bad_proof(f"another committee is known to have taken over in epoch {epoch}")
 

@@ -14,11 +14,12 @@ from ._bytes import T
 from ._clock import stopwatch
 from ._doors import Doors, operator_url, parse_url
 from ._errors import TidewaterError, bad_proof
-from ._frames import Cutback
+from ._frames import Cutback, Head
 from ._genesis import Genesis
 from ._link import Link, Pace
 
 _REGROUP_MS = 1500  # time for every node that is up to be dialled again and answer
+_JUMP_MS, _JUMP_PATIENCE_MS = 100, 1000  # the least jump of the wall clock, and how long the nodes then have to give their time
 _SEEK_EVERY_S, _LOOK_EVERY_S = 5, 0.5  # how often a client with too few operators asks for handovers, and looks whether it has
 
 
@@ -31,6 +32,8 @@ class Nodes:
         self.pace = Pace()
         self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace) for home in homes]
         self.closed = False
+        self._wall_lead_ms, self._jumped_at = time() * 1000 - stopwatch(), -inf
+        self._old_heads: dict[Link, Head | None] = {}  # from before that jump
         self._lead_ms: float | None = None  # the operators' clock less the stopwatch
 
     def check_open(self) -> None:
@@ -89,6 +92,15 @@ class Nodes:
         leads = [link.clock.lead_ms for link in self.links if link.ready]
         if not self.named and len(leads) > 2 * self.faulty:
             self._lead_ms = median_high(leads)
+
+    def settling(self) -> bool:
+        """Reports whether to wait for the operators' time. If the wall clock has jumped, the stopwatch may have stood, as in a frozen machine."""
+        now = stopwatch()
+        if abs((lead_ms := time() * 1000 - now) - self._wall_lead_ms) > _JUMP_MS:
+            self._wall_lead_ms, self._jumped_at, self._old_heads = lead_ms, now, {link: link.head for link in self.links if link.head}
+            for link in self.links:
+                link.probe()
+        return now - self._jumped_at < _JUMP_PATIENCE_MS and sum(link.head is head for link, head in self._old_heads.items()) > self.faulty
 
     @property
     def knows_time(self) -> bool:
