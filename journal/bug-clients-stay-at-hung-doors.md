@@ -11,10 +11,12 @@ Model testers found these at 5e0f9c8c.
 
 ## What was rejected
 
+The first fix retried a 503 with no check. A model tester showed that every such call then reached the hung door, so the retry has its own check.
+
 Round robin alone in nginx sends half of all retries back to the hung door, at 5 s each. Short timeouts for each path cannot cover a stream's handshake, or a post that waits for its receipt.
 
 ## Costs
 
-- nginx makes one more small request for each call. A call that gets 503 is tried up to three times, where it was two.
+- nginx makes one more small request for each call. If no door answers a check within 1 s, twice over, the call gets nginx's 500.
 - In a true outage, an idle client's first calls end as not sent at their expiry, and not at once.
 - A polling feed sees a call up to 350 ms later, and makes three requests a second.

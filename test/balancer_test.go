@@ -120,7 +120,7 @@ func TestTheExampleProxiesReachANodeThatIsBehind(t *testing.T) {
 		defer broken.Close()
 		b := startBalancer(t, program, broken.URL, door.URL)
 		behind.Store(true)
-		// HAProxy gives up on a door after three checks, and nginx never asks whether it is serving.
+		// HAProxy gives up on a door after three checks, and nginx checks at each call.
 		eventually(t, "the door has failed its checks", func() bool { return program == "nginx" || failedChecks.Load() > 3 })
 		for range 4 {
 			_, err := b.call(t, http.MethodGet, "/v1/status", "")
@@ -137,6 +137,9 @@ func TestTheNginxExamplePassesOverADoorThatHangs(t *testing.T) {
 	defer hung.Close()
 	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
+		if r.URL.Path == "/behind" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
 		fmt.Fprint(w, r.Method, r.RequestURI, string(body))
 	}))
 	defer echo.Close()
@@ -144,6 +147,9 @@ func TestTheNginxExamplePassesOverADoorThatHangs(t *testing.T) {
 	for range 2 {
 		if got, err := b.call(t, http.MethodPost, "/a?b=1", "c"); string(got) != "POST/a?b=1c" {
 			t.Fatalf("got %q, %v", got, err)
+		}
+		if _, err := b.call(t, http.MethodPost, "/behind", "c"); err == nil || !strings.HasSuffix(err.Error(), "POST/behindc") {
+			t.Fatalf("the healthy door's refusal became %v", err)
 		}
 	}
 }
