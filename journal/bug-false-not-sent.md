@@ -6,7 +6,7 @@ A model reviewer found the first at 5e0f9c8c by reading, and a model tester the 
 
 Two Streams with explicit nonces can make the very same bundle. If one copy was written and the client then closed, Go called the other "not sent", though its ID could be ordered. Each flight looked only at its own writes. TypeScript had the same mistake for a twin that was still being signed. Python was right.
 
-In Go, the first write now marks every open twin, and a new twin inherits the mark. In TypeScript a bundle looks for its twin before it can end as not sent.
+In Go, the first write now marks every open twin, and a new twin inherits the mark. In TypeScript a later twin is not signed, and takes the first one's outcome. A first fix there looked only for twins that were already sent, and a model tester broke it with a signer that failed at once.
 
 `TestABundleThatAnotherChainSentIsNotCalledUnsent` shows it, and so does the test of twins in `stream.test.js`.
 

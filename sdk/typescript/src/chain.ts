@@ -158,16 +158,33 @@ export class Chain {
     else {
       this.#open.add((this.#last = parcel));
     }
+    if (this.#joinTwin(parcel, lifeMs)) return;
     const doubt = this.#doubtClock();
     // A wallet may never answer.
     const signing = doubt ? Promise.resolve(doubt) : calls.every(({ signer }) => signer instanceof Key) ? draft.sign(header) : nodes.atMost(lifeMs, draft.sign(header));
     parcel.left = this.#leave(parcel, signing.catch((cause: unknown) => signingFailure(cause)));
   }
 
+  /** Gives a parcel the outcome of an earlier one with its ID, and reports whether there is one. */
+  #joinTwin(parcel: Parcel, lifeMs: number): boolean {
+    const { linked } = this.sender, twin = linked.get(parcel.id);
+    if (twin) {
+      parcel.left = twin.left;
+      void twin.ended.then((outcome) => { this.end(parcel, outcome); });
+      return true;
+    }
+    linked.set(parcel.id, parcel);
+    void parcel.ended.then(async () => {
+      // No later twin may send an ID that was called unsent.
+      if (parcel.unsent) await this.nodes.atMost(lifeMs, new Promise(() => undefined));
+      linked.delete(parcel.id);
+    });
+    return false;
+  }
+
   async #leave(parcel: Parcel, signing: Promise<Uint8Array | TidewaterError | undefined>): Promise<boolean> {
     // It would only wait for the expiry of a bundle that nobody has.
     const signed = (await parcel.before?.left) === false ? notSent("not_sent", "the calls that it comes after could not be signed") : await signing;
-    if (this.sender.joinTwin(this, parcel)) return true;
     if (signed instanceof Uint8Array && !this.nodes.closed) {
       this.sender.submitBundle({ chain: this, parcel, bytes: signed });
       return true;

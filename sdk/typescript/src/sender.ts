@@ -1,6 +1,5 @@
 // Sees transactions, bundles and awaited IDs through to their outcomes. A retry always carries the same bytes, so it can never take a second position.
 import { expiryOf } from "./bundle/header.js";
-import type { Chain } from "./chain.js";
 import { MAX_SKEW_MS } from "./clock.js";
 import { type ErrorCode, isFinal, NeverError, notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { type Caller, Flight, type Pending, type SignedBundle } from "./flight.js";
@@ -37,12 +36,12 @@ export class Sender implements Listener, Swept {
   open = 0;
   /** These are not in the outbox, so they hold back no later call, and ask nothing of the nodes before the expiry. */
   readonly sequels = new Set<Flight>();
+  /** The first parcel of each ID. Two streams can make the very same bundle. */
+  readonly linked = new Map<string, Parcel>();
   #reservedBytes = 0;
   readonly #pending = new Map<string, Pending>();
   /** Awaited IDs are kept apart from `#pending`, because a refusal of the same ID must not end the wait. */
   readonly #awaited = new Map<string, Pending>();
-  /** How each bundle ended that was open as the client closed. */
-  readonly #abandoned = new Map<string, TidewaterError>();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
   #turns = 0;
@@ -74,13 +73,6 @@ export class Sender implements Listener, Swept {
     this.#reservedBytes += bytes;
   }
 
-  /** If another stream has made the very same bundle, this gives a parcel that one's outcome, and returns true. */
-  joinTwin(chain: Chain, parcel: Parcel): boolean {
-    const end = chain.end.bind(chain, parcel), abandoned = this.#abandoned.get(parcel.id);
-    if (abandoned) end(abandoned);
-    return abandoned !== undefined || this.#pending.get(parcel.id)?.callers.add({ resolve: end, reject: end }) !== undefined;
-  }
-
   /** Sends a bundle whose calls are reserved, and tells its chain the outcome. */
   submitBundle(bundle: SignedBundle): void {
     const { chain, parcel } = bundle, { id, expiry } = parcel, end = chain.end.bind(chain, parcel), caller = { resolve: end, reject: end };
@@ -98,7 +90,6 @@ export class Sender implements Listener, Swept {
     for (const pending of [...this.#pending.values(), ...this.#awaited.values()]) {
       const { id, transaction, flight } = pending, unsent = flight.bundle && flight.wrote.size === 0;
       const error = transaction ? closed : unsent ? notSent("closed", "the client was closed") : new UnknownOutcomeError([id], closed);
-      if (flight.bundle) this.#abandoned.set(id, error);
       this.fail(pending, error);
     }
   }

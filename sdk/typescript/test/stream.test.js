@@ -60,6 +60,16 @@ describe("streams", { concurrency: 4 }, () => {
     await assert.rejects(stream.submit(Array(66).fill(large)), { code: "too_large" });
   });
 
+  test("twins have one outcome, though one's signer fails", async (t) => {
+    const { client } = await connect(t), { nodes } = client.stream().chain, now = nodes.now();
+    Object.assign(nodes, { now: () => now, roundTripMs: () => 0 });
+    const wallet = { publicKey: key.publicKey, sign: () => Promise.reject(new Error("it is in use")) };
+    for (const [nonce, signers] of [[key, wallet], [wallet, key]].entries()) {
+      const [first, second] = await Promise.allSettled(signers.map((signer) => client.stream(LONG).submit({ ...call("twin", signer), nonce })));
+      assert.equal(first.status, second.status);
+    }
+  });
+
   test("a bundle whose twin has left is not called unsent", async (t) => {
     const { client, proxies } = await connect(t), [first, second] = [client.stream(LONG), client.stream(LONG)], { nodes } = first.chain, now = nodes.now();
     Object.assign(nodes, { now: () => now, roundTripMs: () => 0 });
