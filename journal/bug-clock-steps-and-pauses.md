@@ -25,7 +25,7 @@ After a jump, relays or a few operators choose between the machine's two clocks,
 
 A third model tester paused clients while they connected, and all three then lost 12 of 12 calls. The first Head was believed whatever its age, and an idle client never asked again. Python did the same after its machine was frozen with its stopwatch.
 
-Clients now ask again after a greeting that took over 0.5 s. They also ask when a statement of never comes before the expiry by their own clock, whatever made that clock slow. Python looks for jumps of the wall clock too. After a jump, Go and TypeScript wait for new dials.
+Clients now ask again after a greeting that took over 0.5 s. They also ask when a receipt or a statement of never shows that their clock is slow, whatever the cause. Python looks for jumps of the wall clock too. After a jump, Go and TypeScript wait for new dials.
 
 ## What was rejected
 

@@ -30,3 +30,5 @@ A call can still be ordered after a later one. Format 1 signs no predecessor, so
 ## Tests
 
 `client/sender/sequel_test.go` and `sdk/typescript/test/sequel.test.js`.
+
+An outside checker tests itself by changing its first outcome of never to unknown, and assumes that this is a Stream's. It can now be a format 1 call's, so a copy of that checker picks a Stream's.

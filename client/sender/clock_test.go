@@ -104,6 +104,15 @@ func TestAStatementBeforeTheExpiryMakesAClientAskTheTime(t *testing.T) {
 	}
 }
 
+func TestAReceiptFromTheFutureMakesAClientAskTheTime(t *testing.T) {
+	s, frame := newStage(t, 5, Config{}), new(protocol.Receipts)
+	s.now = s.now.Add(time.Second)
+	frame.Entries = []protocol.Entry{{Time: s.Clock(s.now) + protocol.Second}}
+	if s.Hear(0, frame, s.now); s.links[4].probed.IsZero() {
+		t.Error("it sent no probe")
+	}
+}
+
 func TestAfterAJumpAnIdleClientWaitsForItsDials(t *testing.T) {
 	s := newStage(t, 5, Config{})
 	for node := range s.links {

@@ -12,6 +12,9 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 	shared := &proof{proven: proven}
 	s.ended.outcomes = slices.Grow(s.ended.outcomes, min(len(proven.Entries), len(s.pending)))
 	from.watchPaid -= watchCost * time.Duration(len(proven.Entries))
+	if len(proven.Entries) > 0 && proven.Entries[0].Time > s.Clock(now.Add(maxBreak)) {
+		s.Refresh(now) // the client's clock is behind
+	}
 	var last *Flight
 	var audience set
 	fresh, quickest := 0, time.Duration(math.MaxInt64)

@@ -1,6 +1,6 @@
 // Sees transactions, bundles and awaited IDs through to their outcomes. A retry always carries the same bytes, so it can never take a second position.
 import { expiryOf } from "./bundle/header.js";
-import { MAX_SKEW_MS } from "./clock.js";
+import { BREAK_MS, MAX_SKEW_MS } from "./clock.js";
 import { type ErrorCode, isFinal, NeverError, notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { type Caller, Flight, type Pending, type SignedBundle } from "./flight.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
@@ -250,6 +250,7 @@ export class Sender implements Listener, Swept {
     const wanted = (id: string, ref: string) => this.#pending.has(ref) || this.#wants(id);
     const receipts = await this.nodes.seats.verified(link, () => openReceipts(this.nodes.genesis, proven, wanted));
     this.outbox.answered(link, receipts.length);
+    if (Number(receipts[0]?.entry.time ?? 0) / STAMPS_PER_MS > this.nodes.now() + BREAK_MS) this.nodes.refresh(); // The client's clock is behind.
     // Ignore a relay's clock if it is ahead. Otherwise the relay could make every receipt look like a repeat, which is
     // never marked `outOfOrder`.
     const lead = this.nodes.now() - Math.max(this.nodes.skewMs(), 0) - performance.now();

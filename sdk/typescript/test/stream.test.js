@@ -76,7 +76,7 @@ describe("streams", { concurrency: 4 }, () => {
     keep(proxies);
     const wallet = { publicKey: key.publicKey, sign: () => new Promise(() => undefined) };
     const sent = first.send({ ...call(), nonce: 1 }), twin = second.send({ ...call("quote", wallet), nonce: 1 });
-    assert.deepEqual(await twin.ids(), await sent.ids());
+    assert.deepEqual(await sent.ids(), await twin.ids());
     await eventually("it has left", () => bundlesOf(proxies[0]).length > 0);
     client.close();
     await assert.rejects(twin.wait(), UnknownOutcomeError);

@@ -3,7 +3,8 @@
 import asyncio
 from math import inf
 
-from ._clock import stopwatch
+from ._bytes import STAMPS_PER_MS
+from ._clock import BREAK_MS, stopwatch
 from ._errors import NotSentError, UnknownOutcomeError
 from ._flight import Flight, Outcome
 from ._frames import Frame, Head, Kind, Moved, Proof, Refusals
@@ -85,6 +86,8 @@ class Sender:
 
     def _take_receipts(self, link: Link, receipts: list[Receipt]) -> None:
         self.outbox.answered(link, len(receipts))
+        if receipts and receipts[0].entry.time / STAMPS_PER_MS > self.nodes.clock_ms() + BREAK_MS:
+            self.nodes.refresh()  # the client's clock is behind
         for index, receipt in enumerate(receipts):
             for flight in tuple(self._by_id.get(receipt.entry.id, ())):
                 own = receipts[index : index + flight.calls]
