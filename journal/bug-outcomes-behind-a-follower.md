@@ -16,6 +16,8 @@ Model testers found these at 5e0f9c8c.
 3. The age stopped rings of followers from asking each other for ever. Now only an old ID that lately went unanswered is refused, and as `timeout`.
 4. All three clients wait for a bundle's ID until a dead lane can no longer be holding it.
 
+The first fix gave up at the first sight of a partial proof. A model tester lost 2,100 outcomes behind two followers, where sweeps fell between a proof's frames. The wait now starts anew with an ID's first statement.
+
 Simply raising the limit was rejected. IDs that nobody answers are asked for every second, so a stranger's could then use up the allowance that traders' receipts need.
 
 ## Cost

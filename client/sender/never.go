@@ -173,6 +173,9 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 			q.patient, q.asked = false, now
 		}
 		known := q.statements[it.id]
+		if len(known) == 0 && s.config.Relayed {
+			q.since = now // the rest of the proof comes in further frames
+		}
 		switch at := slices.IndexFunc(known, func(n *protocol.Never) bool { return n.Operator == statement.Operator }); {
 		case at < 0:
 			known = append(known, statement)

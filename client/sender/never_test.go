@@ -248,7 +248,9 @@ func TestProofsThatComeSlowlyAreAwaitedBehindARelayAndByID(t *testing.T) {
 		if _, err := s.Start(awaiting, s.now); err != nil {
 			t.Fatal(err)
 		}
-		if s.pass(protocol.LanePatience.Duration()); s.Pending() != 2 {
+		s.pass(protocol.LanePatience.Duration())
+		s.Hear(0, s.statement(0, f.items[0].id), s.now)
+		if s.pass(time.Second); s.Pending() != 2 {
 			t.Errorf("relayed %v: only %d of 2 are open", relayed, s.Pending())
 		}
 		if s.pass(2 * defaultPatience); s.Pending() != 0 {

@@ -30,6 +30,7 @@ export class Quest {
   /** Takes a verified statement of an ID, and returns the proof if that completes one. */
   add(genesis: Genesis, id: string, statement: NeverStatement): NeverProof | undefined {
     const known = this.#statements.get(id) ?? new Map<number, NeverStatement>(), { operator, epoch } = statement;
+    if (known.size === 0) this.#since = performance.now(); // The rest of the proof comes in further frames.
     // The others get their time to answer too.
     if (this.#patient) [this.#patient, this.#askedAt] = [false, performance.now()];
     if ((known.get(operator)?.epoch ?? -1) >= epoch) return undefined;
