@@ -24,6 +24,10 @@ Simply raising the limit was rejected. IDs that nobody answers are asked for eve
 
 The queue holds up to 131,072 inquiries, in about 5 MB. A relay that answers nothing now keeps a Stream's lost call open for 130 s, where it was 10 s.
 
+## What is left
+
+Behind one follower, the last of 35,550 proofs now took 3.7 s, and a tester saw 10 s on a loaded machine. Behind two, the last took 10 to 48 s. That is still over the promised 3 s, and is not traced. A client whose relays are f or fewer operators still gets no proof.
+
 ## Tests
 
 `TestABusyTradersInquiriesGoAsFastAsTheyAreAnswered`, `TestAnOldIDIsAskedForUnlessItLatelyHadNoAnswer`, `TestAFollowerAsksForStatementsAsSoonAsAnIDHasExpired` and `TestProofsThatComeSlowlyAreAwaitedBehindARelayAndByID`. The last has a twin in each other client.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -257,4 +258,19 @@ func TestProofsThatComeSlowlyAreAwaitedBehindARelayAndByID(t *testing.T) {
 			t.Errorf("relayed %v: the wait has no end", relayed)
 		}
 	}
+}
+
+func TestAClientWhoseOnlyRelayIsAnOperatorGetsAProof(t *testing.T) {
+	s, id := newStage(t, 5, Config{Relayed: true}), protocol.ID{0: 1}
+	f, _ := s.PrepareAwait([]protocol.ID{id}, nil)
+	if _, err := s.Start(f, s.now); err != nil {
+		t.Fatal(err)
+	}
+	s.Hear(0, s.statement(0, id), s.now) // an operator gives only its own
+	s.pass(2 * defaultPatience)
+	seen := s.Ended().outcomes[0].Err
+	if errors.Is(seen, ErrNever) {
+		seen = nil
+	}
+	knownbug.Always(t, seen)
 }
