@@ -48,6 +48,6 @@ Leaving usual rates out of a surge that is feared to hide in the sockets was tri
 
 ## What is left
 
-A ninth is at the edge: with the finished design, one run of three still had 1,547 bundles just over 5 s. About 0.3 s of a burst is listed before any operator can know of the slowdown, and that must be ordered at the slow one's pace. A slower operator or a steeper burst still breaks the promise. So does an operator that spends all it has on reading what it refuses: `TestASurgeIsFinalInTimeThoughANeededOperatorCanHardlyReadIt`.
+A ninth is at the edge: with the finished design, two runs of four still broke the promise, for 1,547 and 3,825 bundles. Their longest blocks took 4.1 and 4.7 s. About 0.3 s of a burst is listed before any operator can know of the slowdown, and that must be ordered at the slow one's pace. A slower operator or a steeper burst still breaks the promise. So does an operator that spends all it has on reading what it refuses: `TestASurgeIsFinalInTimeThoughANeededOperatorCanHardlyReadIt`.
 
 The rate still swings, and the network orders about 3,000 calls a second where the slow operator could clear about 4,500.

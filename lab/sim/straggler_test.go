@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater/internal/knownbug"
@@ -38,4 +39,16 @@ func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 func TestASurgeIsFinalInTimeThoughANeededOperatorCanHardlyReadIt(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, straggle(t, 14))
+}
+
+// Six of nine restart, two of them on empty disks.
+func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
+	t.Parallel()
+	var seen error
+	if violation := Run(Draw(21001139), nil).Violation; violation != nil {
+		if seen = violation; !strings.Contains(seen.Error(), "receipts resume") {
+			t.Fatal(seen)
+		}
+	}
+	knownbug.Sometimes(t, seen)
 }
