@@ -8,4 +8,5 @@
 | Fix | It stores the latest certificate, and follows from there. What lies between is an ordinary hole: refill fetches what is kept, counts the rest as lost, and asks again each minute. The index of accounts begins anew. An empty archive still fails, and names `--from`. |
 | Test | `TestAfterAnOutageThatOutlastsUpstreamItServesWhatItHasAndGoesOn` fails without the fix. |
 | Cost | A lone upstream that lies about pruning now causes a logged gap, where it caused an exit. |
-| Tried and failed | Nothing. |
+| Tried and failed | Going on only after `pruned`. A model tester found that an upstream node whose bucket has the gap says `not_held` for good. The follower now also goes on after a minute in which ready nodes are past the position and none gives it. `TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt` fails without that. |
+| Left | Past such a gap it serves, but is not `ready`. Without `--retain` it does not fetch what lies between the gap and the point where it went on. |

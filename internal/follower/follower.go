@@ -83,6 +83,8 @@ type Config struct {
 	FS disk.FS
 	// Now replaces the stopwatch, which starts with Run.
 	Now func() time.Duration
+
+	stallPatience time.Duration // Replaces holePatience for the next position, in tests.
 }
 
 type follower struct {
@@ -250,15 +252,16 @@ func (f *follower) follow(ctx context.Context) error {
 		return err
 	}
 	for {
-		err := f.client.FollowSettled(ctx, f.next.Load(), f.advance, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
-		if protocol.CodeOf(err) != protocol.CodePruned {
+		err := f.followUpstream(ctx)
+		stalled := errors.Is(err, errStalled)
+		if protocol.CodeOf(err) != protocol.CodePruned && !stalled {
 			return err
 		}
 		switch again, failure := f.followBucket(ctx); {
 		case failure != nil:
 			return failure
 		case again:
-		case f.firstHeld() == math.MaxUint64:
+		case !stalled && f.firstHeld() == math.MaxUint64:
 			return fmt.Errorf("follow a node that keeps more, or start from a later position with --from: %w", err)
 		default:
 			if err := f.passGap(ctx); err != nil {
@@ -268,7 +271,27 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
-// passGap moves to the present, after an outage that outlasted the upstream nodes' retention.
+// followUpstream ends with errStalled if ready nodes stay past the next position, and none gives it.
+func (f *follower) followUpstream(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	next, waited := f.next.Load(), time.Duration(0) // It counts ticks, so that a pause of the process is no wait.
+	group.Go(func() error {
+		return wait.EveryUntilError(ctx, judgeInterval, func() error {
+			if v := f.verdict.Load(); f.next.Load() != next || !v.current || v.size <= next {
+				next, waited = f.next.Load(), 0
+			} else if waited += judgeInterval; waited > cmp.Or(f.config.stallPatience, holePatience) {
+				return errStalled
+			}
+			return nil
+		})
+	})
+	group.Go(func() error {
+		return f.client.FollowSettled(ctx, f.next.Load(), f.advance, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
+	})
+	return group.Wait()
+}
+
+// passGap moves to the present, past a position that no upstream node gives.
 // That leaves a hole, of which refill fetches what they still keep.
 func (f *follower) passGap(ctx context.Context) error {
 	next := f.next.Load()
@@ -280,7 +303,7 @@ func (f *follower) passGap(ctx context.Context) error {
 	if err := f.archive.Append(archive.Page{Certificate: certificate}); err != nil {
 		return err
 	}
-	f.config.Logger.Error("upstream nodes have pruned the next position, so this archive has a gap until one that keeps more is followed", "position", next)
+	f.config.Logger.Error("no upstream node gives the next position, so this archive has a gap until one that keeps more is followed", "position", next)
 	f.accounts.Restart(certificate.Result.Size)
 	f.next.Store(certificate.Result.Size)
 	return nil

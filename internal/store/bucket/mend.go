@@ -94,7 +94,7 @@ func (b *Bucket) mendGap(ctx context.Context, upstream Upstream, by axis, gap *a
 		fetch = fetchBlocks
 	}
 	if err := fetch(ctx, upstream, *gap, parcel); parcel.Last == nil {
-		return nil, refusal{cmp.Or(err, errShort)}
+		return nil, refusal{cmp.Or(err, errors.New("the nodes that answered have none of it"))}
 	}
 	b.uploading.Lock()
 	v, err := b.put(ctx, b.volumeOf(parcel.Last, parcel.Positions, parcel.Blocks), parcel.WriteVolume)

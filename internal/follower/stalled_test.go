@@ -1,0 +1,50 @@
+package follower
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.T) {
+	var holed *archive.Archive
+	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) {
+		if holed == nil {
+			log, err := wal.Open(disk.NewMemory(1), "data", wal.Options{})
+			if err == nil {
+				holed, err = archive.Open(log, c.Genesis, archive.Options{})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.Archive = holed
+	})
+	offer := func() (uint64, []protocol.Tx) {
+		from := network.Archive.Size()
+		txs := seal(network, 2)
+		page, err := network.Archive.Feed(from)
+		if err = errors.Join(err, holed.ImportVerified(page)); err != nil {
+			t.Fatal(err)
+		}
+		return from, txs
+	}
+	seal(network, 2)
+	offer()
+	f := start(t, Config{Genesis: network.Genesis, stallPatience: time.Second})
+	f.awaitReady(t)
+	from, txs := offer()
+	f.expectFeed(t, from, txs)
+	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeNotHeld {
+		t.Errorf("of the gap it says %v", code)
+	}
+}
