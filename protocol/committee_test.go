@@ -115,6 +115,9 @@ func TestTrapRetiredKeysMisleadOnlyAReaderThatHasNotPinned(t *testing.T) {
 	mustFail(t, pinned.Learn(forged), "another committee")
 	mustFail(t, longer.Verify(pinned), "ended at height 100 and size 1000")
 	mustFail(t, l.certify(0, Commit{Result: Result{Height: 101}}).Verify(pinned), "ended at height")
+	if err := l.Handovers()[0].Certificate.Verify(pinned); err != nil {
+		t.Errorf("at the seam's own height: %v", err)
+	}
 }
 
 func TestAHandoverBindsAllOfItsCommittee(t *testing.T) {

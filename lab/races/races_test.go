@@ -69,8 +69,13 @@ func TestTheDelaySavesEveryCancelThatWasSentBeforeItsTaker(t *testing.T) {
 // The settled time of edition 6 shows that the attack bites.
 func TestNoLeaderChoosesItsTakerAfterTheCancel(t *testing.T) {
 	t.Parallel()
-	const setting, attack = "one-virginia/stalled", "option-sparse"
-	if old, now := (game{unheld: true}).playOnce(setting, attack), playOnce(false, setting, attack); old.beaten == 0 || now.beaten > 0 {
-		t.Errorf("twins beat %.0f%% of the cancels, and beat %.0f%% in edition 6", now.beaten, old.beaten)
+	for edition, g := range map[int]game{6: {unheld: true}, 7: {}} {
+		prompt, stalled := g.playOnce("one-virginia/calm", "option-sparse"), g.playOnce("one-virginia/stalled", "option-sparse")
+		if g.unheld && prompt.needed == 0 || prompt.beaten > 0 || stalled.needed > 600 {
+			t.Errorf("edition %d: twins call for a delay of %.0f ms, and with a stall %.0f ms", edition, prompt.needed, stalled.needed)
+		}
+		if (stalled.beaten > 0) != g.unheld {
+			t.Errorf("edition %d: with a stall, twins beat %.0f%% of the cancels", edition, stalled.beaten)
+		}
 	}
 }

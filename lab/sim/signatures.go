@@ -16,6 +16,8 @@ import (
 type signer struct {
 	signed
 	swaps int
+	// mayWithdraw lets a story have it withdraw reports, and excuses nothing else.
+	mayWithdraw bool
 	// mustBeExposed says that the disk lacks a segment which a quorum holds.
 	mustBeExposed bool
 	// pledges has the lowest rank that it has named in a timeout to each view.
@@ -136,7 +138,7 @@ func (j *judge) segment(p *lane.Packed) {
 	if j.machines[p.Lane].twin || j.unaware[p.Lane] {
 		return
 	}
-	if p.Marks.Lost > 0 && j.signers[p.Lane].swaps == 0 && !j.machines[p.Lane].damaged {
+	if s := &j.signers[p.Lane]; p.Marks.Lost > 0 && s.swaps == 0 && !s.mayWithdraw && !j.machines[p.Lane].damaged {
 		j.violate(RuleStored, "operator %d withdraws reports, though it has lost no disk", p.Lane)
 	}
 	past := j.signers[p.Lane].segments

@@ -290,7 +290,7 @@ func TestField19AnOperatorThatDivergesStops(t *testing.T) {
 		forged := w.newItem(body.Tx(), false)
 		w.network.loses = func(_, to int, message []byte) bool { return to == 2 && bytes.Contains(message, body) }
 		w.admit(forged, 1)
-		w.judge.signers[1].swaps++ // which excuses its withdrawing the report
+		w.judge.signers[1].mayWithdraw = true
 		w.runUntil(3500 * ms)
 		w.admit(forged, 2)
 		w.network.loses = nil

@@ -97,21 +97,27 @@ func (p *process) nearest() time.Duration {
 	return trip
 }
 
+// breakQuietSpell ends spell i with a transaction for some operators, and runs until that has its position.
+func (w *world) breakQuietSpell(i, reached int) (sent time.Duration) {
+	w.Storm = 0 // in which doors refuse at random
+	w.runUntil(time.Duration(i+2)*3*second + time.Duration(i)*27*ms)
+	item, sent := w.fresh(second), w.now
+	for _, m := range w.machines[:reached] {
+		m.process.write([]pool.Item{item}, 0, true)
+	}
+	for _, done := w.judge.positions[item.ID]; !done && w.now < sent+second; _, done = w.judge.positions[item.ID] {
+		w.runUntil(w.now + ms)
+	}
+	return sent
+}
+
 func TestTheFirstTransactionAfterAQuietSpellWaitsForNoIdleTimer(t *testing.T) {
 	for _, reached := range []int{5, 1} {
 		t.Run(fmt.Sprint("sent to ", reached), func(t *testing.T) {
 			t.Parallel()
 			w := calmWorld(10*ms, ms)
-			w.Storm = 0 // in which doors refuse at random
 			for i := range 8 {
-				w.runUntil(time.Duration(i+2)*3*second + time.Duration(i)*27*ms)
-				item, sent := w.fresh(second), w.now
-				for _, m := range w.machines[:reached] {
-					m.process.write([]pool.Item{item}, 0, true)
-				}
-				for _, done := w.judge.positions[item.ID]; !done && w.now < sent+second; _, done = w.judge.positions[item.ID] {
-					w.runUntil(w.now + ms)
-				}
+				sent := w.breakQuietSpell(i, reached)
 				if took := w.now - sent; took > 6*w.Tick {
 					t.Errorf("at %v it took %v", sent, took)
 				}

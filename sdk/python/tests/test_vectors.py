@@ -12,6 +12,7 @@ from tidewater import _frames as frames
 from tidewater._account import open_account_page
 from tidewater._bundle import NO_ID, call_id, expiry_of, sign_bundle
 from tidewater._bytes import Reader
+from tidewater._certificate import parse_certificate
 from tidewater._errors import CODES, code_of
 from tidewater._genesis import Committee
 from tidewater._json import Value
@@ -145,6 +146,8 @@ class VectorTest(TestCase):
         self.assertEqual({verdict(verify_receipt, genesis, json.dumps(receipt)) for receipt in epochs["receipts"]}, {"valid"})
         self.assertEqual(verdict(genesis.learn, Value(epochs["forged"], "it")), "bad_proof")
         self.assertEqual(verdict(verify_receipt, genesis, json.dumps(epochs["past_the_seam"])), "bad_proof")
+        at_the_seam = parse_certificate(Value(epochs["handovers"][0]["certificate"], "it"))
+        self.assertEqual(verdict(genesis.check_certificate, at_the_seam), "valid")
 
     def test_retired_keys_cannot_contradict_a_handover(self) -> None:
         epochs = VECTORS["epochs"]

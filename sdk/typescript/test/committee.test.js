@@ -3,6 +3,7 @@ import { existsSync } from "node:fs";
 import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { parseCertificate, verifyCertificate } from "../dist/certificate.js";
 import { Client, Genesis, Key, verifyNever, verifyReceipt } from "../dist/index.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 import { vectors } from "./support/vectors.js";
@@ -26,6 +27,7 @@ test("retired keys cannot mislead a reader that has pinned", async () => {
   const pinned = Genesis.parse({ ...file, handovers });
   await assert.rejects(pinned.learn(forged), /another committee/);
   await assert.rejects(verifyReceipt(pinned, past_the_seam), /ended at/);
+  await verifyCertificate(pinned, parseCertificate(handovers[0].certificate)); // The seam's own height is still theirs.
   for (const receipt of contradictions) await assert.rejects(verifyReceipt(pinned, receipt), /cannot lead to/);
 });
 

@@ -12,7 +12,7 @@ import { vectors } from "./support/vectors.js";
 const key = Key.generate(), call = { signer: key, payload: "quote" };
 
 /** A client whose nodes take every frame, and send only the Heads that `hear` makes. Time moves only by `clock.now`. */
-function stage(t) {
+function stage(t, firstLagMs = 0) {
   const clock = { now: 10_000 }, began = Date.now();
   t.mock.method(performance, "now", () => clock.now);
   t.mock.method(Date, "now", () => began + clock.now);
@@ -27,7 +27,7 @@ function stage(t) {
       link.hear({ ready, clock: stamp, time: stamp });
     }
   };
-  hear();
+  hear(true, firstLagMs);
   return { clock, nodes, sender, written, hear, newStream: () => new Stream(nodes.genesis, new Chain(nodes, sender, 2000), 0) };
 }
 
@@ -86,4 +86,10 @@ test("the old clocks of waking nodes neither blame nor excuse this machine's", (
   hear(true, -20_000); // Nothing measures the clock here, as if too few were ready at once.
   hear(false);
   assert.throws(admit, /clock is off by -20 s/);
+});
+
+test("the old clocks of waking nodes do not excuse a machine that is ahead", (t) => {
+  const { hear, newStream } = stage(t, 20_000);
+  hear(false);
+  assert.throws(() => newStream().chain.admit([], 0, true), /clock is off by 20 s/);
 });
