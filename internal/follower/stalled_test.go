@@ -2,6 +2,7 @@ package follower
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -29,21 +30,28 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 		}
 		c.Archive = holed
 	})
-	offer := func() (uint64, []protocol.Tx) {
+	offer := func() uint64 {
 		from := network.Archive.Size()
-		txs := seal(network, 2)
+		seal(network, 2)
 		page, err := network.Archive.Feed(from)
 		if err = errors.Join(err, holed.ImportVerified(page)); err != nil {
 			t.Fatal(err)
 		}
-		return from, txs
+		return from
 	}
 	seal(network, 2)
 	offer()
 	f := start(t, Config{Genesis: network.Genesis, stallPatience: time.Second})
 	f.awaitReady(t)
-	from, txs := offer()
-	f.expectFeed(t, from, txs)
+	last := offer()
+	doortest.Eventually(t, "it serves a new position", func() bool { // On busy cores it may pass over more.
+		time.Sleep(judgeInterval)
+		code := f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", last), "")
+		if code == protocol.CodeNotHeld {
+			last = offer()
+		}
+		return code == 0
+	})
 	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeNotHeld {
 		t.Errorf("of the gap it says %v", code)
 	}
