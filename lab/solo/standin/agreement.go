@@ -46,7 +46,8 @@ func encode(m consensus.Message) []byte { return consensus.Encode([]byte{tagCons
 
 func (s *standIn) propose(now protocol.Stamp) {
 	a := s.agreement
-	if a.parent.Height >= uint64(a.committed.Load())+maxUnfinal {
+	// A subject that sees a certificate while it starts votes only from the next view, and there is none.
+	if !s.chains.subjectBegan() || a.parent.Height >= uint64(a.committed.Load())+maxUnfinal {
 		return
 	}
 	block := &consensus.Block{Height: a.parent.Height + 1, Parent: a.parent.Block, Edition: rules.Known.Newest(), Cut: s.chains.cut(a.stretches, s.self, now)}

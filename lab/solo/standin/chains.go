@@ -125,6 +125,13 @@ func (c *chains) acks(operator int, now protocol.Stamp) []uint64 {
 	return acks
 }
 
+// subjectBegan reports whether the subject has sealed a segment, which it does only once it has started.
+func (c *chains) subjectBegan() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lanes[subject].height() > 0
+}
+
 // outAfter is how much longer than the others a lane waits for the subject's ack if it is out.
 const outAfter = 300 * protocol.Millisecond
 
