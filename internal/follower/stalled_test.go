@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
@@ -55,4 +56,9 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeNotHeld {
 		t.Errorf("of the gap it says %v", code)
 	}
+	var seen error
+	if f.call(t, http.MethodGet, "/v1/positions/2", "") != 0 {
+		seen = errors.New("it is not ready, and does not fetch what upstream has just after the gap")
+	}
+	knownbug.Always(t, seen)
 }
