@@ -27,6 +27,12 @@ The first draft put it there. But the oldest flight is resent and chased free of
 
 A call can still be ordered after a later one. Format 1 signs no predecessor, so operators cannot tell a liar's late listing from a client's late call. Streams rule it out.
 
+## Swaps that now show
+
+The [restart of all operators under load](own-order-through-a-restart.md) counts only swaps in which both calls have receipts, so it now fails. One run had 144, all marked. With `EndOnRefusal`, two runs had none, but 120 and 2,584 calls were swapped after they had ended as refused, with no mark. So the swaps are old, and callers now hear of them. Preventing them takes holding back an account's later calls until a refused one is decided, which was not tried.
+
+In that first run 19,166 calls ended with proofs. Another 8,352 had no final outcome, among five outages in a row.
+
 ## Tests
 
 `client/sender/sequel_test.go` and `sdk/typescript/test/sequel.test.js`.
