@@ -1,5 +1,7 @@
 # A format 1 call ended as refused, and was then ordered
 
+**This bug is open.** The fix below is a492b5d4, which was undone. With it, `restart-swaps-own-order` found 24 to 1,356 calls behind a later one of their account, in seven runs of seven, and none before. All were marked, but a swap after every restart is worse than a rare false refusal. It also took quick refusals from programs of 5e0f9c8c. The cause of the swaps was not traced.
+
 Model testers found it: up to 1,700 calls in a run with restarts, and some with no fault. They were ordered behind later calls, and no receipt had a mark. A model reviewer proposed the fix.
 
 ## Cause

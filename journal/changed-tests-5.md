@@ -45,3 +45,5 @@ All of these ran and pass.
 | `TestWhatWaitedBehindAHoleIsListedNoFasterThanItBecomesFinal`, the model of admission | A sync after each commit; operators keep a window. | They follow the product. No limit changed. |
 | `TestTheFirstCallAfterTheWallClockJumpsGoesByTheOperators`, `TestEachAwaitedIDEndsByItsOwnExpiry`, Python's trap of a wrong clock | A sleep moves the time; a far ID ends; a measured client signs. | The limits stand. |
 | `TestDoorsOutlastTheirCores`, the stand-in door of `doorlink` | Waits until every door serves; gives one time. | They mend races in the tests. The demands stand. |
+
+The changes that came with `EndOnRefusal` went when [that fix was undone](bug-format-1-ends-on-a-refusal.md).

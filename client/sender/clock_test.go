@@ -97,7 +97,14 @@ func TestAClientAsksTheTimeAgainAfterASlowGreeting(t *testing.T) {
 
 func TestAStatementBeforeTheExpiryMakesAClientAskTheTime(t *testing.T) {
 	s := newStage(t, 5, Config{})
-	ids, _ := s.refuseFirst(1)
+	ids := s.calls(1, 1)[0].IDs
+	f, err := s.PrepareAwait(ids, nil)
+	if err == nil {
+		_, err = s.Start(f, s.now)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	s.now = s.now.Add(time.Second)
 	if s.Hear(0, s.statement(0, ids[0]), s.now); s.links[4].probed.IsZero() {
 		t.Error("it sent no probe")

@@ -139,7 +139,7 @@ func TestBeforeTheSeamTheCallerIsSoonToldWhy(t *testing.T) {
 }
 
 func TestAnAwaitedIDGetsItsProofWhileItsSenderGetsTheRefusal(t *testing.T) {
-	s := newStage(t, 5, Config{EndOnRefusal: true})
+	s := newStage(t, 5, Config{})
 	call := s.calls(1, 1)[0]
 	f, err := s.PrepareAwait(call.IDs, nil)
 	if err == nil {

@@ -32,11 +32,10 @@ const (
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
 	s.resumeWatches(now)
-	q, more := &s.queue, s.settleDoubts(now)
-	more = s.sweepSequels(now) || more
+	q, doubting := &s.queue, s.settleDoubts(now)
 	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}
-		return q.oldest != nil || more
+		return q.oldest != nil || doubting
 	}
 	if s.source != nil && !s.source.healthy(now, s.view) {
 		s.chooseSource(now)
@@ -58,7 +57,7 @@ func (s *Sender) Sweep(now time.Time) bool {
 		}
 	}
 	q.unswept = next
-	return q.oldest != nil || more || len(s.sequels) > 0
+	return q.oldest != nil || doubting
 }
 
 // visit does what is due for f, and returns how much work that was.

@@ -18,7 +18,7 @@ before(async () => (network = await Localnet.start()));
 after(() => network.remove());
 
 async function connect(t, file = network.file, options = {}) {
-  const client = await Client.connect(Genesis.parse(file), { endOnRefusal: true, ...options }); // sequel.test.js has the default
+  const client = await Client.connect(Genesis.parse(file), options);
   t.after(() => client.close());
   return client;
 }
