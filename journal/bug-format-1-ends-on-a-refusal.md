@@ -1,6 +1,6 @@
 # A format 1 call ended as refused, and was then ordered
 
-**This bug is open.** The fix below is a492b5d4, which was undone. With it, `restart-swaps-own-order` found 24 to 1,356 calls behind a later one of their account, in seven runs of seven, and none before. All were marked, but a swap after every restart is worse than a rare false refusal. It also took quick refusals from programs of 5e0f9c8c. The cause of the swaps was not traced.
+**This bug is open.** The fix below is a492b5d4, which was undone. With it, `restart-swaps-own-order` found 24 to 1,356 calls behind a later one of their account, in seven runs of seven, and none before. Those swaps turned out to be old: without the fix they end as refused, and the check does not count them. So the fix is probably right. It should return with a cure for the swaps, once it has been run in an overload.
 
 Model testers found it: up to 1,700 calls in a run with restarts, and some with no fault. They were ordered behind later calls, and no receipt had a mark. A model reviewer proposed the fix.
 

@@ -1,7 +1,6 @@
 // Sees transactions, bundles and awaited IDs through to their outcomes. A retry always carries the same bytes, so it can never take a second position.
 import { expiryOf } from "./bundle/header.js";
 import { BREAK_MS, MAX_SKEW_MS } from "./clock.js";
-import type { Chain } from "./chain.js";
 import { type ErrorCode, isFinal, NeverError, notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { type Caller, Flight, type Pending, type SignedBundle } from "./flight.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
