@@ -274,3 +274,18 @@ func TestAClientWhoseOnlyRelayIsAnOperatorGetsAProof(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+func TestARefusedFormat1CallStaysOpenUntilItsOutcomeIsProven(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	call := s.calls(1, 1)[0]
+	s.start(call)
+	s.pass(SweepEvery)
+	for node := range s.links {
+		s.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: call.IDs[0], Code: protocol.CodeBusy}}}, s.now)
+	}
+	var seen error
+	for _, outcome := range s.Ended().outcomes {
+		seen = outcome.Err
+	}
+	knownbug.Always(t, seen)
+}
