@@ -252,8 +252,8 @@ func makeEpochVectors() epochVectors {
 		v.Contradictions = append(v.Contradictions, Receipt{Path: tree.Path(0), Certificate: l.certify(0, Commit{Result: result})})
 	}
 	v.Nevers = []judgedNever{
-		{"retired keys", false, *l.deny(0, ID{}, 0, 1)},
-		{"one retired key of f+1", false, *l.deny(1, ID{}, 2, 3)},
+		{"saved before its keys were retired", true, *l.deny(0, ID{}, 0, 1)},
+		{"saved before one of its keys was retired", true, *l.deny(1, ID{}, 2, 3)},
 		{"f+1 keys that are still in use, beside a retired one", true, *l.deny(1, ID{}, 1, 2, 3)},
 		{"the latest committee", true, *l.deny(2, ID{}, 2, 3)},
 	}
@@ -282,6 +282,18 @@ func TestRetiredKeysCannotForgeAnEarlierBlock(t *testing.T) {
 	var seen error
 	if l.certify(0, Commit{Result: Result{Height: 1, Size: 1, Root: Hash{1}}}).Verify(l.Genesis) == nil {
 		seen = errors.New("a root that the seam does not extend is believed")
+	}
+	knownbug.Always(t, seen)
+}
+
+// A saved proof of never looks the same.
+func TestRetiredKeysCannotDenyACallOfTheirOwnEpoch(t *testing.T) {
+	l := newLineage()
+	l.succeed(l.rotation(0))
+	l.succeed(l.rotation(1))
+	var seen error
+	if l.deny(0, ID{}, 0, 1).Verify(l.Genesis) == nil {
+		seen = errors.New("f+1 retired keys are believed")
 	}
 	knownbug.Always(t, seen)
 }

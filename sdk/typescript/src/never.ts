@@ -73,15 +73,12 @@ export async function verifyStatement(genesis: Genesis, { epoch, operator, signa
 
 /** @internal Returns why these verified statements are not enough for a proof, or undefined if they are. */
 export function shortfall(genesis: Genesis, { id, statements }: NeverProof): string | undefined {
-  const epoch = statements[0]?.epoch ?? genesis.epoch, seats = new Set(statements.map(({ operator }) => operator));
-  if (seats.size <= genesis.faulty) return `statements of ${seats.size} operators, where a proof needs ${genesis.faulty + 1}`;
+  const epoch = statements[0]?.epoch ?? genesis.epoch, operators = new Set(statements.map(({ operator }) => operator)).size;
+  if (operators <= genesis.faulty) return `statements of ${operators} operators, where a proof needs ${genesis.faulty + 1}`;
   if (statements.some((statement) => statement.epoch !== epoch || !statement.ids.includes(id))) return `not all statements are of this ID in epoch ${epoch}`;
   // A committee may deny only IDs that expired before its end, so that stolen old keys cannot deny later calls.
   const end = genesis.committees[epoch - genesis.epoch + 1]?.seam?.result.time;
-  if (end !== undefined && BigInt(expiryOf(id)) * STAMPS_PER_MS >= BigInt(end)) return `the committee of epoch ${epoch} ended before the ID expired`;
-  // Nobody need guard a retired key, so any number of those may have been stolen.
-  const inUse = committeeOf(genesis, epoch).operators.filter(({ key }, seat) => seats.has(seat) && key === genesis.latest.operators[seat]?.key);
-  return inUse.length > genesis.faulty ? undefined : `a proof needs ${genesis.faulty + 1} statements whose keys have not been retired; ask the operators for a new one`;
+  return end !== undefined && BigInt(expiryOf(id)) * STAMPS_PER_MS >= BigInt(end) ? `the committee of epoch ${epoch} ended before the ID expired` : undefined;
 }
 
 /**

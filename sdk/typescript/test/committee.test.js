@@ -31,9 +31,9 @@ test("retired keys cannot mislead a reader that has pinned", async () => {
   for (const receipt of contradictions) await assert.rejects(verifyReceipt(pinned, receipt), /cannot lead to/);
 });
 
-test("retired keys do not count towards a proof of never", async () => {
+test("a saved proof of never outlives its keys", async () => {
   const pinned = Genesis.parse({ ...file, handovers });
-  for (const { valid, proof } of nevers) await (valid ? verifyNever(pinned, proof) : assert.rejects(verifyNever(pinned, proof), /retired/));
+  for (const { proof } of nevers) assert.equal((await verifyNever(pinned, proof)).id, proof.id);
 });
 
 test("a changed handover is refused, in a file too", async () => {

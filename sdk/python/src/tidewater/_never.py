@@ -68,8 +68,7 @@ def _parse_statement(value: Value) -> Statement:
 
 def shortfall(genesis: Genesis, proof: NeverProof) -> str | None:
     """Returns why these verified statements are not enough for a proof, or None if they are."""
-    seats = {statement.operator for statement in proof.statements}
-    if len(seats) <= genesis.faulty:
+    if len({statement.operator for statement in proof.statements}) <= genesis.faulty:
         return f"a proof needs the statements of {genesis.faulty + 1} operators"
     epoch = proof.statements[0].epoch
     if any(statement.epoch != epoch or proof.id not in statement.ids for statement in proof.statements):
@@ -77,10 +76,6 @@ def shortfall(genesis: Genesis, proof: NeverProof) -> str | None:
     # A committee may deny only IDs that expired before its end, so that stolen old keys cannot deny later calls.
     if (end := genesis.end_of(epoch)) and expiry_of(proof.id) * STAMPS_PER_MS >= end.time:
         return f"the committee of epoch {epoch} ended before the ID expired"
-    # Nobody need guard a retired key, so any number of those may have been stolen.
-    then, now = genesis.committees[epoch - genesis.epoch].keys, genesis.committees[-1].keys
-    if sum(then[seat] == now[seat] for seat in seats) <= genesis.faulty:
-        return f"a proof needs {genesis.faulty + 1} statements whose keys have not been retired; ask the operators for a new one"
     return None
 
 
