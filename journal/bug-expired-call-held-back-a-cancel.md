@@ -27,3 +27,9 @@ Two failed on paper:
 
 - **A queue for each account.** Another account's call would pass one that waits, though every operator admits both. That breaks the promise on one connection's order, and was [a bug before](bug-another-account-passes-a-waiting-call.md).
 - **Refusing what waits as soon as another account follows.** Each refusal leaves a new mark for a round trip. An account that sends more often than that would never get in again.
+
+## Still open
+
+A model tester sent one frame with B's cancel, A's quote that expired on its way, and A's next quote. Takers sent 100 to 309 ms later passed the cancel in 30 of 30 rounds, against 0 of 15 with a live quote. Every such receipt was marked `ReachedTooFew`.
+
+A's next quote must wait, and a frame waits whole. Only an account that comes after the expired call ends the hold. `TestAnExpiredCallHoldsBackNoAccountBeforeItInItsFrame` is the expected failure.

@@ -12,6 +12,6 @@ Operators certify blocks even on an idle feed, and a liar cannot make certificat
 
 ## Cost, and what is left
 
-If the agreed time really loses a minute, as when all operators freeze with their clocks, such a follower is behind for 50 minutes or until it restarts.
+If the agreed time really loses a minute, as when all operators freeze with their clocks, such a follower is behind for 50 minutes or until it restarts. `TestAFollowerIsSoonCurrentAfterTheAgreedTimeLosesAMinute` shows that, as an expected failure.
 
 A follower whose only upstream lies can still be held at a steady distance from its start, or be slowed by 2%. Without a true clock or an honest upstream, that looks the same as an honest network. `TestAFeedThatWasOldFromTheStartIsSeenToBeOld` is the expected failure.

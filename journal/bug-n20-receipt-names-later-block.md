@@ -18,3 +18,5 @@ A receipt's position, batch and time are proven whoever gave it, and its height 
 - A certificate gives the feed's size after its block, and not before. So a later one cannot be told from the block's own, and a lying source can plant it in a copy, from which other copies inherit it.
 - An operator that saw no certificate for a block stores it under that of the descendant that made it final.
 - Copies made before this fix, or by a follower of a node that ignores `blocks=1`, keep the later certificates.
+
+`TestASourceCannotMakeAReceiptNameALaterBlock` shows the first of these, as an expected failure.

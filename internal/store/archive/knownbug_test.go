@@ -73,3 +73,21 @@ func TestAStartGetsPastASectorThatStaysUnreadable(t *testing.T) {
 	r.fsys = badSector{fsys, slices.Max(logs)}
 	knownbug.Always(t, r.start(r.options))
 }
+
+// The source gives a block under the certificate of the empty block after it.
+func TestASourceCannotMakeAReceiptNameALaterBlock(t *testing.T) {
+	r := newRig(t, disk.NewMemory(1), Options{})
+	own, later := r.next(3), r.next(0)
+	page := own.Proven()
+	page.Certificate = later.Certificate
+	if r.Import(page) != nil {
+		check(t, r.Import(own.Proven()))
+	}
+	receipt, err := r.Receipt(own.Entries[0].ID)
+	check(t, err)
+	var seen error
+	if named, height := receipt.Certificate.Result.Height, own.Certificate.Result.Height; named != height {
+		seen = fmt.Errorf("the receipt of a transaction in block %d names block %d", height, named)
+	}
+	knownbug.Always(t, seen)
+}
