@@ -19,4 +19,4 @@ A reader that is online could demand a path from the old root to the seam's. Tha
 
 ## Proofs of never: tried and undone
 
-3b9c5a5c counted a statement only while its key was in the latest committee. A proof has just f+1 statements, so one routine rotation voided every saved proof that the key had signed. One run of `streams-under-faults` then had a fresh proof that did not verify, which two readings traced to this rule at a handover. That is worse than a forgery which needs f+1 stolen keys. `TestRetiredKeysCannotDenyACallOfTheirOwnEpoch` is expected to fail. What is left to try is the stricter rule for the statements that a client gathers live.
+3b9c5a5c counted a statement only while its key was in the latest committee. A proof has just f+1 statements, so one routine rotation voided every saved proof that the key had signed. That is worse than a forgery which needs f+1 stolen keys. `TestRetiredKeysCannotDenyACallOfTheirOwnEpoch` is expected to fail. What is left to try is the stricter rule for the statements that a client gathers live.

@@ -47,3 +47,7 @@ All of these ran and pass.
 | `TestDoorsOutlastTheirCores`, the stand-in door of `doorlink` | Waits until every door serves; gives one time. | They mend races in the tests. The demands stand. |
 
 The changes that came with `EndOnRefusal` went when [that fix was undone](bug-format-1-ends-on-a-refusal.md).
+
+## A false alarm in `streams-under-faults`
+
+Four runs, mostly on few cores, each called one proof of never forged. Two readings blamed [a new rule for retired keys](bug-retired-keys-forge.md), and were wrong: the alarm outlived that rule. A saved record showed two Sends that the Stream had gathered into one bundle. The proof verified and named that bundle, as `NeverError` says. The check demands that it name each Send's own first call. No copy of the check has been adapted.
