@@ -559,6 +559,11 @@ components:
         size: {$ref: "#/components/schemas/Count"}
         time: {$ref: "#/components/schemas/Stamp"}
         first: {type: integer, description: The position after the last that this node leaves out by its settings.}
+        kept:
+          type: array
+          maxItems: 128
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
+          description: The positions on its disk or in its bucket. Each range is its first position and the one after its last. The first of 128 may have gaps.
         lag_ms: {type: integer, description: How far the final time trails the clock. A follower reports 0.}
         streams: {type: integer}
         account_allowance: {type: number, description: Transactions a second that an account with no history can get in now.}

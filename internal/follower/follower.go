@@ -84,7 +84,7 @@ type Config struct {
 	// Now replaces the stopwatch, which starts with Run.
 	Now func() time.Duration
 
-	stallPatience time.Duration // Replaces holePatience for the next position, in tests.
+	stallPatience time.Duration // Replaces holePatience in tests.
 }
 
 type follower struct {
@@ -106,8 +106,8 @@ type follower struct {
 	inquiries *inquiries
 	bundles   atomic.Bool                        // see takesBundles
 	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
-	forgone   atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
-	unoffered atomic.Pointer[catchup.Ranges]     // the damaged blocks whose reports no upstream node gave
+	forgone   atomic.Pointer[forgone]
+	unoffered atomic.Pointer[catchup.Ranges] // the damaged blocks whose reports no upstream node gave
 	// reconsidered is when refill last asked for the forgone holes.
 	reconsidered time.Duration
 }
@@ -129,7 +129,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		f.now = clock.Stopwatch()
 	}
 	f.verdict.Store(&verdict{reason: "starting"})
-	f.forgone.Store(new([]archive.Range))
+	f.forgone.Store(new(forgone))
 	// A follower would write to an operator's log, and prune it by its own setting.
 	if names, _ := fsys.List(config.DataDir); slices.Contains(names, wal.OwnerFile) {
 		return fmt.Errorf("%s is an operator's data; give the follower a folder of its own", config.DataDir)
@@ -279,7 +279,7 @@ func (f *follower) followUpstream(ctx context.Context) error {
 		return wait.EveryUntilError(ctx, judgeInterval, func() error {
 			if v := f.verdict.Load(); f.next.Load() != next || !v.current || v.size <= next {
 				next, waited = f.next.Load(), 0
-			} else if waited += judgeInterval; waited > cmp.Or(f.config.stallPatience, holePatience) {
+			} else if waited += judgeInterval; waited > f.patience() {
 				return errStalled
 			}
 			return nil

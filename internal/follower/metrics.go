@@ -5,20 +5,16 @@ import (
 
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/monitor"
-	"tidewater/internal/store/archive"
 )
 
 func (f *follower) collector(inner *desk.Desk) monitor.Collector {
 	return func(out monitor.Scrape) {
 		feed := monitor.Feed{InStep: inner.Unready() == "", Lag: f.lag(), Epoch: f.config.Genesis.Latest().Epoch,
 			Positions: min(f.next.Load(), f.archive.Size()), Log: f.log, Scrubber: f.scrubber}
-		var holes []archive.Range
-		holes, feed.PrunedByPeers = f.sortHoles()
-		for _, hole := range holes {
-			feed.Missing += hole.To - hole.From
-		}
+		holes, gone := f.sortHoles()
+		feed.Missing, feed.PrunedByPeers, feed.Lost = holes.Count(), gone.pruned.Count(), gone.withheld.Count()
 		if f.config.RetainBytes == 0 {
-			feed.Lost = feed.PrunedByPeers
+			feed.Lost += feed.PrunedByPeers
 		}
 		out.Feed(feed)
 		if fetching, lost := f.damagedReports(); f.reports != nil {

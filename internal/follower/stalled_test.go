@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
@@ -41,7 +40,9 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 		return from
 	}
 	seal(network, 2)
-	offer()
+	island := offer()
+	seal(network, 40)
+	afterGaps := offer()
 	f := start(t, Config{Genesis: network.Genesis, stallPatience: time.Second})
 	f.awaitReady(t)
 	last := offer()
@@ -56,9 +57,17 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeNotHeld {
 		t.Errorf("of the gap it says %v", code)
 	}
-	var seen error
-	if f.call(t, http.MethodGet, "/v1/positions/2", "") != 0 {
-		seen = errors.New("it is not ready, and does not fetch what upstream has just after the gap")
+	for _, position := range []uint64{island, island + 1, afterGaps} {
+		doortest.Eventually(t, fmt.Sprint("it serves position ", position), func() bool {
+			time.Sleep(judgeInterval)
+			return f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", position), "") == 0
+		})
 	}
-	knownbug.Always(t, seen)
+	doortest.Eventually(t, "it is ready", func() bool {
+		time.Sleep(judgeInterval)
+		return f.call(t, http.MethodGet, "/health/ready", "") == 0
+	})
+	if code := f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", afterGaps-1), ""); code != protocol.CodeNotHeld {
+		t.Errorf("of the second gap it says %v", code)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
 
@@ -15,6 +16,8 @@ import (
 type Bucket interface {
 	Read(ctx context.Context, r archive.Range, maxBytes int, asStored bool) (*protocol.Proven, error)
 	Lookup(ctx context.Context, id protocol.ID) (*protocol.Proven, error)
+	// Served returns the positions that it or the disk is known to have.
+	Served() catchup.Ranges
 }
 
 const (

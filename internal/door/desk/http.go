@@ -61,9 +61,11 @@ type Status struct {
 	Size   uint64         `json:"size"`
 	Time   protocol.Stamp `json:"time"`
 	// First is the lowest position that retention has not deleted.
-	First           uint64 `json:"first"`
-	LagMilliseconds int64  `json:"lag_ms"`
-	Streams         int64  `json:"streams"`
+	First uint64 `json:"first"`
+	// Kept is the positions that the disk or the bucket has.
+	Kept            [][2]uint64 `json:"kept"`
+	LagMilliseconds int64       `json:"lag_ms"`
+	Streams         int64       `json:"streams"`
 	// AccountAllowance is how many transactions a second one account may send now.
 	AccountAllowance float64 `json:"account_allowance"`
 	// AccountAdvice is how many it is asked to keep to.
@@ -79,7 +81,7 @@ func (d *Desk) getStatus(r *http.Request) (any, error) {
 	status := Status{
 		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,
 		Release: release.Version, Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
-		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(),
+		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(), Kept: d.kept(),
 		LagMilliseconds: state.Lag.Milliseconds(), Streams: deskapi.StreamsOf(r),
 		AccountAllowance: d.allowance(), AccountAdvice: d.advice(),
 	}

@@ -17,6 +17,7 @@ const mendPatience = time.Minute
 
 // Upstream is the other nodes, as a client sees them. So it has what they keep in their buckets too.
 type Upstream interface {
+	Offers(ctx context.Context) catchup.Offers
 	// Follow gives take verified pages from a position on, each of one block, until it fails.
 	Follow(ctx context.Context, from uint64, take func(*protocol.Proven) error) error
 	// Reports gives take one node's copy of the blocks in [from, to] after another, until it stores something.
@@ -109,10 +110,21 @@ func (b *Bucket) mendGap(ctx context.Context, upstream Upstream, by axis, gap *a
 	return []volume{v}, nil
 }
 
-// fetchPositions tries ever later halves of a gap, since nodes do not say up to where they have pruned.
-func fetchPositions(ctx context.Context, upstream Upstream, gap archive.Range, parcel *catchup.Parcel) error {
+// fetchPositions takes the first piece of a gap of which a node gives anything.
+func fetchPositions(ctx context.Context, upstream Upstream, gap archive.Range, parcel *catchup.Parcel) (err error) {
+	offers := upstream.Offers(ctx)
+	for _, piece := range offers.Split(gap) {
+		if err = fetchPiece(ctx, upstream, piece, offers.Patience(piece, mendPatience), parcel); parcel.Last != nil {
+			break
+		}
+	}
+	return err
+}
+
+// fetchPiece tries ever later halves, since a node may not have said up to where it has pruned.
+func fetchPiece(ctx context.Context, upstream Upstream, gap archive.Range, patience time.Duration, parcel *catchup.Parcel) error {
 	follow := func(from uint64, into *catchup.Parcel) error {
-		ctx, cancel := context.WithTimeout(ctx, mendPatience)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		return upstream.Follow(ctx, from, func(page *protocol.Proven) error { return into.AddPage(page, gap.To) })
 	}

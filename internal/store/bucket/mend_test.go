@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/bucket/buckettest"
+	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
@@ -20,11 +21,20 @@ type peers struct {
 	bucket.Upstream
 	pages []*protocol.Proven
 	first uint64
+	// kept, if set, is all that they give, and they say so.
+	kept catchup.Ranges
+}
+
+func (p *peers) Offers(context.Context) catchup.Offers {
+	return catchup.Offers{{Kept: p.kept, Whole: p.kept != nil}}
 }
 
 func (p *peers) Follow(_ context.Context, from uint64, take func(*protocol.Proven) error) error {
 	for _, page := range p.pages {
 		if from >= p.first && page.End() > from {
+			if p.kept != nil && p.kept.Within(catchup.Ranges{{From: page.Start(), To: page.End()}}) == nil {
+				break
+			}
 			if err := take(page); err != nil {
 				return err
 			}
@@ -190,5 +200,18 @@ func TestAPowerCutAtAnyStepOfPruningLosesNothingAndRaisesNoAlarm(t *testing.T) {
 		if n.hasAll(); n.archive.Vanished() || n.Status().Falsehoods+n.Status().LackingPositions > 0 || !failed && step < 20 {
 			t.Fatalf("step %d: it has %+v", step, n.Status())
 		}
+	}
+}
+
+func TestWhatPeersKeepBetweenTheirOwnGapsIsPutBack(t *testing.T) {
+	n, p := newNode(t), new(peers)
+	n.orderWith(p, 3*retain, false)
+	n.check(errors.Join(n.prune(), n.upload()))
+	harms["lost"](n.place, n.place.Names()[0])
+	n.inspect()
+	lacking := n.Status().LackingPositions
+	p.kept = catchup.Ranges{{From: 20, To: 40}}
+	if n.mend(p); lacking <= 40 || n.Status().LackingPositions != lacking-20 {
+		t.Errorf("it lacked %d positions, and now has %+v", lacking, n.Status())
 	}
 }
