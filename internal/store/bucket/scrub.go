@@ -106,7 +106,7 @@ func (b *Bucket) judge(ctx context.Context, v volume) error {
 func (b *Bucket) scrubInTime(ctx context.Context) (more bool, err error) {
 	began := time.Now()
 	bytes, err := b.Scrub(ctx)
-	wait.Sleep(ctx, time.Duration(float64(bytes)/float64(scrub.RateFor(b.stored.Load()))*float64(time.Second))-time.Since(began))
+	wait.Sleep(ctx, time.Duration(float64(bytes)/float64(scrub.RateFor(b.stored.Load(), bytes, time.Since(began)))*float64(time.Second))-time.Since(began))
 	return bytes >= largeChunk, err
 }
 

@@ -26,10 +26,12 @@ import (
 )
 
 const (
-	// The rate is that at which a pass takes passTime, within these bytes a second.
-	minRate  = 4 << 20
-	maxRate  = 32 << 20
-	passTime = 24 * time.Hour
+	// The rate is that at which a pass takes passTime, and at least minRate bytes a second.
+	// Past gentleRate it takes at most one part in busyParts of the disk's time.
+	minRate    = 4 << 20
+	gentleRate = 32 << 20
+	busyParts  = 4
+	passTime   = 24 * time.Hour
 
 	// stepBytes is how much is read between two looks at the rate and the saved state.
 	stepBytes = 4 << 20
@@ -147,9 +149,10 @@ func (s *Scrubber) Run(ctx context.Context) {
 	}
 }
 
-// RateFor returns the bytes a second at which to scrub so many.
-func RateFor(bytes int64) rate.Limit {
-	return rate.Limit(min(max(float64(bytes)/passTime.Seconds(), minRate), maxRate))
+// RateFor returns the bytes a second at which to scrub a total, given how long some took to read.
+func RateFor(total, read int64, took time.Duration) rate.Limit {
+	bearable := max(float64(read)/max(took, 1).Seconds()/busyParts, gentleRate)
+	return rate.Limit(min(max(float64(total)/passTime.Seconds(), minRate), bearable))
 }
 
 func (s *Scrubber) step(ctx context.Context) error {
@@ -157,13 +160,15 @@ func (s *Scrubber) step(ctx context.Context) error {
 	if err := log.Reread(); err != nil {
 		return err
 	}
-	first := log.First()
-	s.limiter.SetLimit(RateFor(log.Size()))
-	from := max(s.state.Next, first)
+	from := max(s.state.Next, log.First())
+	began, read, paused := time.Now(), int64(0), time.Duration(0)
 	next, err := log.Scrub(from, min(from+stepBytes, s.state.Goal), func(bytes int) error {
+		defer func(since time.Time) { paused += time.Since(since) }(time.Now())
+		read += int64(bytes)
 		s.read.Add(uint64(bytes))
 		return s.limiter.WaitN(ctx, bytes)
 	})
+	s.limiter.SetLimit(RateFor(log.Size(), read, time.Since(began)-paused))
 	if damage, ok := errors.AsType[*wal.DamageError](err); ok {
 		fresh, inspectErr := s.found(damage)
 		if s.config.OnDamage != nil {

@@ -118,9 +118,14 @@ func TestDamageIsRememberedThroughACrashAndCountedOnce(t *testing.T) {
 	})
 }
 
-func TestALongLogIsReadFasterUpToALimit(t *testing.T) {
-	if RateFor(0) != minRate || RateFor(864e9) != 1e7 || RateFor(1e13) != maxRate {
-		t.Error(RateFor(0), RateFor(864e9), RateFor(1e13))
+func TestALongLogIsReadDailyIfThatLeavesTheDiskMostOfItsTime(t *testing.T) {
+	const week = 7 * 86400 * 38e6 // at the target load
+	for _, c := range []struct{ total, diskRate, want int64 }{
+		{0, 2e9, minRate}, {864e9, 2e9, 1e7}, {1e13, 0, gentleRate}, {1e13, 1e8, gentleRate}, {week, 4e8, 1e8}, {week, 2e9, 7 * 38e6},
+	} {
+		if got := RateFor(c.total, c.diskRate, time.Second); int64(got) != c.want {
+			t.Errorf("%+v gives %v", c, got)
+		}
 	}
 }
 
