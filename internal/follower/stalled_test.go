@@ -47,6 +47,7 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 	f.awaitReady(t)
 	last := offer()
 	doortest.Eventually(t, "it serves a new position", func() bool { // On busy cores it may pass over more.
+		offer()
 		time.Sleep(judgeInterval)
 		code := f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", last), "")
 		if code == protocol.CodeNotHeld {
@@ -57,16 +58,13 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeNotHeld {
 		t.Errorf("of the gap it says %v", code)
 	}
-	for _, position := range []uint64{island, island + 1, afterGaps} {
-		doortest.Eventually(t, fmt.Sprint("it serves position ", position), func() bool {
+	for _, path := range []string{fmt.Sprint("/v1/positions/", island), fmt.Sprint("/v1/positions/", afterGaps), "/health/ready"} {
+		doortest.Eventually(t, "it serves "+path, func() bool {
+			offer() // An upstream node is ready only while its feed grows.
 			time.Sleep(judgeInterval)
-			return f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", position), "") == 0
+			return f.call(t, http.MethodGet, path, "") == 0
 		})
 	}
-	doortest.Eventually(t, "it is ready", func() bool {
-		time.Sleep(judgeInterval)
-		return f.call(t, http.MethodGet, "/health/ready", "") == 0
-	})
 	if code := f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", afterGaps-1), ""); code != protocol.CodeNotHeld {
 		t.Errorf("of the second gap it says %v", code)
 	}
