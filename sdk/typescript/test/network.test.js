@@ -17,6 +17,12 @@ let network;
 before(async () => (network = await Localnet.start()));
 after(() => network.remove());
 
+/** A test that may overload the operators. They may go on refusing for 3 s, so the next test gets new ones. */
+const bulkTest = (name, body) => test(name, (t) => body(t).finally(async () => {
+  await network.remove();
+  network = await Localnet.start();
+}));
+
 async function connect(t, file = network.file, options = {}) {
   const client = await Client.connect(Genesis.parse(file), options);
   t.after(() => client.close());
@@ -124,7 +130,7 @@ test("a receipt verifies in Go, and Go's keys, transactions and receipts work he
   assert.deepEqual(Transaction.parse(client.genesis, Buffer.from(hex, "hex")).account, shared.publicKey);
 });
 
-test("every operator gets the same frames, split at both limits", async (t) => {
+bulkTest("every operator gets the same frames, split at both limits", async (t) => {
   const { client, proxies } = await connectByProxy(t);
   const transactions = [...await sign(client, 4100), ...await sign(client, 300, new Uint8Array(4096))];
   await advise(client, proxies, Array(5).fill(0));
@@ -399,7 +405,7 @@ for (const [fault, change] of Object.entries({
   "withholds pages": () => [],
   "says that it has pruned": () => [Buffer.of(ERROR, PRUNED)],
 })) {
-  test(`the feed has no gap or repeat when a node ${fault}`, async (t) => {
+  bulkTest(`the feed has no gap or repeat when a node ${fault}`, async (t) => {
     const { client, proxies } = await connectByProxy(t), entries = await fillPages(client);
     const liars = corruptPages(proxies, change);
     await readAgain(client, entries);
@@ -407,7 +413,7 @@ for (const [fault, change] of Object.entries({
   });
 }
 
-test("the feed leaves a node that trickles true pages", async (t) => {
+bulkTest("the feed leaves a node that trickles true pages", async (t) => {
   const { client, proxies } = await connectByProxy(t), entries = await fillPages(client);
   // The first to be asked for the feed gives each page half a second after the reader has had the last, however slow that is.
   let trickler, feed, credit = 0;
@@ -450,7 +456,7 @@ test("a node that falls silent is dropped and dialled again", async (t) => {
   await eventually("it is back", () => /silent/.test(client.status()[0].problem) && client.status()[0].connected);
 });
 
-test("a slow reader's backlog is bounded, and it loses nothing", async (t) => {
+bulkTest("a slow reader's backlog is bounded, and it loses nothing", async (t) => {
   const direct = await connect(t), from = (await submitOne(direct)).entry.position;
   // So many bytes are more than one account may send in a second.
   for (let i = 0; i < 10; i++) await submitBulk(direct, await sign(direct, 500, new Uint8Array(4096), Key.generate()));
