@@ -14,6 +14,8 @@ import (
 	"tidewater/client"
 	"tidewater/evm/gateway"
 	"tidewater/evm/rollup"
+	"tidewater/internal/net/clock"
+	"tidewater/internal/recency"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -71,9 +73,10 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	clock := gateway.Steady(network.Now, chain.Time)
+	own := recency.New(recency.Config{Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(), Claimed: network.Now, Certified: chain.Time})
+	now := func() protocol.Stamp { return max(network.Now(), own.Now()) }
 	node := &node{
-		Gateway: gateway.New(chain, clock, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
+		Gateway: gateway.New(chain, now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
 		target:  latest.Result.Size,
 		banner:  fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr()),
 	}
@@ -85,6 +88,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { server.Close() })
 	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { own.Run(ctx, recency.Prover(network)); return nil })
 	group.Go(func() error {
 		if latest.Result.Size < config.From {
 			fmt.Printf("Waiting for the feed to reach position %d, the rollup's \"from\". It has %d positions.\n", config.From, latest.Result.Size)

@@ -10,8 +10,23 @@ Operators certify blocks even on an idle feed, and a liar cannot make certificat
 
 `TestAnUpstreamThatWithholdsTheFeedMakesItDenyNothing` shows it.
 
-## Cost, and what is left
+## What that fix broke, and left
 
-If the agreed time really loses a minute, as when all operators freeze with their clocks, such a follower is behind for 50 minutes or until it restarts. `TestAFollowerIsSoonCurrentAfterTheAgreedTimeLosesAMinute` shows that, as an expected failure.
+A model reader found that after the agreed time lost a minute, as when all operators freeze with their clocks, such a follower was behind for 50 minutes. So was the rollup's gateway, which had a second copy of the logic. A liar could still hold a follower at a steady distance from its start, slow it by 2%, give it no certificate at all, or give new certificates with only some of their entries.
 
-A follower whose only upstream lies can still be held at a steady distance from its start, or be slowed by 2%. Without a true clock or an honest upstream, that looks the same as an honest network. `TestAFeedThatWasOldFromTheStartIsSeenToBeOld` is the expected failure.
+A stopwatch cannot tell a network that lost a minute from an upstream that withheld one. A wall clock cannot tell an upstream that always trailed from its own error. Only a signature over something new can.
+
+| Option | Verdict |
+|---|---|
+| Forgive faster | A liar need only wait that long. |
+| Ask the operators directly | `--via` is for machines that may not, or cannot. |
+| A new signed answer with a nonce | An operator as the only upstream gives one signature, and older nodes give none. |
+| Have an empty call ordered | Chosen. It passes through every relay and release, and a quorum signs it. |
+
+`internal/recency` is now the one clock of both programs. It starts from the wall clock and never slows. A receipt sets it back, to the receipt's time at the moment of sending, so a relay that delays the call gains nothing. The follower counts a certificate only once it has all its positions, and asks for one where the feed brings none.
+
+**Cost.** One position for each doubt, and at most one every 5 s while a trailing upstream passes calls on. Before a network takes bundles, an idle follower asks for a certificate about once a second.
+
+**Tests.** `TestOnlyAReceiptSetsTheClockBack`, `TestAFeedThatSeemsOldIsCurrentOnlyOnceACallIsOrdered` and `TestAnUpstreamThatGivesNoCertificateMakesItDenyNothing`.
+
+**Left.** A follower whose wall clock is slow at its start can be held that far behind.

@@ -187,7 +187,7 @@ func (a logAPI) NewFilter(filter logFilter) (rpc.ID, error) {
 	}
 	id, w := rpc.NewID(), &watch{filter: filter, next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)}
 	if (filter.FromBlock == nil || isLatest(*filter.FromBlock)) && a.Behind() != nil {
-		w.since = a.clock().Time().Add(-maxLag).Unix()
+		w.since = a.clock().Time().Add(-MaxLag).Unix()
 	}
 	a.watches.Add(id, w)
 	return id, nil

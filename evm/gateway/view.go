@@ -14,11 +14,11 @@ import (
 	"tidewater/protocol"
 )
 
-// maxLag is how old the chain may be and still count as the latest. It is above the 5 s for which a sound network may stall.
-const maxLag = 8 * time.Second
+// MaxLag is how old the chain may be and still count as the latest. It is above the 5 s for which a sound network may stall.
+const MaxLag = 8 * time.Second
 
 var (
-	errBehind  = fmt.Errorf("the gateway is over %v behind, or the network has stopped; try again later, or use another gateway", maxLag)
+	errBehind  = fmt.Errorf("the gateway is over %v behind, or the network has stopped; try again later, or use another gateway", MaxLag)
 	errNoBlock = errors.New("header not found")
 )
 
@@ -46,7 +46,7 @@ func (v view) announce() {
 
 // Behind returns an error unless the chain is current.
 func (v view) Behind() error {
-	if (v.clock() - v.chain.Time()).Duration() > maxLag {
+	if (v.clock() - v.chain.Time()).Duration() > MaxLag {
 		return errBehind
 	}
 	return nil

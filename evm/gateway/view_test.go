@@ -33,7 +33,7 @@ func (r *rig) ask(call string) string {
 
 func TestOnlyAGatewayThatIsCurrentAndCanLookSaysNoOrLatest(t *testing.T) {
 	current, behind, stopping := newRig(t), newRig(t), newRig(t)
-	behind.now = protocol.SpanOf(maxLag) + 1
+	behind.now = protocol.SpanOf(MaxLag) + 1
 	must(0, stopping.chain.Close())
 	hash, account := fmt.Sprintf("%q", common.Hash{1}), fmt.Sprintf("%q", address(alice))
 	for call, want := range map[string]string{
@@ -88,7 +88,7 @@ func TestAGatewayThatIsBehindDeniesNothingThatItSent(t *testing.T) {
 	r := newRig(t)
 	tx := r.transfer(alice, 0)
 	first := must(r.submit(t.Context(), tx))
-	r.now = protocol.SpanOf(maxLag) + 1
+	r.now = protocol.SpanOf(MaxLag) + 1
 	if again, err := r.submit(t.Context(), tx); again != first {
 		t.Errorf("a resend does not wait for the copy that was sent: %v", err)
 	}

@@ -205,7 +205,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
 	}
 	every(syncInterval, f.sync)
-	every(judgeInterval, newJudge(f).judge)
+	group.Go(func() error { return newJudge(f).run(ctx) })
 	last := f.next.Load()
 	every(committeeInterval, func() error {
 		if next := f.next.Load(); next != last {

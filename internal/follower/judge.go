@@ -2,18 +2,23 @@ package follower
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/client"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
 const (
 	judgeInterval = 100 * time.Millisecond
 	tooFew        = "too few upstream nodes are ready"
+	noCertificate = "its upstream nodes give no recent certificate"
 )
 
 // verdict is what the judge last found.
@@ -91,7 +96,7 @@ func (v *verdict) state(now time.Duration) desk.State {
 type judge struct {
 	*follower
 	pace      pace
-	certified certified
+	certified *certified  // nil without named upstreams
 	heard     []time.Time // when the last Head that was noted came, by upstream
 	inStep    bool
 	logged    time.Time
@@ -102,8 +107,19 @@ func newJudge(f *follower) *judge {
 	j := &judge{follower: f, heard: make([]time.Time, count), pace: pace{vouchers: 1, upstreams: make([]upstream, count)}}
 	if len(f.config.Upstreams) == 0 {
 		j.pace.vouchers += f.config.Genesis.F()
+	} else {
+		j.certified = newCertified(f)
 	}
 	return j
+}
+
+func (j *judge) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if j.certified != nil {
+		group.Go(func() error { return j.certified.run(ctx) })
+	}
+	group.Go(func() error { return wait.EveryUntilError(ctx, judgeInterval, j.judge) })
+	return group.Wait()
 }
 
 func (j *judge) judge() error {
@@ -138,21 +154,14 @@ func (j *judge) judge() error {
 	case v.met == nil:
 		v.reason = tooFew
 	}
-	if v.refuted = j.refutes(now); v.refuted {
-		v.reason = cmp.Or(v.reason, "its upstream nodes give no recent certificate")
+	if v.refuted = j.certified != nil && j.certified.old(); v.refuted {
+		v.reason = cmp.Or(v.reason, noCertificate)
 	}
 	state := v.state(j.now())
 	j.client.SetClock(state.Clock)
 	j.verdict.Store(&v)
 	j.report(state.Behind, cause)
 	return nil
-}
-
-// refutes reports whether named upstreams have let the certificates fall behind. Only a network that takes bundles
-// sends those of empty blocks, and only to a reader that is at the feed's end.
-func (j *judge) refutes(now time.Duration) bool {
-	return len(j.config.Upstreams) > 0 && j.takesBundles() && j.archive.Size() >= j.config.From &&
-		j.certified.age(j.archive.Head().Result.Time, now) > maxAge
 }
 
 func (j *judge) report(reason string, cause error) {

@@ -3,6 +3,7 @@ package follower
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,4 +79,38 @@ func TestAnUpstreamThatWithholdsTheFeedMakesItDenyNothing(t *testing.T) {
 		network.SetState(desk.State{Final: protocol.StampOf(time.Now())})
 		return f.call(t, http.MethodGet, "/v1/positions/1000000", "") == protocol.CodeBehind
 	})
+}
+
+func TestAnUpstreamThatGivesNoCertificateMakesItDenyNothing(t *testing.T) {
+	network := doortest.Start(t, nil)
+	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{network.URL()}})
+	doortest.Eventually(t, "it does not believe the Heads", func() bool {
+		network.SetState(desk.State{Final: protocol.StampOf(time.Now())})
+		return f.lacksCertificates(t)
+	})
+}
+
+func (r *running) lacksCertificates(t *testing.T) bool {
+	var status struct{ Reason string }
+	r.ask(t, http.MethodGet, "/v1/status", "", &status)
+	return strings.Contains(status.Reason, noCertificate)
+}
+
+// The upstream may trail, or the operators may have been frozen with their clocks.
+func TestAFeedThatSeemsOldIsCurrentOnlyOnceACallIsOrdered(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.Settle()
+	network.SetState(desk.State{Clock: -3600 * protocol.Second})
+	for _, back := range network.Desks {
+		back.SetDoors(nil) // which tells the doors the time
+	}
+	network.Censor(true)
+	network.KeepSealing()
+	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{network.URL()}})
+	doortest.Eventually(t, "it sends a call", func() bool { return len(network.Pending()) > 0 })
+	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeBehind {
+		t.Errorf("it says %v", code)
+	}
+	network.Censor(false)
+	f.awaitReady(t)
 }

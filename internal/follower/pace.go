@@ -117,23 +117,3 @@ func (p *pace) reach(size uint64) *claim {
 	vouched.time = times[p.vouchers-1]
 	return &vouched
 }
-
-// slewParts bounds how much slower than the stopwatch the agreed time may run: by one part in so many.
-const slewParts = 50
-
-// certified dates the archive by what a quorum has signed. A named upstream's Heads have nobody to vouch for them,
-// but it cannot make certificates, and those keep pace with the stopwatch even on an idle feed.
-type certified struct {
-	lead  protocol.Stamp // the agreed time less the stopwatch, at its best
-	noted time.Duration  // when it was last updated, or zero
-}
-
-// age takes the time of the newest certificate, and returns how far that has fallen behind.
-func (c *certified) age(agreed protocol.Stamp, now time.Duration) time.Duration {
-	lead := agreed - protocol.SpanOf(now)
-	if c.noted == 0 {
-		c.lead = lead
-	}
-	c.lead, c.noted = max(lead, c.lead-protocol.SpanOf((now-c.noted)/slewParts)), now
-	return (c.lead - lead).Duration()
-}

@@ -1,12 +1,10 @@
 package follower
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidewater/internal/door/admit"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -207,14 +205,4 @@ func TestItsFinalTimeNeverFalls(t *testing.T) {
 		}
 		last = m.head(now).Time
 	}
-}
-
-func TestAFeedThatWasOldFromTheStartIsSeenToBeOld(t *testing.T) {
-	var c certified
-	var seen error
-	began := protocol.StampOf(time.Now().Add(-time.Hour))
-	if c.age(began, time.Second); c.age(began+9*protocol.Second, 10*time.Second) <= maxAge {
-		seen = errors.New("an upstream that has trailed by an hour since the follower started passes for current")
-	}
-	knownbug.Always(t, seen)
 }

@@ -42,6 +42,7 @@ type Sequencer struct {
 	edge      protocol.Edge
 	height    uint64
 	settles   bool
+	censors   bool
 }
 
 // Start serves until the test ends. configure, if not nil, may change each
@@ -257,7 +258,11 @@ func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archi
 		s.pending = append(s.pending, deskapi.Item{Body: unit, ID: id, Ref: ref})
 	}
 	var bodies protocol.Bodies
-	for _, item := range s.pending {
+	var ordered []deskapi.Item
+	if !s.censors {
+		ordered, s.pending = s.pending, nil
+	}
+	for _, item := range ordered {
 		if _, repeat := s.positions[item.ID]; repeat {
 			continue
 		}
@@ -274,7 +279,6 @@ func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archi
 		}
 	}
 	page.Txs, page.Calls = bodies.Txs, bodies.Calls
-	s.pending = nil
 	s.height++
 	page.Span = s.edge.Extend(protocol.Leaves(page.Entries))
 	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{
@@ -291,6 +295,13 @@ func (s *Sequencer) Settle() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.settles = true
+}
+
+// Censor says whether later blocks are empty.
+func (s *Sequencer) Censor(on bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.censors = on
 }
 
 // KeepSealing calls Seal every 10 ms until the test ends.

@@ -1,0 +1,96 @@
+// Package recency tells a reader of the feed how old its newest certificate is.
+//
+// The network's clock comes by the same nodes and lines as the feed. If they trail, it trails too, and hides the delay.
+// So a reader keeps the time itself. It starts from its wall clock, runs on its stopwatch, and moves forward with any
+// later certificate. Only a receipt can set it back, since the operators cannot have signed that before the call was made.
+package recency
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+const (
+	// tolerance is the largest lead over the nodes' clock that is not worth a call.
+	tolerance = protocol.Second / 2
+	// Run looks for a doubt every lookEvery, and rests for callEvery after each call.
+	lookEvery = 100 * time.Millisecond
+	callEvery = 5 * time.Second
+)
+
+// Config describes a reader. Its functions must be safe for concurrent use.
+type Config struct {
+	// Limit is the age at which the reader counts as behind.
+	Limit     time.Duration
+	Stopwatch func() time.Duration
+	// Claimed is the network's time as nodes give it, and Certified that of the reader's newest certificate.
+	Claimed, Certified func() protocol.Stamp
+}
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	config Config
+
+	mu   sync.Mutex
+	lead protocol.Stamp // the time less the stopwatch
+}
+
+// New returns a clock that is set from the wall clock.
+func New(config Config) *Clock {
+	elapsed := config.Stopwatch()
+	return &Clock{config: config, lead: protocol.StampOf(time.Now().Add(-elapsed))}
+}
+
+// Now returns the time by which to date certificates.
+func (c *Clock) Now() protocol.Stamp {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	certified, elapsed := c.config.Certified(), protocol.SpanOf(c.config.Stopwatch())
+	c.lead = max(c.lead, certified-elapsed)
+	return c.lead + elapsed
+}
+
+// Run sets the clock back where the network proves that it is ahead, until ctx ends.
+// prove returns a time that a quorum has signed since prove was called: see Prover.
+func (c *Clock) Run(ctx context.Context, prove func(context.Context) (protocol.Stamp, error)) {
+	wait.Every(ctx, lookEvery, func() {
+		if !c.inDoubt() {
+			return
+		}
+		asked := protocol.SpanOf(c.config.Stopwatch())
+		if proven, err := prove(ctx); err == nil { // Otherwise the reader goes on saying that it is behind.
+			c.mu.Lock()
+			c.lead = min(c.lead, proven-asked)
+			c.mu.Unlock()
+		}
+		wait.Sleep(ctx, callEvery)
+	})
+}
+
+// inDoubt reports whether the reader is behind by this clock alone.
+func (c *Clock) inDoubt() bool {
+	// A pause between these readings raises no doubt.
+	certified, now, claimed := c.config.Certified(), c.Now(), c.config.Claimed()
+	stale := certified + protocol.SpanOf(c.config.Limit)
+	return now > stale && claimed <= stale && now-claimed > tolerance
+}
+
+// Prover returns a function that has an empty call ordered, from a key that it then forgets, and gives its receipt's time.
+func Prover(network *client.Client) func(context.Context) (protocol.Stamp, error) {
+	return func(ctx context.Context) (protocol.Stamp, error) {
+		tx, err := network.Sign(protocol.GenerateKey(), 0, nil)
+		if err != nil {
+			return 0, err
+		}
+		receipt, err := network.Submit(ctx, tx)
+		if err != nil {
+			return 0, err
+		}
+		return max(receipt.Entry.Time, receipt.Certificate.Result.Time), nil
+	}
+}

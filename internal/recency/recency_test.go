@@ -1,0 +1,61 @@
+package recency
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater/protocol"
+)
+
+func TestOnlyAReceiptSetsTheClockBack(t *testing.T) {
+	const limit = 3 * time.Second
+	type span = time.Duration
+	steady := func(d span) func(span) span { return func(span) span { return d } }
+	freeze := func(at span) span { return min(max(at-time.Minute, 0), time.Minute) }
+	for name, c := range map[string]struct {
+		// lost is how far the network's time is behind the wall clock, and delay how far the nodes trail it.
+		lost, delay func(at span) span
+		after       span
+		behind      bool
+		calls       int64
+	}{
+		"all is well":                   {steady(0), steady(0), time.Hour, false, 0},
+		"the wall clock is slow":        {steady(-time.Hour), steady(0), time.Minute, false, 0},
+		"the wall clock is fast":        {steady(time.Hour), steady(0), time.Second, false, 1},
+		"the network loses a minute":    {freeze, steady(0), 2*time.Minute + time.Second, false, 1},
+		"the nodes lose a minute":       {steady(0), freeze, time.Hour, true, 0},
+		"the nodes have always trailed": {steady(0), steady(time.Minute), time.Hour, true, 0},
+		"the nodes lose 1%":             {steady(-time.Hour), func(at span) span { return at / 100 }, time.Hour, true, -1},
+		"the nodes pass calls on":       {steady(0), steady(5 * time.Second), time.Hour, true, -1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			at := func() span { return time.Since(began) }
+			network := func() protocol.Stamp { return protocol.StampOf(time.Now().Add(-c.lost(at()))) }
+			shown := func() protocol.Stamp { return network() - protocol.SpanOf(c.delay(at())) }
+			frozen := func() bool { return c.lost(at()+time.Millisecond) > c.lost(at()) }
+			clock := New(Config{Limit: limit, Stopwatch: at, Certified: shown, Claimed: func() protocol.Stamp {
+				if frozen() { // No node says otherwise.
+					return protocol.StampOf(time.Now())
+				}
+				return shown()
+			}})
+			var calls atomic.Int64
+			go clock.Run(t.Context(), func(context.Context) (protocol.Stamp, error) {
+				if c.delay(at()) > 2*time.Second && c.calls == 0 {
+					return 0, errors.New("dropped")
+				}
+				calls.Add(1)
+				return network(), nil
+			})
+			time.Sleep(c.after)
+			if age := (clock.Now() - shown()).Duration(); age > limit != c.behind || c.calls >= 0 && calls.Load() != c.calls {
+				t.Errorf("%s: the certificate seems %v old, after %d calls", name, age, calls.Load())
+			}
+		})
+	}
+}
