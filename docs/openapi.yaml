@@ -243,6 +243,18 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Explained"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/refs/{id}:
+    get:
+      operationId: findRef
+      summary: Have a follower find the first entry with a ref
+      description: Only a follower with `--support` serves this. The answer is timeout after 10 s, and pruned if its disk lacks some entries of that time.
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        "200":
+          description: The entry, with no proof.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Entry"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/doors:
     get:
       operationId: getDoors

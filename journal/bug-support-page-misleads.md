@@ -12,6 +12,8 @@
 
 **Cost.** A payload in a right-to-left script is drawn in the order of its bytes.
 
-**Open.** A receipt's `ref` still gets "Never ordered", since no call has that ID and nothing indexes refs. The page now says so beside the verdict. A crafted signature that Web Crypto refuses still hides its call.
+**Fixed later.** A receipt's `ref` got "Never ordered", since no call has that ID. Nothing indexes refs, but a ref begins with its expiry. So the follower now reads the entries of that time, for up to 10 s, before the page asks for a proof. If the search cannot finish, the heading says only that no call has this ID. The test is "a receipt's ref finds its call".
+
+A crafted signature that Web Crypto refuses hid its call. The page now checks such a signature again by the cofactored rule, in 40 lines of its own. `vectors.test.js` runs the shared signatures through it.
 
 **Tests.** Four cases of "the support page, in Chromium" in `sdk/typescript/test/follower.test.js`, and `TestAHungNodeDelaysReportsOnlyOnce`, fail without the fixes. `TestAFollowerTakesWhatACopyWithGapsProves` covers `Last`.

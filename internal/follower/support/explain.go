@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -41,7 +40,7 @@ type Explainer struct {
 	// Reports is nil if the follower keeps none.
 	Reports *catchup.Followed
 
-	working sync.Mutex
+	working, searching sync.Mutex
 }
 
 // explained has what the command prints, and the stamps of a pair or of one call.
@@ -104,7 +103,7 @@ func (e *Explainer) plan(ids []protocol.ID) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{Options: audit.Options{Genesis: e.Genesis, Feed: e.feed, FeedSize: new(e.Archive.Size()), FeedChecksBundles: true, Workers: 1}, first: top.Height}
+	p := &plan{Options: audit.Options{Genesis: e.Genesis, Feed: e.feed, FeedChecksBundles: true, Workers: 1}, first: top.Height}
 	var entries []protocol.Entry
 	var ends protocol.Stamp
 	for _, id := range ids {
@@ -152,16 +151,11 @@ func (e *Explainer) top() (top protocol.Result, err error) {
 // blockAfter returns the first held block with a call since a time, or else top. A guess at
 // the height of that time would be minutes out after an hour, and the audit would replay them all.
 func (e *Explainer) blockAfter(since protocol.Stamp, top protocol.Result) protocol.Result {
-	first := top
-	sort.Search(int(top.Size), func(position int) bool {
-		page, err := e.Archive.ReadAsStored(archive.Range{From: uint64(position), To: top.Size}, 0)
-		after := err == nil && page.Certificate.Result.Time >= since
-		if after && page.Certificate.Result.Height < first.Height {
-			first = page.Certificate.Result
-		}
-		return after
-	})
-	return first
+	page, err := e.Archive.ReadAsStored(archive.Range{From: e.firstSince(since, top.Size), To: top.Size}, 0)
+	if err != nil || page.Certificate.Result.Height >= top.Height {
+		return top
+	}
+	return page.Certificate.Result
 }
 
 // lacks says why the reports of some blocks are not all held.

@@ -4,6 +4,8 @@ package support
 import (
 	"embed"
 	"net/http"
+
+	"tidewater/internal/door/answer"
 )
 
 // page/app.min.js is built from sdk/typescript/support, by `npm run support` in sdk/typescript.
@@ -19,6 +21,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect
 func Route(mux *http.ServeMux, explainer *Explainer) {
 	mux.Handle("GET /v1/explanations/{id}", explainer)
 	mux.Handle("GET /v1/explanations/{id}/{other}", explainer)
+	mux.Handle("GET /v1/refs/{id}", answer.Call(explainer.findRef))
 	for pattern, name := range map[string]string{"{$}": "index.html", "app.js": "app.min.js", "style.css": "style.css"} {
 		mux.HandleFunc("GET /support/"+pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", policy)

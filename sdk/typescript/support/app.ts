@@ -53,12 +53,19 @@ async function listCalls(follower: Follower, out: Element, account: string): Pro
 interface Unplaced {
   id: string;
   proof: NeverProof | undefined;
+  /** The follower could not rule out that it is the ref of an ordered call. */
+  mayBeRef: boolean;
 }
 
 async function outcomeOf(follower: Follower, id: string): Promise<Found | Unplaced> {
-  const unplaced = async () => ({ id, proof: await follower.never(id).catch(unless("timeout")) });
-  // The second not_found means that the call has just been ordered.
-  return await follower.find(id).catch(unless("not_found")) ?? await unplaced().catch(unless("not_found")) ?? follower.find(id);
+  let mayBeRef = false;
+  const byRef = () => follower.findRef(id).catch(unless("not_found")).catch((error: unknown): undefined => {
+    unless("pruned", "not_held", "timeout")(error);
+    mayBeRef = true;
+  });
+  const unplaced = async () => ({ id, mayBeRef, proof: await follower.never(id).catch(unless("timeout")) });
+  // The last not_found means that the call has just been ordered.
+  return await follower.find(id).catch(unless("not_found")) ?? await byRef() ?? await unplaced().catch(unless("not_found")) ?? follower.find(id);
 }
 
 async function lookUp(follower: Follower, text: string): Promise<Found | Unplaced> {
@@ -68,12 +75,13 @@ async function lookUp(follower: Follower, text: string): Promise<Found | Unplace
   return found;
 }
 
-function showUnplaced(follower: Follower, out: Element, { id, proof }: Unplaced): void {
+function showUnplaced(follower: Follower, out: Element, { id, proof, mayBeRef }: Unplaced): void {
   const expiry = expiryOf(id);
   if (proof) {
     const verdict = `This browser verified ${proof.statements.length} operators' statements that it has no position, and can get none.`;
-    out.append(element("h2", "Never ordered"), element("p", `${id} expired at ${utc(expiry)}. ${verdict}`));
-    out.append(warning("A mistyped ID gets this answer too, and so does a receipt's ref. Search for a receipt by its id or position."));
+    out.append(element("h2", mayBeRef ? "No call has this ID" : "Never ordered"), element("p", `${id} expired at ${utc(expiry)}. ${verdict}`));
+    out.append(warning("A mistyped ID gets this answer too."));
+    if (mayBeRef) out.append(warning("This follower cannot tell whether it is a receipt's ref. Search for a receipt by its id or position."));
   } else {
     out.append(element("h2", "Not known yet"), element("p", `${id} expires at ${utc(expiry)}. It may still be ordered, so ask again after that.`));
     if (expiry > Date.now() + 2 * follower.genesis.maxExpiryMs) out.append(warning("That expiry is too far ahead for a real ID. Is this an account?"));

@@ -65,6 +65,12 @@ export class Follower {
     return verifyFound(this.genesis, await this.#get(`transactions/${id}`), id);
   }
 
+  async findRef(ref: string): Promise<Found> {
+    const found = await this.at((await this.#get(`refs/${ref}`) as { position: number }).position);
+    if (found.receipt.entry.ref !== ref) throw new TidewaterError("bad_proof", "the receipt has another ref");
+    return found;
+  }
+
   async never(id: string): Promise<NeverProof> {
     return verifyNever(this.genesis, await this.#get(`never/${id}`), id);
   }

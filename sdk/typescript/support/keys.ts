@@ -1,5 +1,5 @@
-// Stands in for src/keys.ts, with Web Crypto alone. That refuses a few odd signatures that the network's rule
-// accepts. No ordinary signer makes them, and the page then shows an error.
+// Stands in for src/keys.ts.
+import { verifyCofactored } from "./curve.js";
 
 /** The page signs nothing, so nothing is a Key. */
 export const Key = { [Symbol.hasInstance]: () => false };
@@ -11,6 +11,8 @@ export class Verifier {
   constructor(private readonly key: Uint8Array<ArrayBuffer>) {}
 
   async verify(signature: Uint8Array<ArrayBuffer>, message: Uint8Array<ArrayBuffer>): Promise<boolean> {
-    return crypto.subtle.verify("Ed25519", await crypto.subtle.importKey("raw", this.key, "Ed25519", false, ["verify"]), signature, message);
+    // Web Crypto is many times faster, but refuses a few odd signatures that the network accepts.
+    const key = await crypto.subtle.importKey("raw", this.key, "Ed25519", false, ["verify"]);
+    return await crypto.subtle.verify("Ed25519", key, signature, message) || verifyCofactored(this.key, signature, message);
   }
 }

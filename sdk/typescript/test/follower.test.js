@@ -111,6 +111,10 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     assert.equal(await page.locator("img").count(), 0);
   });
 
+  await t.test("a receipt's ref finds its call", async () => {
+    for (const { entry } of [receipts[1], many[0]]) assert.match(await ask({ call: entry.ref }), /Ordered at position/);
+  });
+
   await t.test("a call with no position, and bad input", async () => {
     await trader.outcome(unsent.id).catch(() => undefined);
     await eventually("the follower can tell", async () => (await fetch(`${follower}/v1/never/${unsent.id}`)).ok);

@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { concat, fromHex, Reader, toHex, unsigned } from "../dist/bytes.js";
+import { concat, fromHex, Reader, tag, toHex, unsigned } from "../dist/bytes.js";
 import { statement } from "../dist/certificate.js";
 import { nodeCode } from "../dist/errors.js";
 import { Decoder, followFrame, releaseFrame, submitFrame, watchFrame } from "../dist/frames.js";
 import { Genesis, Key, TidewaterError, Transaction, verifyReceipt } from "../dist/index.js";
 import { openPage, openReceipts } from "../dist/proof.js";
 import { foldPath, foldProof, leafHash } from "../dist/tree.js";
+import { bundle } from "../support/build.js";
 import { receiptTexts, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis);
@@ -70,6 +71,16 @@ test("invalid transactions get their codes", async () => {
 for (const { name, transaction, valid } of vectors.signatures) {
   test(`the signature rule: ${name}`, () => (valid ? check(transaction) : assert.rejects(check(transaction), { code: "bad_signature" })));
 }
+
+test("the support page accepts every valid signature, and its own arithmetic no other", async () => {
+  const load = async (entry) => import(`data:text/javascript,${encodeURIComponent(await bundle(entry))}`);
+  const [page, { verifyCofactored }] = await Promise.all([load("keys.ts"), load("curve.ts")]);
+  for (const { name, transaction, valid } of vectors.signatures) {
+    const { account, signature, id } = Transaction.parse(genesis, fromHex(transaction)), message = concat(tag("tx"), genesis.networkBytes, fromHex(id));
+    assert.equal(await verifyCofactored(account, signature, message), valid, name);
+    assert.ok(!valid || await new page.Verifier(account).verify(signature, message), name);
+  }
+});
 
 test("the tree's roots, and the path of every leaf", () => {
   for (let size = 1; size <= vectors.leaves.length; size++) {
