@@ -162,7 +162,10 @@ func (r release) opensWhole(t *testing.T) {
 // auditTo audits one operator's reports up to a height, or all of them if it is 0.
 func auditTo(t *testing.T, n *network, operator int, height uint64) (report audit.Report) {
 	t.Helper()
-	text := succeed(t, n.dir, "audit", "--json", "--reports", n.Genesis.Operators[operator].ClientURL, "--to", strconv.FormatUint(height, 10))
-	must(t, json.Unmarshal([]byte(text), &report))
+	text, err := run(t, n.dir, "audit", "--json", "--reports", n.Genesis.Operators[operator].ClientURL, "--to", strconv.FormatUint(height, 10))
+	// Nothing shows why the earliest releases dropped a transaction, so that fails an audit.
+	if json.Unmarshal([]byte(text), &report) != nil || (err != nil) != (report.Filtered > 0) {
+		t.Fatalf("the audit ends with %v, and says %s", err, text)
+	}
 	return report
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -70,7 +71,7 @@ type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) e
 type Options struct {
 	Genesis *protocol.Genesis
 	// Reports is one answer of /v1/reports, or several in order, which may overlap. The audit
-	// starts at block 1, or else after the first checkpoint.
+	// starts at block 1, or else after the first certified checkpoint.
 	Reports io.Reader
 	// Saved is the first block of Reports, if Reports is a saved file. The report
 	// then lists the saved blocks, from FromHeight on, that could not be
@@ -78,6 +79,8 @@ type Options struct {
 	Saved uint64
 	// Lead, if set, supplies the blocks below Saved, and a certified checkpoint among them to start from.
 	Lead io.Reader
+	// Tails, if set, gives each source's reports from a height on, in case no certificate ends the saved ones.
+	Tails func(height uint64) iter.Seq[io.Reader]
 	// ToHeight, if set, must be covered, and the audit ends at the first certificate
 	// that does. Otherwise it ends at the last.
 	ToHeight uint64
@@ -89,9 +92,6 @@ type Options struct {
 	// yet. An error from Resume ends the audit.
 	Resume func(height, lacking uint64, cause error) (io.Reader, error)
 	Feed   Feed
-	// FeedSize, if set, is a size that the feed is known to have reached. A checkpoint
-	// beyond it needs a certificate, or its positions might be awaited for ever.
-	FeedSize *uint64
 	// FromHeight and FromTime, if set, must be covered. An audit that would start
 	// later fails at once, with ErrOutOfRange.
 	FromHeight uint64
@@ -129,17 +129,18 @@ type auditor struct {
 	// goroutine runs them, in order.
 	notes chan func()
 
-	last      *consensus.Block // the block last read
-	checked   *consensus.Block // the block last recomputed, or started from
-	broken    bool             // the recomputation has failed, and cannot go on
-	feed      *cursor
-	orderer   *ledger.Orderer
-	sealer    *ledger.Sealer
-	checker   *pool.Checker
-	conduct   *conduct
-	links     links
-	explainer *explainer
-	narrator  *narrator
+	last        *consensus.Block // the block last read
+	checked     *consensus.Block // the block last recomputed, or started from
+	broken      bool             // the recomputation has failed, and cannot go on
+	passedStart bool             // it has passed over a checkpoint with no certificate
+	feed        *cursor
+	orderer     *ledger.Orderer
+	sealer      *ledger.Sealer
+	checker     *pool.Checker
+	conduct     *conduct
+	links       links
+	explainer   *explainer
+	narrator    *narrator
 
 	began          protocol.Stamp // the time of the checkpoint that it started from
 	pastReferences bool           // of the last checkpoint
@@ -216,6 +217,9 @@ func (a *auditor) read() error {
 		if errors.Is(err, errCovered) {
 			return nil
 		}
+		if err == nil && a.Tails != nil && len(a.waiting) > 0 {
+			return a.readTail()
+		}
 		if err == nil && a.checked != nil && a.checked.Height < a.ToHeight {
 			err = fmt.Errorf("the certified reports end at block %d", a.checked.Height)
 		}
@@ -257,16 +261,27 @@ func (a *auditor) readAhead(reports io.Reader) error {
 	return failure
 }
 
-// takeLead takes the blocks before Saved. It ignores uncertified checkpoints,
-// with which a source could make the saved reports fail.
+// takeLead takes the blocks before Saved.
 func (a *auditor) takeLead(b history.Block) error {
 	if b.Block.Height >= a.Saved {
 		return errCovered
 	}
-	if b.Certificate == nil {
-		b.Checkpoint = nil
-	}
 	return a.take(b)
+}
+
+// readTail looks for a certificate that covers the last of the saved blocks.
+func (a *auditor) readTail() error {
+	last, waiting := a.last, a.waiting
+	a.ToHeight = last.Height
+	for reports := range a.Tails(last.Height + 1) {
+		if err := history.Read(reports, a.Genesis, a.take); errors.Is(err, errCovered) {
+			return nil
+		} else if a.broken {
+			return err
+		}
+		a.last, a.waiting = last, waiting
+	}
+	return nil
 }
 
 // take holds blocks back until a certificate vouches for them, so that nothing
@@ -310,9 +325,13 @@ func (a *auditor) take(b history.Block) error {
 	return nil
 }
 
-// startAt starts after b if it carries a checkpoint.
+// startAt starts after b if it carries a checkpoint and a certificate. Without one, the checkpoint would rest on the source's word.
 func (a *auditor) startAt(b history.Block) error {
-	if b.Checkpoint == nil {
+	if b.Checkpoint == nil || b.Certificate == nil {
+		// Nodes of earlier releases send no second checkpoint, so their export is not read to its end.
+		if a.passedStart = a.passedStart || b.Checkpoint != nil; a.passedStart && a.FromHeight > 0 && b.Block.Height >= a.FromHeight {
+			return fmt.Errorf("%w: their first checkpoint has no certificate", ErrOutOfRange)
+		}
 		return nil
 	}
 	c, err := ledger.DecodeCheckpoint(b.Checkpoint)
@@ -322,16 +341,12 @@ func (a *auditor) startAt(b history.Block) error {
 	if err := b.CheckEvidence(a.Genesis); err != nil {
 		return err
 	}
-	if c.Block.Hash() != b.Block.Hash() || b.Certificate != nil && c.Result() != b.Certificate.Result {
+	if c.Block.Hash() != b.Block.Hash() || c.Result() != b.Certificate.Result {
 		return fmt.Errorf("the checkpoint in the reports is not that of block %d", b.Block.Height)
 	}
 	if a.FromHeight > 0 && c.Block.Height >= a.FromHeight || a.FromTime > 0 && c.Time > a.FromTime {
 		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
 	}
-	if b.Certificate == nil && a.FeedSize != nil && c.Size > *a.FeedSize {
-		return fmt.Errorf("%w: their first checkpoint has no certificate, and is beyond the feed", ErrOutOfRange)
-	}
-	a.report.StartUncertified = b.Certificate == nil
 	a.conduct.noteHolders(b.Block)
 	a.conduct.noteForks(b.Forks)
 	return a.start(c)

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
@@ -49,27 +50,27 @@ func auditFromEveryStart(t *testing.T, w *world, filtered uint64) {
 		w.run(1)
 	}
 	w.uncertified = false
-	w.run(2)
+	w.run(10) // with a certified checkpoint
 	w.uncertified = true
 	w.send(1)
 	w.run(1)
 
-	uncertifiedStarts := 0
 	for from := uint64(1); from <= 32; from++ {
+		first := uint64(1)
+		must(t, history.Read(bytes.NewReader(w.export(from)), w.g, func(b history.Block) error {
+			if from > 1 && first == 1 && b.Checkpoint != nil && b.Certificate != nil {
+				first = b.Block.Height + 1
+			}
+			return nil
+		}))
 		report, err := w.audit(w.export(from))
 		must(t, err)
-		if report.FirstHeight+report.Blocks != w.last.Height || report.FirstPosition+report.Positions != 81 || report.FirstHeight > from+8 {
+		if report.FirstHeight+report.Blocks != w.last.Height || report.FirstPosition+report.Positions != 81 || report.FirstHeight != first {
 			t.Fatalf("from block %d: %+v", from, report)
 		}
 		if from == 1 && (report.Positions != 81 || report.Filtered != filtered) {
 			t.Errorf("%d positions and %d filtered, want 81 and %d", report.Positions, report.Filtered, filtered)
 		}
-		if report.StartUncertified {
-			uncertifiedStarts++
-		}
-	}
-	if uncertifiedStarts == 0 || uncertifiedStarts == 32 {
-		t.Errorf("%d of 32 starts were uncertified", uncertifiedStarts)
 	}
 	for _, options := range []Options{
 		{Reports: bytes.NewReader(w.export(w.last.Height))},
@@ -138,7 +139,9 @@ func TestAnAuditIsCompleteOnlyIfItCheckedAll(t *testing.T) {
 		w.run(2)
 		options.Genesis, options.Feed, options.Reports = w.g, w.feed, bytes.NewReader(w.export(1))
 		report, err := Run(t.Context(), options)
-		must(t, err)
+		if must(t, err); report.Passed() != (limit == "" || options.SkipSignatures) {
+			t.Errorf("passed: %v, with the limit %q", report.Passed(), limit)
+		}
 		if text := printed(t, report); report.Complete != (limit == "") || report.Complete == strings.Contains(text, "NOT CHECKED") || !strings.Contains(text, limit) {
 			t.Errorf("complete: %v; want %q in:\n%s", report.Complete, limit, text)
 		}

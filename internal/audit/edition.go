@@ -11,14 +11,14 @@ import (
 // honest operator votes for, or if this release does not know them.
 func (a *auditor) checkEdition(b *consensus.Block) error {
 	if want := a.checked.NextEdition(); b.Height > 1 && b.Edition != want {
-		return a.violation(fmt.Sprintf("it names edition %d, and its parent calls for %d", b.Edition, want))
+		return violation(fmt.Sprintf("it names edition %d, and its parent calls for %d", b.Edition, want))
 	}
 	if b.Next != nil && b.Next.Edition != 0 {
 		if err := b.Next.Verify(a.Genesis); err != nil {
-			return a.violation(fmt.Sprintf("it begins rules that were not approved: %v", err))
+			return violation(fmt.Sprintf("it begins rules that were not approved: %v", err))
 		}
 		if !a.pastReferences {
-			return a.violation("it begins new rules while transactions still count by reference")
+			return violation("it begins new rules while transactions still count by reference")
 		}
 	}
 	return rules.Known.Check(b)

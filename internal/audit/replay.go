@@ -27,12 +27,12 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	for _, tx := range unplaced {
 		if ordered.Naming.ByID(tx.Ref) {
 			// Either it is validly signed, or more than f operators listed a forgery.
-			return a.violation(fmt.Sprintf("most operators listed transaction %s, and the feed does not have it in its place", tx.ID))
+			return violation(fmt.Sprintf("most operators listed transaction %s, and the feed does not have it in its place", tx.ID))
 		}
 		a.report.noteUnchecked(tx.Ref, b.Block.Height)
 	}
 	if breach := a.links.check(sealed); breach != "" {
-		return a.violation(breach)
+		return violation(breach)
 	}
 	a.narrator.note(b.Segments, a.orderer, ordered, sealed)
 	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+len(ordered.Ignored)-len(sealed.Txs)
@@ -148,12 +148,9 @@ func (a *auditor) mismatch(got, certified protocol.Result) error {
 	if entry, _, err := a.feed.peek(certified.Size); err == nil && entry != nil {
 		detail = fmt.Sprintf("the reports do not put transaction %s at position %d", entry.ID, entry.Position)
 	}
-	return a.violation(detail)
+	return violation(detail)
 }
 
-func (a *auditor) violation(detail string) error {
-	if a.report.StartUncertified {
-		return fmt.Errorf("%s; the starting checkpoint has no certificate and may be false, so start earlier", detail)
-	}
+func violation(detail string) error {
 	return fmt.Errorf("%w: %s", ErrViolation, detail)
 }

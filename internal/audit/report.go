@@ -20,7 +20,7 @@ type Report struct {
 	FirstPosition uint64 `json:"first_position"`
 	Positions     uint64 `json:"positions"`
 	// Complete means that nothing was left unchecked. Otherwise PassedOver, Filtered,
-	// SignaturesSkipped, StartUncertified or EndUnknown says what was.
+	// SignaturesSkipped or EndUnknown says what was.
 	Complete bool `json:"complete"`
 	// PassedOver lists the saved blocks that no checkpoint precedes, or no certificate follows.
 	PassedOver []Heights `json:"passed_over,omitempty"`
@@ -34,9 +34,6 @@ type Report struct {
 	// blocks in which the valve was open.
 	Forced      uint64 `json:"forced"`
 	ValveBlocks uint64 `json:"valve_blocks"`
-	// StartUncertified means that the starting checkpoint's block became final
-	// through a descendant, so what was pending there rests on the source's word.
-	StartUncertified bool `json:"start_uncertified,omitempty"`
 	// EndUnknown is that of the Options.
 	EndUnknown bool `json:"end_unknown,omitempty"`
 
@@ -73,6 +70,15 @@ func (r *Report) count(b history.Block, sealed *ledger.Sealed) {
 	}
 }
 
+// Passed reports whether all was checked but what the audit was told to skip.
+func (r *Report) Passed() bool {
+	asked := *r
+	if r.SignaturesSkipped { // Whether a dropped transaction was forged is a question of signatures too.
+		asked.SignaturesSkipped, asked.Filtered = false, 0
+	}
+	return len(asked.limits()) == 0
+}
+
 // limits says what was not checked.
 func (r *Report) limits() (limits []string) {
 	for _, h := range r.PassedOver {
@@ -81,9 +87,6 @@ func (r *Report) limits() (limits []string) {
 			why = "no checkpoint before them was available. Put the previous export at the start of the file"
 		}
 		limits = append(limits, fmt.Sprintf("the saved blocks %d to %d, since %s.", h.First, h.Last, why))
-	}
-	if r.StartUncertified {
-		limits = append(limits, "what was pending at the start, whose checkpoint has no certificate of its own. Start earlier.")
 	}
 	if r.EndUnknown {
 		limits = append(limits, fmt.Sprintf("any blocks after %d. The nodes that were asked are behind, so that may not be the latest. "+

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"testing"
 )
@@ -85,8 +86,28 @@ func TestAnUncertifiedStartBeyondTheFeedIsNotAwaited(t *testing.T) {
 	w.send(10)
 	w.run(20)
 	w.pages = nil // the source made all this up
-	_, err := Run(t.Context(), Options{Genesis: w.g, Feed: w.feed, FeedSize: new(uint64(0)), Reports: bytes.NewReader(w.export(5))})
+	_, err := Run(t.Context(), Options{Genesis: w.g, Feed: w.feed, Reports: bytes.NewReader(w.export(5))})
 	if !errors.Is(err, ErrOutOfRange) {
 		t.Error(err)
+	}
+}
+
+func TestAnotherSourceCertifiesTheEndOfASavedFile(t *testing.T) {
+	w := newWorld(t)
+	w.send(1)
+	w.run(2)
+	w.uncertified = true
+	w.run(2)
+	saved := w.export(1)
+	w.run(1)
+	short := w.export(w.last.Height)
+	w.uncertified = false
+	w.run(1)
+	for passed, tails := range map[bool][]io.Reader{false: {bytes.NewReader(short)}, true: {bytes.NewReader(short), bytes.NewReader(w.export(w.last.Height - 1))}} {
+		report, err := Run(t.Context(), Options{Genesis: w.g, Feed: w.feed, Reports: bytes.NewReader(saved), Saved: 1, SkipSignatures: true,
+			Tails: func(uint64) iter.Seq[io.Reader] { return slices.Values(tails) }})
+		if must(t, err); report.Passed() != passed {
+			t.Errorf("with %d sources it says:\n%s", len(tails), printed(t, report))
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"runtime"
 	"slices"
@@ -14,8 +15,12 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/audit"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
+
+// stallPatience is how long an audit waits for nodes that are behind. A sound network stalls for no longer.
+const stallPatience = 5 * time.Second
 
 type auditCommand struct {
 	networkFlags
@@ -89,25 +94,21 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	default:
 		err = report.Print(out.out)
 	}
-	if err == nil && c.missed(report) {
-		return errors.New("some of the blocks that were asked for were NOT CHECKED, as the report says; to audit only the others, name them with --from")
+	if err == nil && !report.Passed() {
+		return errors.New("part of what was asked for was NOT CHECKED, as the report says")
 	}
 	return err
-}
-
-// missed reports whether the audit left out the start of a saved file, or may have left out the latest history.
-func (c *auditCommand) missed(report *audit.Report) bool {
-	return c.Last > 0 && report.EndUnknown || !c.Explain && slices.ContainsFunc(report.PassedOver, func(h audit.Heights) bool {
-		return c.From <= h.Last && h.Last < report.FirstHeight
-	})
 }
 
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	if r.saved() {
 		return r.auditSaved(ctx)
 	}
-	head := r.head()
-	r.options.EndUnknown = (r.To == 0 || r.Last > 0) && !head.Ready
+	head, toLatest := r.head(), r.To == 0 || r.Last > 0
+	for began := time.Now(); toLatest && !head.Ready && time.Since(began) < stallPatience && wait.Sleep(ctx, protocol.Heartbeat); {
+		head = r.head()
+	}
+	r.options.EndUnknown = toLatest && !head.Ready
 	from, to := max(r.From, 1), cmp.Or(r.To, head.Height)
 	// Whoever names a block may have heard of it before most operators have.
 	if beyond := max(from, to); to == 0 || beyond > head.Height+audit.MostBlocks(r.options.Genesis, protocol.Second) {
@@ -149,7 +150,6 @@ func medianHead(nodes []client.NodeStatus) protocol.Head {
 // that every block up to to was checked.
 func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uint64) (report *audit.Report, err error) {
 	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
-	r.options.FeedSize = new(r.head().Size)
 	starts := rotation{run: r, sources: sources, at: -1}
 	var failure error
 	for starts.next(err) {
@@ -213,8 +213,25 @@ func (r *auditRun) auditOnce(ctx context.Context, source string, start uint64) (
 		}
 		defer file.Close()
 		options.Lead, options.Reports = options.Reports, file
+		options.Tails = func(height uint64) iter.Seq[io.Reader] { return r.tails(ctx, height) }
 	}
 	return audit.Run(ctx, options)
+}
+
+// tails gives the reports from a height on, of each node that answers.
+func (r *auditRun) tails(ctx context.Context, height uint64) iter.Seq[io.Reader] {
+	return func(yield func(io.Reader) bool) {
+		for _, node := range r.nodes() {
+			reports, err := r.open(ctx, node, height)
+			if err != nil {
+				continue
+			}
+			more := yield(reports)
+			if reports.Close(); !more {
+				return
+			}
+		}
+	}
 }
 
 func (r *auditRun) progress(p audit.Progress, to uint64) {

@@ -45,7 +45,7 @@ type Writer struct {
 	condenser *condenser
 
 	next    uint64 // the height that would follow with no hole
-	started bool   // a checkpoint has been sent since the last hole
+	started bool   // a certified checkpoint has been sent since the last hole
 	forks   map[[2]uint64]bool
 	sent    map[*pool.Run]pool.Form
 	recent  pool.Memo[pool.Form] // in front of sent
@@ -53,8 +53,8 @@ type Writer struct {
 	buffer  []byte
 }
 
-// NewWriter returns a Writer for auditors. Of the checkpoints it includes the
-// first, and the first after each hole.
+// NewWriter returns a Writer for auditors. Of the checkpoints it includes those
+// up to the first with a certificate, at the start and after each hole.
 func NewWriter(w io.Writer) *Writer {
 	e := &Writer{w: bufio.NewWriterSize(w, 1<<18), forks: map[[2]uint64]bool{}, sent: map[*pool.Run]pool.Form{}}
 	_, _ = e.w.Write(append([]byte(magic), Version)) // a bufio.Writer's error is sticky
@@ -99,7 +99,7 @@ func (e *Writer) Write(b Block) error {
 		for part := range slices.Chunk(b.Checkpoint, maxFrameBytes) {
 			_ = e.frame(frameCheckpoint, part)
 		}
-		e.started = true
+		e.started = b.Certificate != nil
 		clear(e.forks) // whoever starts here must learn of them too
 	}
 	for _, f := range b.Forks {

@@ -23,7 +23,7 @@ type Block struct {
 	Segments [][]*lane.Segment
 	// Certificate is nil if the block became final through a descendant.
 	Certificate *protocol.Certificate
-	// Checkpoint is the ledger's, for the first block in an export that took one.
+	// Checkpoint is the ledger's, for the first blocks in an export that took one.
 	Checkpoint []byte
 	// Forks is the evidence that the operator came by around this block.
 	Forks []*lane.Fork
