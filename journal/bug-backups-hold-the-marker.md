@@ -9,4 +9,10 @@
 | Test | `TestOnlyItsOwnMarkerCallsAKeyNew` |
 | Cost | One who copies the key or reboots before the first start must run `start --mark-new-key`. The status and the log say so. |
 | Not chosen | An expiry leaves a window, and needs a figure. With no marker from `keygen`, every trial network would need the extra step. |
-| What is left | A person's word is still taken. A script that marks every key at each start defeats the guard. So does a hand-made empty marker that is copied without its times, or a file system that is rolled back with no reboot. So does a start from the ceremony's own folder, before a reboot, after a copy of the key has run: nothing there shows that. Each takes all n operators. |
+| The original | A model tester ran the keys from marked copies, lost those, and started from the ceremony's own folders, whose markers were never spent. Now a marker names its path too, and `--mark-new-key` first removes the original that a copy names, or that lies in the working folder. If it may not, it refuses. See `TestAKeyThatIsMarkedInACopyIsNotNewInItsOriginalFolder`. |
+
+## What has no cure
+
+Marking is a person's word, and nothing can check it. Take one network that has never run, and another that ran and then lost every disk and note. Their files and peers are the same, and a first start may come at any time. Whatever step begins the first also begins the second.
+So all n operators can begin a second history by marking their keys again, by hand or in a script. The same goes for an original on another machine that has not rebooted, which no start can reach, and for a file system that is rolled back with no reboot.
+One operator that does none of this stops them all. `TestAKeyThatHasRunCannotBeMarkedAgainAfterARestore` is expected to fail.

@@ -122,7 +122,7 @@ func WriteKey(path string, key *protocol.PrivateKey) error {
 		return err
 	}
 	marker := path + markerSuffix
-	if _, _, err := readMarker(marker); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := readMarker(marker); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; move it away or choose another name", err)
 	}
 	if err := WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 
 // A marker is a file that says that a key has never run. Only such a key may help to make a
 // network's first block, so keys that come back from a backup begin no second history.
-// It holds the public key and then its own origin, which no copy shares. One made by hand is empty.
+// Its lines are the public key, its own origin, which no copy shares, and its path. One made by hand is empty.
 const markerSuffix = ".new"
 
 // origin tells a file from its copies. The machine's boot tells it from itself in an image of the disk.
@@ -32,29 +33,38 @@ func (o origin) String() string {
 	return fmt.Sprintf("version 2 inode %d born %d boot %s", o.inode, o.born.UnixNano(), o.boot)
 }
 
-// readMarker returns the key and the origin that a marker names, if any. Any other file is no marker.
-func readMarker(path string) (key *protocol.PublicKey, origin string, _ error) {
+// marker is what one says. Any part may be missing.
+type marker struct {
+	key          *protocol.PublicKey
+	origin, path string
+}
+
+func readMarker(path string) (marker, error) {
 	text, err := ReadText(path)
-	words := strings.Fields(string(text))
+	head, at, _ := strings.Cut(string(text), "\nat ")
+	words := strings.Fields(head)
 	if err != nil || len(words) == 0 {
-		return nil, "", err
+		return marker{}, err
 	}
-	key = new(protocol.PublicKey)
-	if key.UnmarshalText([]byte(words[0])) != nil {
-		return nil, "", fmt.Errorf("%s is not the marker of a new key", path)
+	m := marker{new(protocol.PublicKey), strings.Join(words[1:], " "), strings.TrimSuffix(at, "\n")}
+	if m.key.UnmarshalText([]byte(words[0])) != nil {
+		return marker{}, fmt.Errorf("%s is not the marker of a new key", path)
 	}
-	return key, strings.Join(words[1:], " "), nil
+	return m, nil
 }
 
 func writeMarker(path string, key protocol.PublicKey) error {
-	path = behindLinks(path)
+	path, err := filepath.Abs(behindLinks(path))
+	if err != nil {
+		return err
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), ".marker")
 	if err != nil {
 		return err
 	}
 	origin, err := originOf(file.Name())
 	if err == nil {
-		_, err = fmt.Fprintf(file, "%v\n%v\n", key, origin)
+		_, err = fmt.Fprintf(file, "%v\n%v\nat %s\n", key, origin, path)
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
@@ -72,10 +82,52 @@ func (s Settings) MarkNewKey(of owner.Owner, key protocol.PublicKey) (string, er
 	} else if path != "" {
 		return "", fmt.Errorf("%s shows that this operator has run, and a second history would give out its positions again; only for a network with a new name, delete that file first", path)
 	}
+	if err := s.spendOriginals(key); err != nil {
+		return "", err
+	}
 	if err := (disk.OS{}).MkdirAll(s.DataDir); err != nil {
 		return "", fmt.Errorf("data_dir: %w", err)
 	}
 	return s.dataMarker(), writeMarker(s.dataMarker(), key)
+}
+
+// spendOriginals removes the key's markers from the folder that it was copied from, since no start here would.
+// A copy of a marker names that folder. If only the key was copied, it is usually the working one.
+func (s Settings) spendOriginals(key protocol.PublicKey) error {
+	originals := []string{filepath.Base(s.Key) + markerSuffix}
+	for _, path := range s.markerPaths() {
+		if m, _ := readMarker(path); m.path != "" {
+			originals = append(originals, m.path)
+		}
+	}
+	for _, path := range originals {
+		if _, err := os.Stat(path); err != nil || s.ownsMarker(path) {
+			continue
+		}
+		m, err := readMarker(path)
+		if m.key != nil && *m.key == key && checkOrigin(path, m.origin) == nil {
+			err = spendMarker(behindLinks(path))
+		} else if !errors.Is(err, fs.ErrPermission) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("delete %s first, which would still call the key new after it has run: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// ownsMarker reports whether a start looks at a path.
+func (s Settings) ownsMarker(path string) bool {
+	return slices.ContainsFunc(s.markerPaths(), func(own string) bool {
+		a, _ := os.Stat(filepath.Dir(behindLinks(own)))
+		b, _ := os.Stat(filepath.Dir(behindLinks(path)))
+		return os.SameFile(a, b) && filepath.Base(behindLinks(own)) == filepath.Base(behindLinks(path))
+	})
+}
+
+func (s Settings) markerPaths() []string {
+	return []string{s.Key + markerSuffix, behindLinks(s.Key) + markerSuffix, s.dataMarker()}
 }
 
 // Markers are the files that say that an operator's key has never run.
@@ -84,7 +136,7 @@ type Markers []string
 // FindMarkers returns those of key, and a warning for each file that does not count as one.
 func (s Settings) FindMarkers(key protocol.PublicKey) (markers Markers, warnings []string) {
 	seen := map[string]bool{}
-	for _, path := range []string{s.Key + markerSuffix, behindLinks(s.Key) + markerSuffix, s.dataMarker()} {
+	for _, path := range s.markerPaths() {
 		path = behindLinks(path)
 		if seen[path] {
 			continue
@@ -100,14 +152,14 @@ func (s Settings) FindMarkers(key protocol.PublicKey) (markers Markers, warnings
 }
 
 func checkMarker(path string, key protocol.PublicKey) error {
-	named, origin, err := readMarker(path)
+	m, err := readMarker(path)
 	if err != nil {
 		return err
 	}
-	if named != nil && *named != key {
+	if m.key != nil && *m.key != key {
 		return fmt.Errorf("%s is the marker of another key", path)
 	}
-	if err := checkOrigin(path, origin); err != nil {
+	if err := checkOrigin(path, m.origin); err != nil {
 		return err
 	}
 	// A marker that cannot be removed would declare the key new after every

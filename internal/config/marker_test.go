@@ -97,3 +97,23 @@ func TestTheUnitMakesNoDataFolder(t *testing.T) {
 		t.Errorf("the unit must let the node write %s, and not make it", settings.DataDir)
 	}
 }
+
+func TestAKeyThatIsMarkedInACopyIsNotNewInItsOriginalFolder(t *testing.T) {
+	for _, withMarker := range []bool{true, false} {
+		key, original, copied := testKey(1), t.TempDir(), t.TempDir()
+		in := func(dir string) Settings { return Settings{Key: dir + "/key", DataDir: dir + "/data"} }
+		must(t, WriteKey(in(original).Key, key))
+		must(t, os.CopyFS(copied, os.DirFS(original)))
+		if t.Chdir(copied); !withMarker {
+			must(t, os.Remove("key.new"))
+			t.Chdir(original)
+		}
+		_, err := in(copied).MarkNewKey(owner.Owner{}, key.Public())
+		must(t, err)
+		for dir, want := range map[string]bool{copied: true, original: false} {
+			if markers, _ := in(dir).FindMarkers(key.Public()); markers.NeverRan() != want {
+				t.Errorf("%s has the markers %q", dir, markers)
+			}
+		}
+	}
+}
