@@ -19,7 +19,7 @@ import (
 )
 
 // uploaded returns a place that has the network's feed, but for its last position.
-func uploaded(t *testing.T, network *doortest.Sequencer) bucket.Place {
+func uploaded(t *testing.T, network *doortest.Sequencer) *buckettest.Memory {
 	place, memory := new(buckettest.Memory), disk.NewMemory(1)
 	log, err := wal.Open(memory, "data", wal.Options{FileBytes: 4 << 10})
 	if err != nil {

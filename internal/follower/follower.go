@@ -258,10 +258,10 @@ func (f *follower) follow(ctx context.Context) error {
 			return err
 		}
 		switch again, failure := f.followBucket(ctx); {
-		case failure != nil:
+		case failure != nil && protocol.CodeOf(failure) != protocol.CodeNotHeld:
 			return failure
 		case again:
-		case !stalled && f.firstHeld() == math.MaxUint64:
+		case !stalled && failure == nil && f.firstHeld() == math.MaxUint64:
 			return fmt.Errorf("follow a node that keeps more, or start from a later position with --from: %w", err)
 		default:
 			if err := f.passGap(ctx); err != nil {
@@ -310,14 +310,14 @@ func (f *follower) passGap(ctx context.Context) error {
 }
 
 // followBucket reads the feed from the bucket as far as it goes. It reports
-// whether to try the upstream nodes again.
+// whether to try the upstream nodes again. CodeNotHeld means that the bucket failed, or gave false bytes.
 func (f *follower) followBucket(ctx context.Context) (again bool, err error) {
 	for from := f.next.Load(); f.bucket != nil && err == nil; {
 		switch err = f.bucket.Follow(ctx, f.next.Load(), f.advance); protocol.CodeOf(err) {
 		case protocol.CodePruned:
 			return f.next.Load() > from, nil
 		case protocol.CodeNotHeld:
-			return wait.Sleep(ctx, time.Second), context.Cause(ctx)
+			return wait.Sleep(ctx, time.Second) && f.next.Load() > from, cmp.Or(context.Cause(ctx), err)
 		}
 	}
 	return false, err

@@ -16,13 +16,14 @@ import (
 	"tidewater/protocol"
 )
 
-func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.T) {
+// startWithHoles starts a network whose doors serve only what is put into the archive that it returns.
+func startWithHoles(t *testing.T, options archive.Options) (*doortest.Sequencer, *archive.Archive) {
 	var holed *archive.Archive
 	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) {
 		if holed == nil {
 			log, err := wal.Open(disk.NewMemory(1), "data", wal.Options{})
 			if err == nil {
-				holed, err = archive.Open(log, c.Genesis, archive.Options{})
+				holed, err = archive.Open(log, c.Genesis, options)
 			}
 			if err != nil {
 				t.Fatal(err)
@@ -30,15 +31,42 @@ func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.
 		}
 		c.Archive = holed
 	})
-	offer := func() uint64 {
-		from := network.Archive.Size()
-		seal(network, 2)
-		page, err := network.Archive.Feed(from)
-		if err = errors.Join(err, holed.ImportVerified(page)); err != nil {
-			t.Fatal(err)
-		}
-		return from
+	return network, holed
+}
+
+// offerBlock seals a block that the doors serve, and returns its first position.
+func offerBlock(t *testing.T, network *doortest.Sequencer, holed *archive.Archive) uint64 {
+	from := network.Archive.Size()
+	seal(network, 2)
+	page, err := network.Archive.Feed(from)
+	if err = errors.Join(err, holed.ImportVerified(page)); err != nil {
+		t.Fatal(err)
 	}
+	return from
+}
+
+func TestItGoesOnPastADamagedVolumeOfItsBucket(t *testing.T) {
+	const pruned = 40
+	network, holed := startWithHoles(t, archive.Options{From: pruned})
+	for range pruned {
+		seal(network, 1)
+	}
+	place := uploaded(t, network)
+	name := place.Names()[0]
+	place.Store(name, place.Get(name)[:500])
+	f := start(t, Config{Genesis: network.Genesis, Bucket: place})
+	for _, position := range []uint64{pruned / 2, pruned} {
+		doortest.Eventually(t, fmt.Sprint("it serves position ", position), func() bool {
+			offerBlock(t, network, holed)
+			time.Sleep(judgeInterval)
+			return f.call(t, http.MethodGet, fmt.Sprint("/v1/positions/", position), "") == 0
+		})
+	}
+}
+
+func TestItGoesOnPastAPositionThatUpstreamLacksWithoutHavingPrunedIt(t *testing.T) {
+	network, holed := startWithHoles(t, archive.Options{})
+	offer := func() uint64 { return offerBlock(t, network, holed) }
 	seal(network, 2)
 	island := offer()
 	seal(network, 40)
