@@ -2,9 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"slices"
-	"strings"
-	"syscall"
 	"testing"
 
 	"tidewater/internal/knownbug"
@@ -42,36 +39,6 @@ func TestAFullDiskIsPrunedThoughLittleLiesBetweenItsWindowAndItsLastCatalog(t *t
 		seen = fmt.Errorf("it lacks %d bytes", r.lacking)
 	}
 	knownbug.Always(t, seen)
-}
-
-// badSector is a disk on which the start of one file can never be read.
-type badSector struct {
-	disk.FS
-	name string
-}
-
-func (b badSector) Open(name string) (disk.File, error) {
-	file, err := b.FS.Open(name)
-	if err == nil && name == b.name {
-		file = badFile{file}
-	}
-	return file, err
-}
-
-type badFile struct{ disk.File }
-
-func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
-	if offset < 512 {
-		return 0, syscall.EIO
-	}
-	return f.File.ReadAt(p, offset)
-}
-
-func TestAStartGetsPastASectorThatStaysUnreadable(t *testing.T) {
-	r, fsys := smallClosedRig(t)
-	logs := slices.DeleteFunc(fsys.Names(), func(name string) bool { return !strings.HasSuffix(name, ".log") })
-	r.fsys = badSector{fsys, slices.Max(logs)}
-	knownbug.Always(t, r.start(r.options))
 }
 
 // The source gives a block under the certificate of the empty block after it.

@@ -222,3 +222,33 @@ func TestVolumesAreScrubbedAndTheirDamageIsRemembered(t *testing.T) {
 		}
 	})
 }
+
+func TestAnySectorThatStaysUnreadableIsMendedLikeDamage(t *testing.T) {
+	lost := 0
+	for sector := range int64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			first, _ := r.grow(0)
+			second, _ := r.grow(1 << 16)
+			r.check(r.Log.Close())
+			r.FS = feedtest.BadSector{FS: r.memory, Name: r.memory.Names()[0], Offset: sector << 12}
+			r.start()
+			if r.run(3*time.Second, func() {}); r.Status().Stuck {
+				t.Fatalf("the scrub is stuck at sector %d", sector)
+			}
+			lost += len(r.Archive.Missing())
+			for _, b := range []feedtest.Block{first, second} {
+				r.check(r.Archive.Import(b.Proven()))
+			}
+			r.check(errors.Join(r.Archive.Seal(), r.Log.Close()))
+			r.start()
+			for _, e := range slices.Concat(first.Entries, second.Entries) {
+				_, err := r.Archive.Lookup(e.ID)
+				r.check(err)
+			}
+		})
+	}
+	if lost == 0 {
+		t.Error("no sector held a position")
+	}
+}

@@ -9,8 +9,8 @@
 // Open cuts a torn tail unaided. It never cuts what is known to have been
 // synced. Such damage stays where it is, appending goes on after it, and Scan
 // and Read report it as a *DamageError, so that the owner can treat its state
-// as stale, refetch, and move its mark past the damage. A read that fails is
-// never damage: its error is returned as it is.
+// as stale, refetch, and move its mark past the damage. So is a bad sector: see
+// disk.PastBadSectors. Any other read that fails returns its error as it is.
 //
 // What a node fetches of the past goes into volumes, which are immutable files of the same records.
 //

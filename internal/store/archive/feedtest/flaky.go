@@ -32,3 +32,43 @@ func (f flakyFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return f.File.ReadAt(p, offset)
 }
+
+// BadSector is a disk on which 4 KiB of one file can never be read.
+type BadSector struct {
+	disk.FS
+	Name   string
+	Offset int64
+}
+
+type badFile struct {
+	disk.File
+	sector BadSector
+}
+
+func (b BadSector) hits(p []byte, offset int64) bool {
+	return offset < b.Offset+4096 && b.Offset < offset+int64(len(p))
+}
+
+// Open implements disk.FS.
+func (b BadSector) Open(name string) (disk.File, error) {
+	file, err := b.FS.Open(name)
+	if err == nil && name == b.Name {
+		file = badFile{file, b}
+	}
+	return file, err
+}
+
+// ReadUncached implements disk.FS.
+func (b BadSector) ReadUncached(name string, p []byte, offset int64) (int, error) {
+	if name == b.Name && b.hits(p, offset) {
+		return 0, syscall.ENODATA
+	}
+	return b.FS.ReadUncached(name, p, offset)
+}
+
+func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.sector.hits(p, offset) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
