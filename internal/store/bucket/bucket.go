@@ -51,6 +51,8 @@ type Config struct {
 	FS     disk.FS
 	Dir    string
 	Logger *slog.Logger
+	// AsksOnlyDisks says that the node fills its holes from its peers' disks. So their buckets may have what it gives up.
+	AsksOnlyDisks bool
 }
 
 // Node is what a running node tells its bucket.

@@ -34,6 +34,9 @@ func (b *Bucket) gaps() (owed, wanted cover) {
 	held := b.held()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.AsksOnlyDisks {
+		holes = holes.without(b.forgone)
+	}
 	for _, by := range axes {
 		given, due := b.entrusted[by.name], b.entrusted[by.name+dueSuffix].Hull()
 		all, there := given.With(due), given.Without(*by.in(&b.doubted))

@@ -215,3 +215,23 @@ func TestWhatPeersKeepBetweenTheirOwnGapsIsPutBack(t *testing.T) {
 		t.Errorf("it lacked %d positions, and now has %+v", lacking, n.Status())
 	}
 }
+
+func TestWhatPeersHaveOnlyInTheirBucketsFillsTheBucketAndThenTheDisk(t *testing.T) {
+	n, p := newNode(t), new(peers)
+	n.start(100 * retain)
+	n.AsksOnlyDisks = true
+	for _, away := range []bool{false, true, false} {
+		n.orderWith(p, retain/2, away)
+	}
+	if n.mend(p); len(n.place.Names()) > 0 {
+		t.Error("it fetched what the node was still fetching")
+	}
+	if n.Forgo(func() bool { return false }); n.Status().LackingPositions == 0 {
+		t.Error("the gap is silent")
+	}
+	n.mend(p)
+	n.check(n.Refill(t.Context(), func() bool { return false }))
+	if missing := n.archive.Missing(); len(missing) > 0 || n.Status().LackingPositions > 0 {
+		t.Errorf("it lacks %v, with %+v", missing, n.Status())
+	}
+}
