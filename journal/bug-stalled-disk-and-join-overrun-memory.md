@@ -28,4 +28,4 @@ It then took 464 MiB, in one run.
 
 **Test.** `TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll`.
 
-**What is left.** The same case, at 193,000 calls a second, still took 575 MiB where its peers took 459. That was not traced. Single calls and format 1 still cost 88 bytes each, so 30 s of 150,000 a second take 400 MB. The window would have to go to disk as it arrives. `TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls` shows it.
+**Single calls.** They and format 1 still cost 88 bytes each, so 30 s of 150,000 a second took 400 MB. Past 11 MiB the window now waits in scratch files with no name (`spill.go`), under a checksum. On a disk that is nearly full or fails, it stays in memory. That costs one write and one read of the window. The test is `TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls`.

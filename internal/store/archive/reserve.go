@@ -3,7 +3,9 @@ package archive
 import (
 	"cmp"
 	"math"
+	"syscall"
 
+	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
 )
 
@@ -94,4 +96,12 @@ func (a *Archive) hasRoom(bytes int64) (bool, error) {
 		a.lacking = bytes + a.headroom() - free
 	}
 	return free >= bytes, nil
+}
+
+// Scratch is the log's, but fails if the disk is short of room.
+func (a *Archive) Scratch() (disk.File, error) {
+	if free, err := a.log.Free(); err != nil || free < 4*fullBytes {
+		return nil, cmp.Or[error](err, syscall.ENOSPC)
+	}
+	return a.log.Scratch()
 }

@@ -50,7 +50,11 @@ func (j *Joined) Window(from, to uint64) ([]protocol.Entry, error) {
 	if i := after(j.runs, from); i < len(j.runs) {
 		run := &j.runs[i]
 		if run.From <= from {
-			return run.entries(from, min(to, run.To)), nil
+			loaded, err := run.inMemory()
+			if err != nil {
+				return nil, err
+			}
+			return loaded.entries(from, min(to, run.To)), nil
 		}
 		to = min(to, run.From)
 	}

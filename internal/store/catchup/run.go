@@ -11,6 +11,7 @@ import (
 type run struct {
 	span
 	heads []protocol.Entry
+	spilt *spilt // in place of heads, or nil
 }
 
 func runOf(entries []protocol.Entry) run {
@@ -20,7 +21,7 @@ func runOf(entries []protocol.Entry) run {
 			heads = append(heads, e)
 		}
 	}
-	return run{span{From: heads[0].Position, To: heads[0].Position + uint64(len(entries))}, slices.Clone(heads)}
+	return run{span: span{From: heads[0].Position, To: heads[0].Position + uint64(len(entries))}, heads: slices.Clone(heads)}
 }
 
 // entries returns those of a part of it.

@@ -1,11 +1,13 @@
 package catchup
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/archive/feedtest"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -37,7 +39,16 @@ func TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll(t *testing.T) {
 
 func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
 	const answers = 32
-	w, kept := newWindow(Config{}), 0
+	log, err := wal.Open(disk.NewMemory(1), "data", wal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	feed, err := archive.Open(log, feedtest.New(5, 1).Genesis, archive.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, kept := newWindow(Config{Archive: feed}), 0
+	var lists [][]protocol.Entry
 	for answer := range answers {
 		list := make([]protocol.Entry, windowEntries)
 		for i := range list {
@@ -45,13 +56,18 @@ func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
 		}
 		m := &entries{pages: []*protocol.Proven{{Entries: list}}}
 		w.accept(0, m)
+		lists = append(lists, list)
 	}
 	for _, r := range w.runs {
 		kept += len(r.heads)
 	}
-	var seen error
-	if kept == answers*windowEntries {
-		seen = fmt.Errorf("all %d entries are in memory", kept)
+	if kept > answers*windowEntries/2 {
+		t.Errorf("%d entries are in memory", kept)
 	}
-	knownbug.Always(t, seen)
+	for _, list := range lists {
+		from := list[1].Position
+		if got, err := (&Joined{runs: w.runs}).Window(from, from+windowEntries); err != nil || !slices.Equal(got, list[1:]) {
+			t.Fatalf("from %d it gives other entries: %v", from, err)
+		}
+	}
 }

@@ -14,13 +14,15 @@ import (
 const windowEntries = 8192
 
 // window is the job of fetching the entries that a checkpoint needs and the
-// archive lacks. They stay in memory: a checkpoint needs no bodies, which are
+// archive lacks. They stay apart: a checkpoint needs no bodies, which are
 // three quarters of the bytes, and the archive holds nothing without its body.
 type window struct {
-	genesis *protocol.Genesis
-	archive *archive.Archive
-	bounds  span
-	runs    []run // Sorted and disjoint.
+	genesis  *protocol.Genesis
+	archive  *archive.Archive
+	bounds   span
+	runs     []run // Sorted and disjoint.
+	spill    spill
+	inMemory int // The heads of the runs.
 	// unfetched is all positions less the runs, so it has few spans.
 	unfetched []span
 	progress  time.Duration // When entries last came.
@@ -28,7 +30,7 @@ type window struct {
 }
 
 func newWindow(config Config) *window {
-	return &window{genesis: config.Genesis, archive: config.Archive, unfetched: []span{{To: 1 << 63}}}
+	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, unfetched: []span{{To: 1 << 63}}}
 }
 
 func (w *window) wanted() (spans []span) {
@@ -61,7 +63,12 @@ func (w *window) accept(now time.Duration, answer message) {
 	got := span{From: list[0].Position, To: list[0].Position + uint64(len(list))}
 	for _, s := range w.unfetched {
 		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
-			w.runs, w.progress = slices.Insert(w.runs, after(w.runs, from), runOf(list[from-got.From:to-got.From])), now
+			r := runOf(list[from-got.From : to-got.From])
+			if w.inMemory+len(r.heads) > maxHeadsInMemory {
+				w.spill.take(&r)
+			}
+			w.inMemory += len(r.heads)
+			w.runs, w.progress = slices.Insert(w.runs, after(w.runs, from), r), now
 		}
 	}
 	w.unfetched = subtract(w.unfetched, got)
@@ -76,6 +83,9 @@ func after(runs []run, position uint64) int {
 func (w *window) dropBelow(position uint64) {
 	if n := after(w.runs, position); n > 0 {
 		end := w.runs[n-1].To
+		for _, r := range w.runs[:n] {
+			w.inMemory -= len(r.heads)
+		}
 		w.runs = slices.Delete(w.runs, 0, n)
 		w.unfetched = slices.Insert(subtract(w.unfetched, span{To: end}), 0, span{To: end})
 	}

@@ -58,6 +58,18 @@ func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
 	return size, nil
 }
 
+// Scratch returns an empty file with no name, whose space is freed when it is closed. Calls must not overlap.
+func (l *Log) Scratch() (disk.File, error) {
+	name := filepath.Join(l.dir, "scratch.tmp")
+	file, err := l.fsys.Create(name)
+	if err != nil {
+		return nil, err
+	} else if err := l.fsys.Remove(name); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 func unlessFull(err error) error {
 	if disk.IsFull(err) {
 		return nil
