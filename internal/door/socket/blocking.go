@@ -66,6 +66,7 @@ func (w *blockingWire) read() {
 }
 
 func (w *blockingWire) tryWrite([]byte) int { return 0 }
+func (w *blockingWire) unread() int         { return 0 }
 func (w *blockingWire) unsent() int         { return 0 }
 
 func (w *blockingWire) write(p []byte) error {

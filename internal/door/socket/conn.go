@@ -33,6 +33,7 @@ type Conn struct {
 
 	// The sweeper reads these without a lock.
 	unfinishedHeld, backlogHeld atomic.Int64
+	unread                      int64 // as the last sweep found it
 	messageDue, writeDue        deadline
 	unseen                      atomic.Int64 // bytes that the kernel may still hold
 
@@ -60,6 +61,8 @@ type wire interface {
 	write(p []byte) error
 	// unsent returns how many written bytes the kernel has yet to send, if it can tell.
 	unsent() int
+	// unread returns how many received bytes the kernel holds, if it can tell.
+	unread() int
 	// close is called once, without the loop's lock. With reset, unsent bytes are discarded.
 	close(reset bool)
 }

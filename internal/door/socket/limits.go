@@ -16,6 +16,7 @@ const (
 	defaultMaxBacklog         = 16 << 20
 	defaultMaxBacklogTotal    = 256 << 20
 	defaultMaxUnfinishedTotal = 256 << 20
+	defaultMaxUnreadTotal     = 256 << 20
 	coresPerLoop              = 2
 )
 
@@ -105,6 +106,7 @@ func (c *Config) fill() {
 	c.MaxBacklog = cmp.Or(c.MaxBacklog, defaultMaxBacklog)
 	c.MaxBacklogTotal = cmp.Or(c.MaxBacklogTotal, defaultMaxBacklogTotal)
 	c.MaxUnfinishedTotal = cmp.Or(c.MaxUnfinishedTotal, defaultMaxUnfinishedTotal)
+	c.MaxUnreadTotal = cmp.Or(c.MaxUnreadTotal, defaultMaxUnreadTotal)
 	c.Loops = cmp.Or(c.Loops, partOfCores(coresPerLoop))
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.TLS != nil {

@@ -333,10 +333,13 @@ func (w *polledWire) write(p []byte) error {
 	}
 }
 
-func (w *polledWire) unsent() int {
+func (w *polledWire) unsent() int { return w.queued(unix.SIOCOUTQNSD) }
+func (w *polledWire) unread() int { return w.queued(unix.SIOCINQ) }
+
+func (w *polledWire) queued(queue uint) int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	n, _ := unix.IoctlGetUint32(w.fd, unix.SIOCOUTQNSD) // zero if it is closed
+	n, _ := unix.IoctlGetUint32(w.fd, queue) // zero if it is closed
 	return int(n)
 }
 

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"log/slog"
 	"net"
@@ -86,6 +87,7 @@ func (s *Server) readPreface(t *transport) bool {
 	if _, err := reader.Peek(1); err != nil {
 		return false // a probe of the port, which is worth no warning
 	}
+	awaitLine(reader)
 	header, err := proxyproto.Read(reader)
 	switch {
 	case errors.Is(err, proxyproto.ErrNoProxyProtocol):
@@ -100,4 +102,14 @@ func (s *Server) readPreface(t *transport) bool {
 	}
 	c.ahead, _ = reader.Peek(reader.Buffered())
 	return true
+}
+
+// awaitLine buffers all of a version 1 header, since the library refuses one that comes in pieces. It leaves any error to that.
+func awaitLine(reader *bufio.Reader) {
+	for size := reader.Buffered(); ; size = max(size+1, reader.Buffered()) {
+		line, err := reader.Peek(size)
+		if err != nil || !bytes.HasPrefix(proxyproto.SIGV1, line[:min(size, len(proxyproto.SIGV1))]) || slices.Contains(line, '\n') {
+			return
+		}
+	}
 }

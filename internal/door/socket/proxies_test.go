@@ -8,8 +8,10 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pires/go-proxyproto"
 )
@@ -70,6 +72,18 @@ func TestATrustedProxyNamesItsCaller(t *testing.T) {
 		must(io.WriteString(broken, "PROXY TCP4 nobody\r\n"))
 		expectEnd(t, broken)
 	})
+}
+
+func TestAPrefaceMayComeInPieces(t *testing.T) {
+	f := serve(t, kind{wrapped: true}, Config{TrustedProxies: localProxy})
+	conn := f.connect(1)
+	for piece := range slices.Chunk(preface(1, "192.0.2.1"), 3) {
+		must(conn.Write(piece))
+		time.Sleep(time.Millisecond)
+	}
+	if status := request(conn, upgradeWith("")); status != http.StatusSwitchingProtocols || receive(t, f.peers).Addr().String() != "192.0.2.1" {
+		t.Errorf("it gets %d, or counts as the proxy", status)
+	}
 }
 
 func TestNobodyElseNamesACaller(t *testing.T) {

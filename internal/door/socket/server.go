@@ -50,6 +50,8 @@ type Config struct {
 	MaxBacklogTotal int
 	// MaxUnfinishedTotal bounds the bytes held for messages that are still arriving.
 	MaxUnfinishedTotal int
+	// MaxUnreadTotal bounds the bytes that the kernel holds for paused streams.
+	MaxUnreadTotal int
 	// Loops is how many streams can be read at once.
 	Loops int
 	// Drain is how long a stopping server goes on serving the streams and calls that it has.

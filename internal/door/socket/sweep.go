@@ -3,6 +3,7 @@ package socket
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -38,6 +39,7 @@ func (b *quota) charge(held *atomic.Int64, bytes int) {
 var (
 	errSlowMessage    = fmt.Errorf("%w, and has taken too long", ErrUnfinished)
 	errManyUnfinished = fmt.Errorf("%w, and the server holds too many such bytes", ErrUnfinished)
+	errManyUnread     = errors.New("the stream is paused, and the kernel holds too much for such streams")
 )
 
 // sweep keeps every stream's deadlines, and the quotas. Looking at each stream
@@ -60,8 +62,21 @@ func (s *Server) sweep(ctx context.Context) {
 		}
 		s.relieve(&s.backlog, streams, func(c *Conn) int64 { return c.backlogHeld.Load() }, func(c *Conn) { c.end(errBacklog) })
 		s.relieve(&s.unfinished, streams, func(c *Conn) int64 { return c.unfinishedHeld.Load() }, func(c *Conn) { c.interrupt(errManyUnfinished) })
+		s.relieveKernel(streams)
 		clear(streams)
 	}
+}
+
+// relieveKernel resets paused streams whose windows hold too much, since peers' sockets share that memory.
+func (s *Server) relieveKernel(streams []*Conn) {
+	unread := quota{limit: int64(s.config.MaxUnreadTotal)}
+	for _, c := range streams {
+		if c.unread = 0; c.paused.Load() {
+			c.unread = int64(c.wire.unread())
+			unread.total.Add(c.unread)
+		}
+	}
+	s.relieve(&unread, streams, func(c *Conn) int64 { return c.unread }, func(c *Conn) { c.end(errManyUnread) })
 }
 
 func (c *Conn) inspect(now time.Duration) {
