@@ -116,7 +116,7 @@ func (a *operatorAnswer) covers(leaver *operatorAnswer) bool {
 	switch its := leaver.Node.History; {
 	case its != nil && own.WholeFrom <= its.Oldest:
 		return true
-	case leaver.First == 0, its != nil && (its.Bucket || its.RetainBytes == 0):
+	case its == nil && leaver.First == 0, its != nil && (its.Oldest == 0 || its.Bucket || its.RetainBytes == 0):
 		return false
 	case its != nil && a.Node.History != nil: // Operators with equal settings prune at different moments.
 		return own.RetainBytes == 0 || own.RetainBytes >= its.RetainBytes

@@ -27,21 +27,16 @@ type History struct {
 	// RetainBytes is how much its disk keeps, or 0 for all. Bucket says that it uploads the rest.
 	RetainBytes int64 `json:"retain_bytes"`
 	Bucket      bool  `json:"bucket"`
-	// Oldest is the first position that it keeps. From WholeFrom on it keeps every one, once it is ready.
+	// Oldest is the first position that it keeps. From WholeFrom on it has every one.
 	Oldest    uint64 `json:"oldest"`
 	WholeFrom uint64 `json:"whole_from"`
 }
 
 func (n *node) history() *History {
-	first := n.archive.First()
-	h := &History{RetainBytes: n.RetainBytes, Bucket: n.bucket != nil, Oldest: first, WholeFrom: first}
-	if n.bucket == nil {
-		return h
-	}
-	for _, r := range n.bucket.Served() {
-		if h.Oldest = min(h.Oldest, r.From); r.To >= first {
-			h.WholeFrom = min(h.WholeFrom, r.From)
-		}
+	size, kept := n.archive.Size(), n.desk.Kept()
+	h := &History{RetainBytes: n.RetainBytes, Bucket: n.bucket != nil, Oldest: size, WholeFrom: size}
+	if len(kept) > 0 {
+		h.Oldest, h.WholeFrom = kept[0].From, kept[len(kept)-1].From
 	}
 	return h
 }

@@ -81,7 +81,7 @@ func (d *Desk) getStatus(r *http.Request) (any, error) {
 	status := Status{
 		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,
 		Release: release.Version, Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
-		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(), Kept: d.kept(),
+		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(), Kept: d.listKept(),
 		LagMilliseconds: state.Lag.Milliseconds(), Streams: deskapi.StreamsOf(r),
 		AccountAllowance: d.allowance(), AccountAdvice: d.advice(),
 	}
