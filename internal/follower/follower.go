@@ -124,7 +124,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 
-	f, fsys := &follower{config: config, inquiries: newInquiries(), now: config.Now}, cmp.Or[disk.FS](config.FS, disk.OS{})
+	f, fsys := &follower{config: config, inquiries: newInquiries(), now: config.Now}, config.FS
+	if fsys == nil {
+		fsys = disk.ForFolder(config.DataDir)
+	}
 	if f.now == nil {
 		f.now = clock.Stopwatch()
 	}

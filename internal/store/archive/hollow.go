@@ -161,7 +161,7 @@ func (h *hollower) hollow(cut wal.Loc) error {
 		h.mu.Lock()
 		h.raise(floor)
 		h.mu.Unlock()
-		return cmp.Or(h.log.Hollow(cut, keep), h.log.RecordHollowed(h.hollowed)) // again, in case that took space
+		return cmp.Or(h.log.Hollow(cut, keep, wal.OwnerArchive), h.log.RecordHollowed(h.hollowed)) // again, in case that took space
 	})
 }
 
@@ -199,7 +199,7 @@ func (h *hollower) search(below wal.Loc) error {
 	note := func(kind wal.Kind, loc wal.Loc, length int) {
 		switch span := (wal.Span{From: loc, To: loc + wal.Loc(length)}); {
 		case loc >= below:
-		case kind == wal.KindReportsIndex || kind >= wal.KindDirectory:
+		case kind == wal.KindReportsIndex || kind >= wal.KindNote:
 			h.indexes = append(h.indexes, span)
 		case kind <= wal.KindFork && last == wal.KindCheckpoint:
 			h.replicas = append(h.replicas, span)

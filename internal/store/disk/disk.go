@@ -59,8 +59,8 @@ type File interface {
 	// Sync makes the contents and the size durable. After a failure, nothing
 	// is known about earlier writes, even if a later Sync succeeds.
 	Sync() error
-	// Punch frees the whole blocks from one offset up to another, which then read as zeros. It
-	// does nothing on a file system that cannot, or to a file that has another name, which may be a backup.
+	// Punch frees the whole blocks from one offset up to another, which then read as zeros. It does nothing
+	// to a file that has another name, which may be a backup. A file system that cannot gives errors.ErrUnsupported.
 	Punch(from, to int64) error
 	// Evict asks that the synced bytes below an offset above 0 be dropped from the
 	// page cache. It changes no contents.

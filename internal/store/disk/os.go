@@ -154,6 +154,12 @@ func (f osFile) CheckName() error {
 	return err
 }
 
+func (f osFile) hasOneName() (bool, error) {
+	var name unix.Stat_t
+	err := unix.Lstat(f.Name(), &name)
+	return err == nil && name.Mode&unix.S_IFMT == unix.S_IFREG && name.Nlink == 1, err
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -33,14 +33,13 @@ func (f osFile) Punch(from, to int64) error {
 	if from, to = (from+block-1)&^(block-1), to&^(block-1); from >= to {
 		return nil
 	}
-	var name unix.Stat_t
-	err := unix.Lstat(f.Name(), &name)
-	if err == nil && name.Mode&unix.S_IFMT == unix.S_IFREG && name.Nlink == 1 {
+	sole, err := f.hasOneName()
+	if sole {
 		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 			err = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, from, to-from)
 		}
 	}
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+	if err != nil {
 		return &fs.PathError{Op: "fallocate", Path: f.Name(), Err: err}
 	}
 	return nil

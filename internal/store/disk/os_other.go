@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"errors"
 	"math"
 	"os"
 
@@ -13,7 +14,12 @@ func bypassCache(*os.File) {}
 
 func quotaRoom(string) int64 { return math.MaxInt64 }
 
-func (osFile) Punch(_, _ int64) error { return nil }
+func (f osFile) Punch(_, _ int64) error {
+	if sole, err := f.hasOneName(); !sole {
+		return err
+	}
+	return errors.ErrUnsupported
+}
 
 func (osFile) Evict(int64) error { return nil }
 

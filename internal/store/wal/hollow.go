@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+
+	"tidewater/internal/store/disk"
 )
 
 // Extend appends a span, or joins it to the last if no more than a record's header lies between them.
@@ -20,14 +22,19 @@ func Extend(spans []Span, s Span) []Span {
 
 // Hollow punches holes in the whole files that lie below before. It keeps the
 // spans in keep, the header of any record that starts such a span, and
-// everything from the lowest durable mark on. The rest of those files may then
-// read as damage. Like Prune, it needs no free space. It frees nothing on a
-// file system without sparse files.
-func (l *Log) Hollow(before Loc, keep []Span) error {
+// everything from each durable mark on, but for the owners whose needs keep lists. The rest of those files may then
+// read as damage. Like Prune, it needs no free space. On a file system
+// without holes, it frees only what follows the last span that a file keeps.
+func (l *Log) Hollow(before Loc, keep []Span, listed ...Owner) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
 	l.mu.Lock()
-	marked := []Span{{l.belowMarks(math.MaxUint64), math.MaxUint64}}
+	var marked []Span
+	for owner, mark := range l.syncedMarks {
+		if mark != 0 && !slices.Contains(listed, Owner(owner)) {
+			marked = append(marked, Span{mark, math.MaxUint64})
+		}
+	}
 	l.mu.Unlock()
 	keep = slices.SortedFunc(slices.Values(slices.Concat(keep, marked)), func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	for i, kept := 0, Loc(0); ; i++ {
@@ -49,6 +56,7 @@ func (l *Log) Hollow(before Loc, keep []Span) error {
 	}
 }
 
+// punch frees spans of a file, of which the last reaches its end.
 func (l *Log) punch(base Loc, spans []Span) error {
 	file, err := l.fsys.Open(l.path(base))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -57,13 +65,26 @@ func (l *Log) punch(base Loc, spans []Span) error {
 		return err
 	}
 	defer file.Close()
-	for _, s := range spans {
+	for i, s := range spans {
 		if s.From >= s.To {
 			continue
 		}
-		if err := unlessFull(file.Punch(int64(s.From-base), int64(s.To-base))); err != nil {
+		err := file.Punch(int64(s.From-base), int64(s.To-base))
+		if errors.Is(err, errors.ErrUnsupported) {
+			if err = nil; i == len(spans)-1 {
+				err = shorten(file, int64(s.From-base))
+			}
+		}
+		if unlessFull(err) != nil {
 			return err
 		}
 	}
 	return unlessFull(file.Sync()) // Until then the space may not count as free.
+}
+
+func shorten(file disk.File, to int64) error {
+	if size, err := file.Size(); err != nil || size <= to {
+		return err
+	}
+	return file.Truncate(to)
 }
