@@ -134,6 +134,7 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 	c.lanes.Add(s)
 	if s.Triage, c.grown = nil, true; c.finalRules.Bundles {
 		c.forecast.earn(s.Txs, c.Genesis.N())
+		c.forecast.earnBytes(s, c.Genesis.N())
 	}
 	return triage.Unsated(s.Entries)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"sync/atomic"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -16,7 +17,9 @@ import (
 
 const (
 	// Junk could fill the disk that way, so such logging has a budget. Each unit
-	// that all lanes list earns creditPerUnit bytes.
+	// that all lanes list earns creditPerUnit bytes for what peers supply, whose size is not known until it comes.
+	// Any client can get frames refused, so those have only refusedShare times the bytes that lanes list.
+	refusedShare      = 2
 	creditPerUnit     = 4 << 10
 	maxForecastCredit = 64 << 20
 )
@@ -25,8 +28,8 @@ const (
 type forecast struct {
 	log *wal.Log
 	// spare is not in a sync.Pool, which would keep a finished simulation's replica alive.
-	spare  atomic.Pointer[history.Recorder]
-	credit atomic.Int64
+	spare                 atomic.Pointer[history.Recorder]
+	credit, refusedCredit atomic.Int64
 	// behind says that the network goes on, and this operator refuses clients.
 	behind atomic.Bool
 	// clogged says that too much waits for the disk. The node then takes no segment, and catches up or joins afterwards.
@@ -46,9 +49,21 @@ func (f *forecast) earn(units, n int) {
 	f.credit.Add(min(int64(units*creditPerUnit/n), maxForecastCredit-f.credit.Load()))
 }
 
-// affords charges for a draft that no door has admitted, and reports whether it may be logged.
-func (f *forecast) affords(draft *pool.Run) bool {
-	return !f.clogged.Load() && f.credit.Load() > 0 && draft.Whole() && f.credit.Add(-int64(draft.BodyBytes()+pool.RecordBytes)) >= 0
+// earnBytes takes a stored segment, in one of n lanes. One entry stands for all, since loading each would undo the gain.
+func (f *forecast) earnBytes(s *lane.Segment, n int) {
+	if room := maxForecastCredit - f.refusedCredit.Load(); room > 0 && len(s.Entries) > 0 {
+		sample := s.Entries[s.Height%uint64(len(s.Entries))].Run
+		f.refusedCredit.Add(min(refusedShare*loggedBytes(sample)*int64(len(s.Entries))/int64(n), room))
+	}
+}
+
+func loggedBytes(run *pool.Run) int64 { return int64(run.BodyBytes() + pool.RecordBytes) }
+
+// affords charges for a draft that was refused, and reports whether it may be logged.
+func (f *forecast) affords(draft *pool.Run) bool { return f.charge(&f.refusedCredit, draft) }
+
+func (f *forecast) charge(credit *atomic.Int64, draft *pool.Run) bool {
+	return !f.clogged.Load() && credit.Load() > 0 && draft.Whole() && credit.Add(-loggedBytes(draft)) >= 0
 }
 
 // borrow returns a recorder for drafts, until giveBack.
@@ -66,7 +81,7 @@ func (f *forecast) logSupplied(drafts []*pool.Run) {
 	recorder := f.borrow()
 	defer f.giveBack(recorder)
 	for _, draft := range drafts {
-		if f.affords(draft) {
+		if f.charge(&f.credit, draft) {
 			recorder.Run(draft)
 		}
 	}

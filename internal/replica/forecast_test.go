@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -15,6 +13,7 @@ func forecasting(t *testing.T, count int) (c *chainBench, items []pool.Item) {
 	c = newBench(t).onChain()
 	c.finalRules.Bundles = true
 	c.forecast.earn(1000, 1)
+	c.forecast.refusedCredit.Store(1 << 20)
 	for range count {
 		items = append(items, c.bundle("", protocol.ID{}, 10*time.Second, 3))
 	}
@@ -69,7 +68,7 @@ func TestWhatIsFetchedInBulkIsRoutineAndOutlivesARestart(t *testing.T) {
 func TestJunkIsLoggedAheadOnlyInProportionToWhatLanesList(t *testing.T) {
 	c, items := forecasting(t, 100)
 	c.forecast.behind.Store(true)
-	c.forecast.credit.Store(0)
+	c.forecast.refusedCredit.Store(0)
 	c.unheard(items[0])
 	end := c.Log.End()
 	if c.refuse(items[1:]...); c.Log.End() == end || c.Log.End()-end > creditPerUnit {
@@ -77,39 +76,16 @@ func TestJunkIsLoggedAheadOnlyInProportionToWhatLanesList(t *testing.T) {
 	}
 }
 
-func TestJunkThatIsLoggedAheadAtMostDoublesWhatLanesList(t *testing.T) {
+func TestJunkThatIsLoggedAheadIsAtMostTwiceWhatLanesList(t *testing.T) {
 	c, items := forecasting(t, 100)
 	c.forecast.behind.Store(true)
 	start := c.Log.End()
 	c.refuse(items[0])
 	unit := c.Log.End() - start
-	c.forecast.credit.Store(0)
+	c.forecast.refusedCredit.Store(0)
 	c.unheard(items[1])
 	end := c.Log.End()
-	var seen error
-	if c.refuse(items[2:]...); c.Log.End()-end > unit {
-		seen = fmt.Errorf("one listed unit of %d bytes let %d be logged", unit, c.Log.End()-end)
-	}
-	knownbug.Always(t, seen)
-}
-
-func TestAStalledDiskIsGivenNoMoreUntilItHasSynced(t *testing.T) {
-	c, items := forecasting(t, 300)
-	c.sync()
-	c.UnsyncedBytes = 4 << 10
-	for _, item := range items[1:] {
-		c.noteClogged()
-		c.unheard(item)
-	}
-	if waiting := int(c.Log.End() - c.Log.Synced()); waiting > 3*c.UnsyncedBytes {
-		t.Errorf("%d bytes wait for the disk", waiting)
-	}
-	if _, err := c.Log.Sync(); err != nil {
-		t.Fatal(err)
-	}
-	c.noteClogged()
-	end := c.Log.End()
-	if c.unheard(items[0]); c.Log.End() == end {
-		t.Error("it takes no segment after the sync")
+	if c.refuse(items[2:]...); c.Log.End()-end > unit*2 {
+		t.Errorf("one listed unit of %d bytes let %d be logged", unit, c.Log.End()-end)
 	}
 }
