@@ -9,3 +9,5 @@
 | Test | `TestAFolderKeepsTheHandoversOfItsGenesisAndIsNotDamagedWithoutThem` fails without the fix. |
 | Cost | One small write at each start after the first handover. |
 | Tried and failed | A plain error for such a read. A start with a damaged `committees` file then failed, as the simulator showed. With `not_held` it joins again. |
+
+Seed 77101356 of the simulator showed one more case. A start that lacked a handover failed if retention had to copy what that committee signed. The file now stays until a peer has given the handover. See `TestRetentionWaitsForAHandoverThatTheStartLacks`.

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"tidewater/internal/store/wal"
+	"tidewater/protocol"
 )
 
 // The oldest file of the log may hold data that retention must keep. That
@@ -31,7 +33,9 @@ func (a *Archive) compact(cut wal.Loc, dependent extents) (bytes int64, done boo
 	if err = a.copyPositions(dependent.ranges()); err == nil && claim.Copy != nil {
 		err = claim.Copy(spared)
 	}
-	if err == nil {
+	if errors.Is(err, protocol.ErrUnknownCommittee) { // The file stays until a peer has given the handover.
+		return 0, false, a.Seal()
+	} else if err == nil {
 		_, err = a.log.Sync() // At a start nothing else syncs, and the marks hold back later files.
 	}
 	if err != nil {
