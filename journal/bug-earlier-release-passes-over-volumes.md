@@ -9,3 +9,5 @@
 | Tests | `TestAFolderWithVolumesShutsOutTheReleasesThatPassOverThem` fails without the fix. `TestNoVolumeLastsUnlessTheFolderWasMarked` holds the order. |
 | Cost | An operator that has fetched history cannot go back to 5c5849b. |
 | Left | That release reads no version in a follower's folder. |
+
+**Left.** One start shuts out the releases before 5c5849b, even if it meets no peer: `TestAStartThatMeetsNoPeerLeavesTheFolderToTheEarlierRelease`. A start writes catalogs that those misread, so it must mark the folder first. It could wait for a peer before it opens the folder. But then an operator that is alone would serve no receipts and free no full disk, which is worse.

@@ -20,3 +20,5 @@ A receipt's position, batch and time are proven whoever gave it, and its height 
 - Copies made before this fix, or by a follower of a node that ignores `blocks=1`, keep the later certificates.
 
 `TestASourceCannotMakeAReceiptNameALaterBlock` shows the first of these, as an expected failure.
+
+An entry's time is under 2 ms after its block's, so a later certificate can nearly always be told by its time. Refusing it is still no cure. In the second and third cases honest nodes hold just such certificates, and perhaps no other exists, so a refill would call their history lost. Asking f+1 peers before taking one would fetch each such block f+1 times. And the liar could still give a client that receipt itself.
