@@ -9,7 +9,7 @@ func TestPausedStreamsCannotFillTheKernel(t *testing.T) {
 	hoarding.Pause()
 	waiting.Pause()
 	must(hoarder.Write(message(string(make([]byte, 32<<10)))))
-	eventually(t, "the hoarder's stream ends", hoarding.Conn.ended.Load)
+	eventually(t, "the hoarder's stream ends", hoarding.ended.Load)
 	waiting.Resume()
 	checkEcho(t, modest)
 }
