@@ -10,4 +10,4 @@
 | Tried and failed | Counting a bucket as an unlimited `retain`. A model tester gave a stayer a new bucket, which fetches nothing older, and the only holder could leave. |
 | Left | A leaver on an earlier release says nothing of its bucket. Only the feed is compared, not reports. |
 
-A model tester then raised a stayer's `retain`, and the check passed. The status gave what that operator meant to keep, though its peers had pruned it. It now gives what the operator has. See `TestAnOperatorClaimsNoHistoryThatItLacks`.
+A model tester then raised a stayer's `retain`, and the check passed. The status gave what that operator meant to keep, though its peers had pruned it. It now gives what the operator has, and a stayer's bucket counts only while it answers the patrol. See `TestAnOperatorClaimsNoHistoryThatItLacks`.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewater/internal/follower/remote"
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
 )
 
@@ -37,6 +38,11 @@ func (n *node) history() *History {
 	h := &History{RetainBytes: n.RetainBytes, Bucket: n.bucket != nil, Oldest: size, WholeFrom: size}
 	if len(kept) > 0 {
 		h.Oldest, h.WholeFrom = kept[0].From, kept[len(kept)-1].From
+	}
+	if n.bucket != nil && !n.bucket.Patrolled() {
+		for _, hole := range n.archive.Holes(archive.Range{To: size}) {
+			h.WholeFrom = hole.To
+		}
 	}
 	return h
 }

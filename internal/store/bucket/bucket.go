@@ -98,6 +98,7 @@ type Bucket struct {
 	unofferedAt time.Time
 
 	stored                     atomic.Int64 // The bytes that the last patrol found listed.
+	patrolled                  atomic.Bool
 	sent, failures, falsehoods atomic.Uint64
 	complaints                 rate.Sometimes
 }

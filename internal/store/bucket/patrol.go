@@ -29,6 +29,7 @@ func (b *Bucket) Patrol(ctx context.Context) error {
 	}
 	p, err := b.index.list(ctx, pass.after)
 	if err != nil {
+		b.patrolled.Store(false)
 		return err
 	}
 	sound := b.index.sound(p.volumes)
@@ -40,9 +41,13 @@ func (b *Bucket) Patrol(ctx context.Context) error {
 		pass.after = ""
 		b.stored.Store(pass.bytes)
 		b.foundLost(pass.expected)
+		b.patrolled.Store(true)
 	}
 	return nil
 }
+
+// Patrolled reports whether a pass has ended, and the place has answered the patrol ever since. If not, Served may be out of date.
+func (b *Bucket) Patrolled() bool { return b.patrolled.Load() }
 
 // recall records what some listed volumes have of the node's past. An earlier disk or another node may have written them.
 func (b *Bucket) recall(volumes []volume) {
