@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,8 +46,11 @@ func TestAnOperatorWakesAfterAStandInUsedItsKey(t *testing.T) {
 	l.awaitProgress(t)
 	standIn.interrupt(t)
 
+	asleep := len(first.output())
 	must(t, first.Process.Signal(syscall.SIGCONT))
-	eventually(t, "the first process finds out", func() bool { return strings.Contains(first.output(), "another process has signed") })
+	// It finds out from a block, or from its peers if it joins past those blocks.
+	found := regexp.MustCompile("another process has signed|the disk lacks something that this operator signed")
+	eventually(t, "the first process finds out", func() bool { return found.MatchString(first.output()[asleep:]) })
 	n.await(t, 2, "/health/ready", http.StatusOK, "")
 	must(t, n.Stop(3)) // now no quorum is without operator 2
 	l.awaitProgress(t)
