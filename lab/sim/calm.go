@@ -18,6 +18,8 @@ const (
 	settleWithin = 60 * time.Second
 	// From then on a transaction is ordered everywhere within orderWithin.
 	orderWithin = 5 * time.Second
+	// What is not ordered has its proof within neverWithin of its expiry.
+	neverWithin = 3 * time.Second
 	// drainWithin covers the time for which an operator keeps things for its peers.
 	drainWithin = 30 * time.Second
 	lookEvery   = 200 * time.Millisecond
@@ -147,8 +149,12 @@ func (w *world) calm() {
 		w.crowd.demandRecovery()
 	}
 	w.clients.stopped, w.clients.probing = true, true
-	w.probeOrdering(w.takesBundles())
+	bundles := w.takesBundles()
+	w.probeOrdering(bundles)
 	w.await(RuleHorizon, orderWithin-(w.trueTime()-back).Duration(), func(*machine) string { return w.judge.pinned(back) })
+	if bundles {
+		w.probeNever()
+	}
 }
 
 // takesBundles reports whether the run has bundles and rules that take them. The seam may be new, so it lets doors learn of it.
@@ -190,6 +196,27 @@ func (w *world) probeOrdering(bundles bool) {
 		for i, item := range probes {
 			if _, err := m.process.archive.Lookup(item.ID); err != nil {
 				return fmt.Sprintf("has no receipt for probe %d: %v", i, err)
+			}
+		}
+		return ""
+	})
+}
+
+// probeNever demands proofs for a transaction and a bundle that are not sent, and for a bundle that follows that one.
+func (w *world) probeNever() {
+	const life = 600 * time.Millisecond
+	unsent := w.bundlers.sign(protocol.ID{}, life, 1)
+	orphan := w.bundlers.sign(unsent.ID, life, 2)
+	w.submit([]pool.Item{orphan}, w.random.Perm(len(w.machines)), 0, false)
+	ids := []protocol.ID{w.fresh(life).ID, unsent.ID, orphan.ID}
+	w.await(RuleOutcome, life+neverWithin, func(*machine) string {
+		for i, id := range ids {
+			_, placed := w.judge.positions[id] // liars know every bundle, and may send it
+			if deniers := w.judge.deniers[id]; !placed && (deniers == nil || deniers.Len() <= w.genesis.F()) {
+				for _, m := range w.honest() {
+					m.process.watch(ids[i:])
+				}
+				return fmt.Sprintf("sees no proof of never for probe %d", i)
 			}
 		}
 		return ""
