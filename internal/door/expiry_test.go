@@ -36,7 +36,7 @@ func TestAnOrderedTransactionIsNotCalledExpiredWhateverTheFlags(t *testing.T) {
 }
 
 func TestANodeThatCannotKnowDoesNotSayExpired(t *testing.T) {
-	r, source := newRig(t, nil), doortest.Start(t, nil)
+	r, source := newRig(t, nil), newRig(t, nil).sequencer
 	txs := []protocol.Tx{r.SignUntil(1, 8, r.clock()-60*protocol.Second), r.Sign(2, 8)}
 	w := r.dial(1)
 	r.behind = "catching up"

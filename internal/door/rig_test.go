@@ -45,7 +45,9 @@ type listing struct {
 var testLimits = door.Limits{Checkers: 4, Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: 1 << 16}
 
 func newRig(t testing.TB, configure func(*door.Config, *desk.Config)) *rig {
-	return newRigOn(doortest.Start(t, nil), t, configure)
+	network := doortest.Start(t, nil)
+	network.StopClock(1_800_000_000 * protocol.Second) // lots go by IDs, and those hold the time
+	return newRigOn(network, t, configure)
 }
 
 func newRigOn(network *sequencer, t testing.TB, configure func(*door.Config, *desk.Config)) *rig {

@@ -4,6 +4,7 @@
 package doortest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -37,6 +38,7 @@ type Sequencer struct {
 
 	mu        sync.Mutex
 	state     desk.State // Clock is an offset from the real time
+	stopped   protocol.Stamp
 	pending   []deskapi.Item
 	positions map[protocol.ID]uint64
 	edge      protocol.Edge
@@ -143,6 +145,13 @@ func (s *Sequencer) ID(tx protocol.Tx) protocol.ID {
 	return id
 }
 
+// StopClock puts a fixed time in place of the real one.
+func (s *Sequencer) StopClock(at protocol.Stamp) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stopped = at
+}
+
 // SetState sets what State reports. Its Clock is an offset from the real time.
 func (s *Sequencer) SetState(state desk.State) {
 	s.mu.Lock()
@@ -155,7 +164,7 @@ func (s *Sequencer) State() desk.State {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	state := s.state
-	state.Clock += protocol.StampOf(time.Now())
+	state.Clock += cmp.Or(s.stopped, protocol.StampOf(time.Now()))
 	return state
 }
 
