@@ -19,4 +19,10 @@ A reader that is online could demand a path from the old root to the seam's. Tha
 
 ## Proofs of never: tried and undone
 
-3b9c5a5c counted a statement only while its key was in the latest committee. A proof has just f+1 statements, so one routine rotation voided every saved proof that the key had signed. That is worse than a forgery which needs f+1 stolen keys. `TestRetiredKeysCannotDenyACallOfTheirOwnEpoch` is expected to fail. What is left to try is the stricter rule for the statements that a client gathers live.
+3b9c5a5c counted a statement only while its key was in the latest committee. A proof has just f+1 statements, so one routine rotation voided every saved proof that the key had signed. That is worse than a forgery which needs f+1 stolen keys.
+
+## Proofs of never: the rule for what is gathered
+
+That rule now binds only the statements that nodes give, in all three clients, followers and the support page. So a thief who runs a relay can no longer end an ordered call as never. Operators sign with their latest key, so a true statement is lost only as a seam passes, and the next round of asking replaces it. `TestRetiredKeysEndNoCall` and its twins show it.
+
+A forged **file** still passes offline, as `TestRetiredKeysCannotDenyACallOfTheirOwnEpoch` shows. The thief's bytes are those that the owners would have signed, and no block records what was denied, so no edition could tell them apart. A handover would have to commit to every ID of its epoch, and each saved proof would need a path that did not exist when it was saved.

@@ -64,6 +64,12 @@ func (n *Never) Verify(g *Genesis) error {
 	return nil
 }
 
+// Retired reports whether the key of a verified statement has left the latest committee that g knows.
+// Nobody need guard such a key, so its statement counts in a saved proof, but not if a node gives it now.
+func (n *Never) Retired(g *Genesis) bool {
+	return n.Epoch < g.first().Epoch+uint64(g.Latest().KeyTerm(n.Operator))
+}
+
 func (n *Never) committee(g *Genesis) (*Genesis, error) {
 	return g.At(int(min(n.Epoch-g.first().Epoch, MaxHandovers+1)))
 }

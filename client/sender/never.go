@@ -187,7 +187,8 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 		if q.statements[it.id] = known; len(known) <= s.genesis.F() {
 			continue
 		}
-		proof := &protocol.NeverProof{ID: it.id, Statements: slices.DeleteFunc(slices.Clone(known), func(n *protocol.Never) bool { return n.Epoch != statement.Epoch })}
+		useless := func(n *protocol.Never) bool { return n.Epoch != statement.Epoch || n.Retired(s.genesis) }
+		proof := &protocol.NeverProof{ID: it.id, Statements: slices.DeleteFunc(slices.Clone(known), useless)}
 		if proof.VerifyCount(s.genesis) != nil {
 			continue
 		}

@@ -16,7 +16,7 @@ from tidewater._certificate import parse_certificate
 from tidewater._errors import CODES, code_of
 from tidewater._genesis import Committee
 from tidewater._json import Value
-from tidewater._never import Statement, shortfall
+from tidewater._never import Statement, assemble, shortfall
 from tidewater._page import open_page, open_receipts
 from tidewater._tree import fold_path, fold_proof
 from tidewater._unit import Unit, read_bundle, read_transaction, verify_call
@@ -156,6 +156,13 @@ class VectorTest(TestCase):
             self.assertEqual({verdict(verify_receipt, genesis, json.dumps(receipt)) for receipt in epochs["contradictions"]}, {"bad_proof"})
         for vector in epochs["nevers"]:
             self.assertEqual(verdict(verify_never, genesis, json.dumps(vector["proof"])) == "valid", vector["valid"], vector["name"])
+
+    def test_statements_that_nodes_give_now_count_only_if_their_keys_are_in_use(self) -> None:
+        epochs = VECTORS["epochs"]
+        genesis = Genesis(json.dumps(epochs["genesis"] | {"handovers": epochs["handovers"]}))
+        saved = [verify_never(genesis, json.dumps(vector["proof"])) for vector in epochs["nevers"]]
+        proved = [assemble(genesis, proof.id, proof.statements[0].epoch, proof.statements) is not None for proof in saved]
+        self.assertEqual(proved, [False, False, True, True])
 
     def test_frames(self) -> None:
         sent = {frame["kind"]: frame for frame in VECTORS["client_frames"]}

@@ -71,6 +71,14 @@ export async function verifyStatement(genesis: Genesis, { epoch, operator, signa
   }
 }
 
+/**
+ * @internal Reports whether the key of a verified statement has left the latest committee. Nobody need guard such a key,
+ * so its statement counts in a saved proof, but not if a node gives it now.
+ */
+export function retired(genesis: Genesis, { epoch, operator }: NeverStatement): boolean {
+  return committeeOf(genesis, epoch).operators[operator]?.key !== genesis.latest.operators[operator]?.key;
+}
+
 /** @internal Returns why these verified statements are not enough for a proof, or undefined if they are. */
 export function shortfall(genesis: Genesis, { id, statements }: NeverProof): string | undefined {
   const epoch = statements[0]?.epoch ?? genesis.epoch, operators = new Set(statements.map(({ operator }) => operator)).size;

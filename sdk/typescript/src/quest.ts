@@ -3,7 +3,7 @@ import { inBundle } from "./bundle/header.js";
 import { fromHex } from "./bytes.js";
 import type { Pending } from "./flight.js";
 import type { Genesis } from "./genesis.js";
-import { type NeverProof, type NeverStatement, shortfall } from "./never.js";
+import { type NeverProof, type NeverStatement, retired, shortfall } from "./never.js";
 import type { Nodes } from "./nodes.js";
 
 /** Nodes are asked no more often than this. */
@@ -35,7 +35,7 @@ export class Quest {
     if (this.#patient) [this.#patient, this.#askedAt] = [false, performance.now()];
     if ((known.get(operator)?.epoch ?? -1) >= epoch) return undefined;
     this.#statements.set(id, known.set(operator, statement));
-    const proof = { id, statements: [...known.values()].filter((other) => other.epoch === epoch) };
+    const proof = { id, statements: [...known.values()].filter((other) => other.epoch === epoch && !retired(genesis, other)) };
     if (shortfall(genesis, proof)) return undefined;
     this.#statements.delete(id);
     return proof;

@@ -4,7 +4,7 @@ import { type ErrorCode, TidewaterError } from "../src/errors.js";
 import { type AccountPage, type Found, verifyAccountPage, verifyFound } from "../src/found.js";
 import { Genesis } from "../src/genesis.js";
 import { get } from "../src/http.js";
-import { type NeverProof, verifyNever } from "../src/never.js";
+import { type NeverProof, retired, verifyNever } from "../src/never.js";
 
 /** The follower's audit of the signed reports. The browser cannot check it. */
 export interface Explained {
@@ -72,7 +72,9 @@ export class Follower {
   }
 
   async never(id: string): Promise<NeverProof> {
-    return verifyNever(this.genesis, await this.#get(`never/${id}`), id);
+    const proof = await verifyNever(this.genesis, await this.#get(`never/${id}`), id);
+    if (proof.statements.some((statement) => retired(this.genesis, statement))) throw new TidewaterError("bad_proof", "the proof rests on a retired key");
+    return proof;
   }
 
   async calls(account: string, before: number): Promise<AccountPage> {

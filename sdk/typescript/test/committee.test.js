@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { parseCertificate, verifyCertificate } from "../dist/certificate.js";
 import { Client, Genesis, Key, verifyNever, verifyReceipt } from "../dist/index.js";
+import { Quest } from "../dist/quest.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 import { vectors } from "./support/vectors.js";
 
@@ -34,6 +35,16 @@ test("retired keys cannot mislead a reader that has pinned", async () => {
 test("a saved proof of never outlives its keys", async () => {
   const pinned = Genesis.parse({ ...file, handovers });
   for (const { proof } of nevers) assert.equal((await verifyNever(pinned, proof)).id, proof.id);
+});
+
+test("statements that nodes give now count only if their keys are in use", async () => {
+  const pinned = Genesis.parse({ ...file, handovers });
+  await pinned.settle();
+  const proved = nevers.map(({ proof }) => {
+    const quest = new Quest();
+    return proof.statements.some((statement) => quest.add(pinned, proof.id, statement));
+  });
+  assert.deepEqual(proved, [false, false, true, true]);
 });
 
 test("a changed handover is refused, in a file too", async () => {

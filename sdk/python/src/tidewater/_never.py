@@ -1,6 +1,7 @@
 """The operators' signed statements that an ID has no position, and can get none."""
 
 import json
+from collections.abc import Iterable
 from dataclasses import asdict, dataclass
 
 from ._bundle import check_id, expiry_of
@@ -31,6 +32,11 @@ class Statement:
     def check(self, genesis: Genesis) -> None:
         leaf = digest(tag("never"), len(self.ids).to_bytes(4), *self.ids)
         genesis.check_signed(self.epoch, self.operator, self.signature, _PURPOSE_NEVER, fold_path(self.index, leaf, self.lists, self.path))
+
+    def retired(self, genesis: Genesis) -> bool:
+        """Reports whether its key has left the latest committee. Nobody need guard such a key, so its statement
+        counts in a saved proof, but not if a node gives it now."""
+        return genesis.committees[self.epoch - genesis.epoch].keys[self.operator] != genesis.committees[-1].keys[self.operator]
 
 
 @dataclass(frozen=True)
@@ -77,6 +83,12 @@ def shortfall(genesis: Genesis, proof: NeverProof) -> str | None:
     if (end := genesis.end_of(epoch)) and expiry_of(proof.id) * STAMPS_PER_MS >= end.time:
         return f"the committee of epoch {epoch} ended before the ID expired"
     return None
+
+
+def assemble(genesis: Genesis, id: bytes, epoch: int, heard: Iterable[Statement]) -> NeverProof | None:
+    """Returns the proof that the nodes' verified statements of an epoch make, if they are enough."""
+    proof = NeverProof(id, [statement for statement in heard if statement.epoch == epoch and not statement.retired(genesis)])
+    return None if shortfall(genesis, proof) else proof
 
 
 def verify_never(genesis: Genesis, text: str | bytes, id: bytes | None = None) -> NeverProof:

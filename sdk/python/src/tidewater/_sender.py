@@ -9,7 +9,7 @@ from ._errors import NotSentError, UnknownOutcomeError
 from ._flight import Flight, Outcome
 from ._frames import Frame, Head, Kind, Moved, Proof, Refusals
 from ._link import BEAT_MS, HEARTBEAT_MS, Link
-from ._never import NeverError, NeverProof, Statement, shortfall
+from ._never import NeverError, Statement, assemble
 from ._nodes import Nodes
 from ._outbox import Outbox
 from ._page import open_receipts
@@ -120,8 +120,7 @@ class Sender:
                 flight.patient, flight.sought_at = False, stopwatch()
             if flight.statements.setdefault(statement.operator, statement).epoch < statement.epoch:
                 flight.statements[statement.operator] = statement
-            proof = NeverProof(flight.id, [other for other in flight.statements.values() if other.epoch == statement.epoch])
-            if not shortfall(self.nodes.genesis, proof):
+            if proof := assemble(self.nodes.genesis, flight.id, statement.epoch, flight.statements.values()):
                 self.end(flight, NeverError(proof, flight.refusal))
 
     def _take_refusal(self, link: Link, flight: Flight, code: str) -> None:
