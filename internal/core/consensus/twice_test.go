@@ -121,3 +121,22 @@ func TestASnapshotOfARunningOperatorSignsNoConflict(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+// Peers of 5e0f9c8c ration a renewal unless timeouts show them that the quorum is short.
+func TestAStartThatTheQuorumNeedsTimesOutBeforeTheLeaderCanBeBlamed(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		w := running(t, 1, 5)
+		if needed {
+			w.nodes[4].crash()
+		}
+		w.drop = func(_, _ *node, m Message) bool { return m.kind() == kindRejoin }
+		w.nodes[3].crash()
+		w.nodes[3].start()
+		w.run(w.nodes[1].machine.leastAllowance() / 2)
+		if pledge := w.nodes[1].machine.peers[3].pledge; needed != (pledge != nil && pledge.Next == 5) {
+			t.Fatalf("needed: %t, and its timeout: %+v", needed, pledge)
+		}
+		w.drop = nil
+		w.settle(time.Second)
+	}
+}
