@@ -3,9 +3,13 @@ package follower
 import (
 	"errors"
 	"net/http"
+	"sync"
 	"testing"
 
+	"github.com/coder/websocket"
+
 	"tidewater/client"
+	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
@@ -127,5 +131,50 @@ func TestAnOldIDIsAskedForUnlessItLatelyHadNoAnswer(t *testing.T) {
 		for range 2 * ringRounds {
 			q.refresh()
 		}
+	}
+}
+
+// A busy maker's bundles end one by one, though one statement names hundreds.
+func TestAStatementIsNotPassedOnOnceForEachOfItsIDs(t *testing.T) {
+	const count = protocol.MaxNeverIDs
+	var mu sync.Mutex
+	var asked []protocol.ID
+	network := doortest.Start(t, func(_ *door.Config, inner *desk.Config) {
+		inner.Gather = func(_ uint32, ids []protocol.ID, done func([]desk.Fate)) {
+			mu.Lock()
+			defer mu.Unlock()
+			if asked = append(asked, ids...); len(asked) != count {
+				return
+			}
+			proof := &protocol.NeverProof{Statements: []*protocol.Never{{IDs: asked, Lists: 1}}}
+			for _, id := range asked {
+				done([]desk.Fate{{ID: id, Never: proof}})
+			}
+			done([]desk.Fate{{Never: &protocol.NeverProof{Statements: []*protocol.Never{{IDs: asked[:1], Lists: 1}}}}})
+		}
+	})
+	network.Seal()
+	var watch protocol.Watch
+	for i := range count {
+		watch.IDs = append(watch.IDs, protocol.ID{31: byte(i)})
+	}
+	network.SetState(desk.State{Final: network.State().Clock})
+	socket, _, err := websocket.Dial(t.Context(), network.URL()+protocol.StreamPath+"?never=1", nil) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = socket.CloseNow() }()
+	copies := 0
+	err = socket.Write(t.Context(), websocket.MessageBinary, watch.AppendFrame(nil))
+	for message := []byte{0}; err == nil; _, message, err = socket.Read(t.Context()) {
+		if protocol.FrameKind(message[0]) != protocol.KindNever {
+			continue
+		} else if len(message) < count*len(protocol.ID{}) {
+			break
+		}
+		copies++
+	}
+	if err != nil || copies == 0 || copies > count/4 {
+		t.Errorf("%d copies came, and then %v", copies, err)
 	}
 }

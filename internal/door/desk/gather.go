@@ -15,7 +15,7 @@ type Fate struct {
 
 // Tell passes on fates. A client that takes no statements is refused as expired. It may be called as Refuse may.
 func (c *Client) Tell(fates []Fate) {
-	d, out, sent := c.line.desk, outgoing{line: c.line}, map[*protocol.Never]bool{}
+	d, out := c.line.desk, outgoing{line: c.line}
 	var refusals []protocol.Refusal
 	for _, fate := range fates {
 		switch {
@@ -27,12 +27,7 @@ func (c *Client) Tell(fates []Fate) {
 		case !c.never:
 			out.refuse(c, []protocol.Refusal{{ID: fate.ID, Code: protocol.CodeExpired}})
 		default:
-			for _, never := range fate.Never.Statements {
-				if !sent[never] {
-					sent[never] = true
-					out.testify(c, never)
-				}
-			}
+			d.relay(c, fate.Never)
 		}
 		d.mu.Lock()
 		d.watches.remove(c, fate.ID)
@@ -43,6 +38,42 @@ func (c *Client) Tell(fates []Fate) {
 	}
 	out.flush()
 	c.Refuse(refusals)
+}
+
+// owedNever is a statement that a client is owed.
+type owedNever struct {
+	client *Client
+	never  *protocol.Never
+}
+
+// relay has the next tick send a proof's statements. One statement ends hundreds of calls,
+// each with a fate of its own, so it must not be sent for each.
+func (d *Desk) relay(c *Client, proof *protocol.NeverProof) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.owedNevers == nil {
+		d.owedNevers = map[owedNever]int{}
+	}
+	for _, never := range proof.Statements {
+		if _, owed := d.owedNevers[owedNever{c, never}]; !owed {
+			d.owedNevers[owedNever{c, never}] = len(d.owedNevers)
+		}
+	}
+}
+
+func (d *Desk) sendOwedNevers() {
+	d.mu.Lock()
+	due := make([]owedNever, len(d.owedNevers))
+	for r, place := range d.owedNevers {
+		due[place] = r
+	}
+	d.owedNevers = nil
+	d.mu.Unlock()
+	var outs outgoings
+	for _, r := range due {
+		outs.to(r.client.line).testify(r.client, r.never)
+	}
+	outs.flush()
 }
 
 // gatherNever is the end of getNever at a follower.

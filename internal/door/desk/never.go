@@ -163,6 +163,7 @@ func (d *Desk) runDenials(ctx context.Context) {
 func (d *Desk) deny() {
 	d.wakeDecided()
 	d.signDenials()
+	d.sendOwedNevers()
 }
 
 // signDenials makes the tick's one signature, if any is wanted.
