@@ -27,13 +27,21 @@ A third model tester paused clients while they connected, and all three then los
 
 Clients now ask again after a greeting that took over 0.5 s. They also ask when a receipt or a statement of never shows that their clock is slow, whatever the cause. Python looks for jumps of the wall clock too. After a jump, Go and TypeScript wait for new dials.
 
+## A slow line, and a cancel after a freeze
+
+The same tester slowed a line to 2.8 s. Every Head was late, so clients believed that the clocks had gone back. Once the line was quick again an idle client never asked, and its next call was born expired.
+
+A reading now remembers its peak. While it is over 0.5 s below that, the client asks again after each 2 s of silence. An answer within 0.5 s ends this, since after a silence no earlier Head is likely to be on its way. So a true step back costs one more probe, and a slow line is forgotten 2 s after it mends.
+
+In Python a cancel, a full bundle and `flush` signed at once after a freeze. Every bundle now waits for the operators' time, unless the caller asks for its IDs.
+
 ## What was rejected
 
 The tester proposed believing a promptly answered probe. An answer cannot be told from an old Head that is read just after the probe leaves. A new connection would give a Head of known age, but a paused client would then drop all its connections at once.
 
 ## Cost and limits
 
-After a jump that no node has yet confirmed, a Stream says "not sent". Format 1's `Sign` works without connections, so it then trusts the wall clock, as before. If every Head was late, as on a very slow line, one call can still be lost before the clock is mended. So can a Python cancel that is the first call after a freeze.
+After a jump that no node has yet confirmed, a Stream says "not sent". Format 1's `Sign` works without connections, so it then trusts the wall clock, as before. A call can still expire unordered in the 2 s after a very slow line mends, or if the line was that slow from the first Head on.
 
 ## Tests
 

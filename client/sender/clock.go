@@ -34,6 +34,9 @@ type reading struct {
 	sure bool
 	// While the node's Heads seem old, the program has run from doubted until awake. Otherwise both are zero.
 	doubted, awake time.Time
+	// peak is the highest lead since a Head that was surely new. asked is when the client last sought such a Head.
+	peak  protocol.Stamp
+	asked time.Time
 }
 
 // hear records a Head. A Head can be late but never early, so a clock that
@@ -41,16 +44,21 @@ type reading struct {
 // a pause of this program, which would then sign calls that have expired.
 func (l *link) hear(head *protocol.Head, now time.Time) {
 	lead, r := head.Clock-l.sender.stopwatch(now), &l.clock
+	next := reading{lead: lead, sure: true, peak: r.peak}
 	switch {
 	case !r.sure:
-		*r = reading{lead: lead, sure: head.Ready}
+		next.sure, next.peak = head.Ready, lead
 	case !head.Ready:
-		*r = reading{lead: r.lead, sure: true}
+		next.lead = r.lead
 	case lead >= r.lead-protocol.SpanOf(MaxSkew):
-		*r = reading{lead: max(lead, r.lead-protocol.SpanOf(now.Sub(l.heard)/slewParts)), sure: true}
-	case r.doubt(now):
-		*r = reading{lead: lead, sure: true}
+		next.lead = max(lead, r.lead-protocol.SpanOf(now.Sub(l.heard)/slewParts))
+	case !r.doubt(now):
+		next.lead, next.doubted, next.awake = r.lead, r.doubted, r.awake
 	}
+	if next.lead > next.peak || now.Sub(r.asked) < maxBreak {
+		next.peak = next.lead
+	}
+	*r = next
 	l.head, l.heard = *head, now
 }
 
@@ -66,18 +74,26 @@ func (r *reading) doubt(now time.Time) bool {
 // settleDoubts asks for the Heads that will end doubts, and reports whether any doubt is open.
 func (s *Sender) settleDoubts(now time.Time) (open bool) {
 	for _, l := range s.links {
-		if s.Doubts(l.number) {
-			if open = true; l.clock.doubt(now) {
-				l.probe(now)
-			}
+		if !s.Doubts(l.number) {
+			continue
+		}
+		// After a silence no earlier Head is on its way, so a quick answer is new.
+		r, silent := &l.clock, now.Sub(l.heard) >= clockDoubt
+		if silent && r.asked.IsZero() {
+			r.asked = now
+		}
+		if open = true; !r.doubted.IsZero() && r.doubt(now) || silent {
+			l.probe(now)
 		}
 	}
 	return open
 }
 
 // Doubts reports whether a node's clock seems to have gone back. Sweeps are then due, even with no call open.
+// On a slow line every Head is late, so the client goes on asking until the line is quick again.
 func (s *Sender) Doubts(node int) bool {
-	return s.links[node].up && !s.links[node].clock.doubted.IsZero()
+	r := &s.links[node].clock
+	return s.links[node].up && (!r.doubted.IsZero() || r.peak-r.lead > protocol.SpanOf(maxBreak))
 }
 
 // clock is the time by which the client signs.

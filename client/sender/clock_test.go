@@ -129,3 +129,26 @@ func TestAfterAJumpAnIdleClientWaitsForItsDials(t *testing.T) {
 		t.Error("it must wait only if its last dials are old")
 	}
 }
+
+func TestAnIdleClientAsksTheTimeUntilASlowLineIsQuickAgain(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	idle := func(d time.Duration) {
+		for range d / SweepEvery {
+			s.now = s.now.Add(SweepEvery)
+			s.Sweep(s.now)
+		}
+	}
+	for range 20 {
+		idle(protocol.Heartbeat)
+		s.say(-3 * time.Second)
+	}
+	for _, late := range []time.Duration{3 * time.Second, 3 * time.Second, 0} {
+		if idle(clockDoubt + late); s.links[0].probed.IsZero() {
+			t.Fatal("it did not ask again")
+		}
+		s.say(-late)
+	}
+	if s.wantClock(0); s.Sweep(s.now) {
+		t.Error("it goes on sweeping")
+	}
+}

@@ -1,10 +1,11 @@
 """The time by which a client signs. Nothing is connected, and time moves only when a test says so."""
 
+import asyncio
 import json
 from unittest import IsolatedAsyncioTestCase
 from unittest.mock import Mock, patch
 
-from tidewater import Genesis
+from tidewater import Call, Genesis, Key, Stream
 from tidewater._frames import Head
 from tidewater._nodes import Nodes
 from tidewater._sender import Sender
@@ -47,6 +48,27 @@ class ClockTest(IsolatedAsyncioTestCase):
         await self.say(-30_000)
         self.want(-30_000)
 
+    def run_for(self, ms: int) -> None:
+        for _ in range(ms // 100):
+            self.now += 100
+            for link in self.nodes.links:
+                if link.clock._timer:
+                    link.clock._timer.cancel()
+                    link.clock._beat()
+
+    async def test_an_idle_client_asks_the_time_until_a_slow_line_is_quick_again(self) -> None:
+        reading = self.nodes.links[0].clock
+        for _ in range(20):
+            self.run_for(200)
+            await self.say(-3000)
+        for late_ms in 3000, 3000, 0:
+            reading._ask_again = ask = Mock()
+            self.run_for(2100 + late_ms)
+            ask.assert_called()
+            await self.say(-late_ms)
+        self.want(0)
+        self.assertIsNone(reading._timer)
+
     async def test_the_wall_clock_moves_no_expiry_in_an_outage(self) -> None:
         await self.say(0, ready=False)
         self.want(0)
@@ -57,3 +79,12 @@ class ClockTest(IsolatedAsyncioTestCase):
             await self.say(14_000)
             self.assertFalse(self.nodes.settling())
         self.want(14_000)
+
+    async def test_a_cancel_waits_for_the_operators_time_too(self) -> None:
+        self.sender.restraint.admit = Mock()  # type: ignore[method-assign]
+        with patch("tidewater._nodes.time", return_value=14):
+            ticket = Stream(self.sender, 2000, 1).send(Call(Key.generate(), b"cancel"), after=None)
+            await self.say(14_000)
+            await asyncio.sleep(0.01)  # timers fire in their order, so the stream's has fired
+        self.assertGreaterEqual(ticket._flight.expiry, 16_000)
+        self.sender.close()

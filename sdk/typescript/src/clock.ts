@@ -22,7 +22,11 @@ export class Reading {
   #sure = false;
   #heardAt = 0;
   /** While the node's Heads seem old, the program has run from `since` until `awakeAt`. */
-  #doubt: { since: number; awakeAt: number; timer: ReturnType<typeof setInterval> } | undefined;
+  #doubt: { since: number; awakeAt: number } | undefined;
+  /** The highest lead since a Head that was surely new, and when the client last sought such a Head. */
+  #peakMs = 0;
+  #askedAt: number | undefined;
+  #timer: ReturnType<typeof setInterval> | undefined;
 
   constructor(private readonly askAgain: () => void) {}
 
@@ -32,23 +36,32 @@ export class Reading {
    */
   hear(clockMs: number, ready: boolean): void {
     const now = performance.now(), leadMs = clockMs - now, slewMs = (now - this.#heardAt) / SLEW_PARTS;
-    this.#heardAt = now;
-    if (!this.#sure) [this.leadMs, this.#sure] = [leadMs, ready];
-    else if (ready && leadMs >= this.leadMs - MAX_SKEW_MS) this.leadMs = Math.max(leadMs, this.leadMs - slewMs);
-    else if (ready && this.#hasRun()) this.leadMs = leadMs;
-    else if (ready) return;
-    this.endDoubt();
+    const fell = this.#sure && ready && leadMs < this.leadMs - MAX_SKEW_MS, doubts = fell && !this.#hasRun();
+    if (!this.#sure) [this.leadMs, this.#peakMs, this.#sure] = [leadMs, leadMs, ready];
+    else if (ready && !doubts) this.leadMs = fell ? leadMs : Math.max(leadMs, this.leadMs - slewMs);
+    if (this.leadMs > this.#peakMs || now - (this.#askedAt ?? -Infinity) < BREAK_MS) this.#peakMs = this.leadMs;
+    [this.#heardAt, this.#askedAt] = [now, undefined];
+    if (!doubts) this.endDoubt();
+    // On a slow line every Head is late, so the client goes on asking until the line is quick again.
+    if (doubts || this.#peakMs - this.leadMs > BREAK_MS) this.#timer ??= setInterval(() => { this.#beat(); }, BEAT_MS);
   }
 
   endDoubt(): void {
-    clearInterval(this.#doubt?.timer);
-    this.#doubt = undefined;
+    clearInterval(this.#timer);
+    this.#doubt = this.#timer = undefined;
+  }
+
+  #beat(): void {
+    // After a silence no earlier Head is on its way, so a quick answer is new.
+    const now = performance.now(), silent = now - this.#heardAt >= DOUBT_MS;
+    if (silent) this.#askedAt ??= now;
+    if ((this.#doubt && this.#hasRun()) || silent) this.askAgain();
   }
 
   /** Notes that the program is running. It reports whether it has run for long enough to have read every old Head. */
   #hasRun(): boolean {
     const now = performance.now();
-    const doubt = (this.#doubt ??= { since: now, awakeAt: now, timer: setInterval(() => { if (this.#hasRun()) this.askAgain(); }, BEAT_MS) });
+    const doubt = (this.#doubt ??= { since: now, awakeAt: now });
     if (now - doubt.awakeAt > BREAK_MS) doubt.since = now;
     doubt.awakeAt = now;
     return now - doubt.since >= DOUBT_MS;

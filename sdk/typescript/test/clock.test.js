@@ -42,6 +42,27 @@ test("an idle client learns that the clocks were set back", (t) => {
   want(-30_000);
 });
 
+test("an idle client asks the time until a slow line is quick again", (t) => {
+  const { machine, say, want } = stage(t), beats = new Set();
+  t.mock.method(globalThis, "setInterval", (beat) => beats.add(beat) && beat);
+  t.mock.method(globalThis, "clearInterval", (beat) => beats.delete(beat));
+  const pass = (ms) => {
+    for (const end = machine.now + ms; machine.now < end; machine.now += 100) for (const beat of beats) beat();
+  };
+  for (let i = 0; i < 20; i++) {
+    pass(200);
+    say(-3000);
+  }
+  for (const lateMs of [3000, 3000, 0]) {
+    machine.probes = 0;
+    pass(2100 + lateMs);
+    assert.ok(machine.probes > 0);
+    say(-lateMs);
+  }
+  want(0);
+  assert.equal(beats.size, 0);
+});
+
 test("a step of the wall clock moves no expiry, even in an outage", (t) => {
   const { machine, say, want } = stage(t);
   machine.jump = 50_000;

@@ -26,6 +26,8 @@ class Reading:
         self._ask_again = ask_again
         self._sure = False  # it is from a ready node; one that is not ready may have just woken, with an old clock
         self._doubted_at = self._awake_at = -inf  # while the node's Heads seem old, the program has run between these
+        self._peak_ms = 0.0  # the highest lead since a Head that was surely new
+        self._asked_at: float | None = None  # when the client last sought such a Head
         self._timer: asyncio.TimerHandle | None = None
 
     def hear(self, clock_ms: float, ready: bool) -> None:
@@ -33,15 +35,20 @@ class Reading:
         have waited out a pause of this program, which would then sign calls that have expired."""
         now = stopwatch()
         lead_ms, slew_ms, self._heard_at = clock_ms - now, (now - self._heard_at) / _SLEW_PARTS, now
+        fell = self._sure and ready and lead_ms < self.lead_ms - MAX_SKEW_MS
+        doubts = fell and not self._has_run()
         if not self._sure:
-            self.lead_ms, self._sure = lead_ms, ready
-        elif ready and lead_ms >= self.lead_ms - MAX_SKEW_MS:
-            self.lead_ms = max(lead_ms, self.lead_ms - slew_ms)
-        elif ready and self._has_run():
-            self.lead_ms = lead_ms
-        elif ready:
-            return
-        self.end_doubt()
+            self.lead_ms, self._peak_ms, self._sure = lead_ms, lead_ms, ready
+        elif ready and not doubts:
+            self.lead_ms = lead_ms if fell else max(lead_ms, self.lead_ms - slew_ms)
+        if self.lead_ms > self._peak_ms or (self._asked_at is not None and now - self._asked_at < BREAK_MS):
+            self._peak_ms = self.lead_ms
+        self._asked_at = None
+        if not doubts:
+            self.end_doubt()
+        # On a slow line every Head is late, so the client goes on asking until the line is quick again.
+        if not self._timer and (doubts or self._peak_ms - self.lead_ms > BREAK_MS):
+            self._beat()
 
     def end_doubt(self) -> None:
         if self._timer:
@@ -53,10 +60,13 @@ class Reading:
         now = stopwatch()
         if now - self._awake_at > BREAK_MS:
             self._doubted_at = now
-        self._awake_at, self._timer = now, self._timer or asyncio.get_running_loop().call_later(_BEAT_MS / 1000, self._beat)
+        self._awake_at = now
         return now - self._doubted_at >= _DOUBT_MS
 
     def _beat(self) -> None:
-        self._timer = None
-        if self._has_run():
+        now, self._timer = stopwatch(), asyncio.get_running_loop().call_later(_BEAT_MS / 1000, self._beat)
+        # After a silence no earlier Head is on its way, so a quick answer is new.
+        if (silent := now - self._heard_at >= _DOUBT_MS) and self._asked_at is None:
+            self._asked_at = now
+        if (self._awake_at > -inf and self._has_run()) or silent:
             self._ask_again()

@@ -28,6 +28,7 @@ class Stream:
         self._calls: list[bundle.Checked] = []
         self._timer: asyncio.Handle | None = None
         self._left_at = -inf
+        self._unsigned: list[tuple[Flight, list[bundle.Checked], Flight | None]] = []  # these wait for the operators' time
 
     async def submit(self, *calls: bundle.Call, after: "Ticket | EllipsisType | None" = ...) -> list[Receipt]:
         """`send`, and then wait for the receipts."""
@@ -68,15 +69,9 @@ class Stream:
         if not self._gathering:
             wait_ms = self._left_at + self._gather_ms - stopwatch()
             self._gathering = flight
-            self._timer = loop.call_later(wait_ms / 1000, self._flush_in_time) if wait_ms > 0 else loop.call_soon(self._flush_in_time)
+            self._timer = loop.call_later(wait_ms / 1000, self.flush) if wait_ms > 0 else loop.call_soon(self.flush)
         self._calls += checked
         return ticket
-
-    def _flush_in_time(self) -> None:
-        if self._sender.nodes.settling():
-            self._timer = asyncio.get_running_loop().call_later(0.002, self._flush_in_time)
-        else:
-            self.flush()
 
     def flush(self) -> None:
         """Sends the gathered calls now."""
@@ -88,8 +83,22 @@ class Stream:
             self._launch(flight, calls, last)
 
     def _launch(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
+        self._unsigned.append((flight, calls, after))
+        if len(self._unsigned) == 1:
+            self._sign_in_time()
+
+    def _sign_in_time(self) -> None:
+        if self._sender.nodes.settling():
+            asyncio.get_running_loop().call_later(0.002, self._sign_in_time)
+        else:
+            self._sign_all()
+
+    def _sign_all(self) -> None:
+        while self._unsigned:
+            self._sign(*self._unsigned.pop(0))
+
+    def _sign(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
         nodes, before = self._sender.nodes, awaited_of(after)
-        nodes.settling()  # a cancel cannot wait, but later calls get the right time
         # The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
         life_ms = min(self._chain.lifetime_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.genesis.max_expiry_ms)
         flight.before, flight.expiry = before, max(int(nodes.clock_ms() + life_ms), before.expiry if before else 0)
@@ -132,4 +141,5 @@ class Ticket:
     def _seal(self) -> Flight:
         if not self._flight.id:
             self._stream.flush()
+            self._stream._sign_all()
         return self._flight
