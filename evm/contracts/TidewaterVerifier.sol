@@ -51,6 +51,7 @@ contract TidewaterVerifier {
     uint256 private constant PREPARE_SIZE = 48;
     uint256 private constant COMMIT_SIZE = 144;
     uint256 private constant VOTE_SIZE = 65;
+    uint256 private constant VOTES_AT_ONCE = 32;
     uint256 private constant ENTRY_SIZE = 88;
     uint256 private constant HEADER_SIZE = 88;
     uint256 private constant PARAMETERS_SIZE = 20;
@@ -62,6 +63,8 @@ contract TidewaterVerifier {
     /// The latest epoch whose committee this contract knows.
     uint64 public epoch;
     mapping(uint64 epoch => Committee) private committees;
+    // A bit for each operator whose vote recordVotes has checked.
+    mapping(bytes32 commitHash => uint256) private recorded;
 
     event HandedOver(uint64 indexed epoch, uint64 height, uint64 size);
 
@@ -126,13 +129,28 @@ contract TidewaterVerifier {
         require(commit.epoch == epoch || mayLeadTo(commit, committees[commit.epoch].last), "the committee had already handed over");
         (bytes calldata message, bytes calldata votes) = splitVotes(certificate, COMMIT_SIZE);
         require(votes.length / VOTE_SIZE > 2 * operators / 3, "the votes are fewer than a quorum");
-        uint256 seen = 0;
+        (uint256 seen, uint256 checked) = (0, recorded[keccak256(message)]);
         for (; votes.length > 0; votes = votes[VOTE_SIZE:]) {
             uint256 voter = 1 << uint8(votes[0]);
             require(seen & voter == 0, "an operator votes twice");
             seen |= voter;
-            checkVote(COMMIT, message, votes[:VOTE_SIZE]);
+            if (checked & voter == 0) checkVote(COMMIT, message, votes[:VOTE_SIZE]);
         }
+    }
+
+    /// Checks the next VOTES_AT_ONCE of a certificate's votes, so that later calls need not. Anyone may call it.
+    /// The votes of a large committee cost more gas than one transaction may use.
+    function recordVotes(bytes calldata certificate) external {
+        (bytes calldata message, bytes calldata votes) = splitVotes(certificate, COMMIT_SIZE);
+        uint256 checked = recorded[keccak256(message)];
+        for (uint256 count = 0; votes.length > 0 && count < VOTES_AT_ONCE; votes = votes[VOTE_SIZE:]) {
+            uint256 voter = 1 << uint8(votes[0]);
+            if (checked & voter != 0) continue;
+            checkVote(COMMIT, message, votes[:VOTE_SIZE]);
+            checked |= voter;
+            count++;
+        }
+        recorded[keccak256(message)] = checked;
     }
 
     /// Checks a receipt of either format.

@@ -4,6 +4,7 @@ package contracts
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -20,9 +21,18 @@ type Invocation struct {
 func Deploy(g *protocol.Genesis) []Invocation {
 	all := []Invocation{{"constructor", []hexutil.Bytes{g.AppendIdentity(nil)}}}
 	for _, h := range g.Handovers() {
-		all = append(all, HandOver(h))
+		all = append(append(all, RecordVotes(h.Certificate)...), HandOver(h))
 	}
 	return all
+}
+
+// votesAtOnce is the contract's VOTES_AT_ONCE.
+const votesAtOnce = 32
+
+// RecordVotes returns what must precede any use of a certificate, so that each transaction is within
+// Ethereum's cap on gas. A small committee needs nothing.
+func RecordVotes(c *protocol.Certificate) []Invocation {
+	return slices.Repeat([]Invocation{{"recordVotes", []hexutil.Bytes{c.Append(nil)}}}, max(len(c.Votes)-1, 0)/votesAtOnce)
 }
 
 // HandOver teaches the verifier the next committee.
@@ -67,21 +77,21 @@ func Encode(text []byte) ([]Invocation, error) {
 		}
 		return Deploy(g), nil
 	case has.Committee != nil && has.Certificate != nil:
-		return encodeAs(text, HandOver)
+		return encodeAs(text, HandOver, func(v *protocol.Handover) *protocol.Certificate { return v.Certificate })
 	case has.Votes != nil:
-		return encodeAs(text, VerifyCertificate)
+		return encodeAs(text, VerifyCertificate, func(v *protocol.Certificate) *protocol.Certificate { return v })
 	case has.Entry != nil && has.Certificate != nil:
-		return encodeAs(text, VerifyReceipt)
+		return encodeAs(text, VerifyReceipt, func(v *protocol.Receipt) *protocol.Certificate { return v.Certificate })
 	case has.Receipt != nil && (has.Transaction == nil) != (has.Call == nil): // with both, one would go unchecked
-		return encodeAs(text, VerifyCall)
+		return encodeAs(text, VerifyCall, func(v *protocol.Found) *protocol.Certificate { return v.Receipt.Certificate })
 	}
 	return nil, errors.New("it is not a genesis, handover, certificate or receipt, or the answer to a lookup that succeeded")
 }
 
-func encodeAs[T any](text []byte, invoke func(*T) Invocation) ([]Invocation, error) {
+func encodeAs[T any](text []byte, invoke func(*T) Invocation, certificate func(*T) *protocol.Certificate) ([]Invocation, error) {
 	var value T
 	if err := json.Unmarshal(text, &value); err != nil {
 		return nil, err
 	}
-	return []Invocation{invoke(&value)}, nil
+	return append(RecordVotes(certificate(&value)), invoke(&value)), nil
 }

@@ -17,7 +17,7 @@ try {
   console.log(`${verifier.target} verifies network ${await verifier.network()}`);
   for (const { method, inputs } of invocations) {
     const result = await verifier[method](...inputs);
-    console.log(method, method === "handOver" ? `used ${(await result.wait()).gasUsed} gas` : result.toObject(true));
+    console.log(method, ["handOver", "recordVotes"].includes(method) ? `used ${(await result.wait()).gasUsed} gas` : result.toObject(true));
   }
 } catch (error) {
   console.error("Error:", error.reason ?? error.message);

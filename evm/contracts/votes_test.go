@@ -192,3 +192,36 @@ func TestGas(t *testing.T) {
 	must(v.call("verifyDoubleCommit", uint8(1), voted(g, keys[1], protocol.PurposeCommit, commit(0, 0, 'a')), receipt.Certificate.Append(nil)))
 	t.Log("verifyDoubleCommit", v.gas)
 }
+
+func TestTheLargestCommitteesHandOverWithinTheCapOnGas(t *testing.T) {
+	for _, operators := range []int{93, 125} { // The first leaves the most votes to its last transaction.
+		g, keys := network(operators)
+		v := deploy(t, g)
+		committeetest.Rotate(t, g, keys, protocol.Result{Height: 1})
+		for _, i := range Deploy(g)[1:] {
+			v.expect(t, i, accepted)
+			t.Log(operators, i.Method, v.gas)
+		}
+		if epoch := must(v.call("epoch"))[0]; epoch != g.Epoch+1 {
+			t.Errorf("%d operators are in epoch %v", operators, epoch)
+		}
+	}
+}
+
+func TestARecordedVoteCountsOnlyForItsCommitAndItsVoter(t *testing.T) {
+	g, keys := network(5)
+	v, good := deploy(t, g), committeetest.Certify(g, keys, protocol.Commit{})
+	record := func(c protocol.Certificate, want string) {
+		v.expect(t, Invocation{"recordVotes", VerifyCertificate(&c).Inputs}, want)
+	}
+	const mismatch = "a signature does not match"
+	forged := protocol.Certificate{Commit: good.Commit, Votes: slices.Clone(good.Votes)}
+	forged.Votes[0].Signature = forged.Votes[1].Signature
+	record(forged, mismatch)
+	record(protocol.Certificate{Commit: good.Commit, Votes: good.Votes[1:]}, accepted)
+	v.expect(t, VerifyCertificate(&forged), mismatch)
+	record(*good, accepted)
+	v.expect(t, VerifyCertificate(good), accepted)
+	good.Result.Size++
+	v.expect(t, VerifyCertificate(good), mismatch)
+}
