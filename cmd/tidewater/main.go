@@ -8,6 +8,8 @@ import (
 	"os/signal"
 	"syscall"
 
+	_ "golang.org/x/crypto/x509roots/fallback" // for a machine or image with no root certificates
+
 	"tidewater/internal/cli"
 )
 

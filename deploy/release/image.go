@@ -51,7 +51,7 @@ func (r release) writeImage(arch string) error {
 	return os.WriteFile(r.path(arch, ".oci.tar"), archive, 0o644)
 }
 
-// image holds only the program. It has no root certificates, which would grow stale: mount the machine's.
+// image holds only the program. That has root certificates of its own, unless the machine's are mounted.
 func (r release) image(arch string) (v1.Image, error) {
 	program, err := os.ReadFile(r.path(arch, ""))
 	if err != nil {
