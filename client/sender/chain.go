@@ -95,7 +95,7 @@ func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.T
 		return NotSent(ErrFull)
 	case s.source == nil && (!s.clock.compared || !s.mayConnect(now)):
 		return errNoWay
-	case now.Before(c.disabled):
+	case now.Before(c.disabled), c.first != nil && c.first.bundle.refusal == protocol.CodeNotEnabled:
 		return NotSent(protocol.CodeNotEnabled.Err())
 	case !s.clock.compared:
 		s.Refresh(now)

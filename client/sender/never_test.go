@@ -260,19 +260,17 @@ func TestProofsThatComeSlowlyAreAwaitedBehindARelayAndByID(t *testing.T) {
 	}
 }
 
-func TestAClientWhoseOnlyRelayIsAnOperatorGetsAProof(t *testing.T) {
-	s, id := newStage(t, 5, Config{Relayed: true}), protocol.ID{0: 1}
-	f, _ := s.PrepareAwait([]protocol.ID{id}, nil)
-	if _, err := s.Start(f, s.now); err != nil {
-		t.Fatal(err)
+func TestBeforeTheSeamAStreamWithAnOpenCallIsNotCalledBusy(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.judge = func(int, protocol.Bundle) (protocol.Code, bool) { return protocol.CodeNotEnabled, false }
+	v.chain.Lifetime = 10 * time.Second
+	v.place(1)
+	for range 36 {
+		v.run(protocol.Heartbeat, 0)
+		if err := v.Admit(&v.chain, v.order(1), v.now); !errors.Is(err, protocol.CodeNotEnabled.Err()) {
+			t.Fatalf("after %v it got %v", v.now.Sub(v.began), err)
+		}
 	}
-	s.Hear(0, s.statement(0, id), s.now) // an operator gives only its own
-	s.pass(2 * defaultPatience)
-	seen := s.Ended().outcomes[0].Err
-	if errors.Is(seen, ErrNever) {
-		seen = nil
-	}
-	knownbug.Always(t, seen)
 }
 
 func TestARefusedFormat1CallStaysOpenUntilItsOutcomeIsProven(t *testing.T) {

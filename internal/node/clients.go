@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/reports"
+	"tidewater/internal/follower/remote"
 	"tidewater/protocol"
 )
 
@@ -22,7 +23,7 @@ func (n *node) openDoor() {
 	inner := desk.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger, Metrics: n.metrics.registry,
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
-		Change:  answer.Call(n.postChange),
+		Change: answer.Call(n.postChange), Corroborate: remote.New(n.Genesis, n.otherDoors).Statements, LeastPosition: (&oldestWindow{node: n}).leastPosition,
 		Exports: (&reports.Handler{Reports: n.reports, Archive: n.archive, Bucket: n.bucket, Logger: n.Logger}).Exports()}
 	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry,
 		URL: clientURL(n.Genesis, n.self)}

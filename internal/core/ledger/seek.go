@@ -21,22 +21,25 @@ type reach struct {
 	// The table has each ID that expires from since on, and has a position below numbered.
 	since    protocol.Stamp
 	numbered uint64
-	windows  []window
+	windows  []Bound
 }
 
-// window says that no ID which expires from oldest on has a position below from.
-type window struct {
-	oldest protocol.Stamp
-	from   uint64
+// Bound says that no ID which expires from Oldest on has a position below From.
+type Bound struct {
+	Oldest protocol.Stamp
+	From   uint64
 }
+
+// BoundOf holds for good if the checkpoint is final.
+func BoundOf(c *Checkpoint) Bound { return Bound{c.oldest, c.Window} }
 
 func reachOf(c *Checkpoint) reach {
-	return reach{since: c.oldest, numbered: c.Size, windows: []window{{c.oldest, c.Window}}}
+	return reach{since: c.oldest, numbered: c.Size, windows: []Bound{BoundOf(c)}}
 }
 
 // pass notes a final checkpoint, and returns the expiry below which the table may forget.
 func (r *reach) pass(final *Checkpoint) protocol.Stamp {
-	r.windows = append(r.windows[max(len(r.windows)+1-maxWindows, 0):], window{final.oldest, final.Window})
+	r.windows = append(r.windows[max(len(r.windows)+1-maxWindows, 0):], BoundOf(final))
 	r.since = max(r.since, final.oldest-afterlife)
 	return r.since
 }
@@ -57,8 +60,8 @@ func (s *Sealer) Seek(id protocol.ID, size uint64) (position uint64, placed bool
 		return size, false
 	}
 	windows := s.reach.windows
-	if later := sort.Search(len(windows), func(i int) bool { return windows[i].oldest > expiry }); later > 0 {
-		return min(windows[later-1].from, size), false
+	if later := sort.Search(len(windows), func(i int) bool { return windows[i].Oldest > expiry }); later > 0 {
+		return min(windows[later-1].From, size), false
 	}
 	return 0, false
 }

@@ -84,6 +84,9 @@ func (d *Desk) findClosed(notary Notary, id protocol.ID, sure bool) (*protocol.P
 	case position == size:
 		return nil, errUnplaced
 	case sure:
+		if d.config.LeastPosition != nil && position < d.config.Archive.First() {
+			position = max(position, d.config.LeastPosition(id))
+		}
 		return d.config.Archive.LookupFrom(id, position)
 	}
 	return d.find(id, NoPosition)
@@ -198,6 +201,7 @@ func (d *Desk) signDenials() {
 	for i, c := range owners {
 		if out := outs.to(c.line); nevers != nil {
 			out.testify(c, &nevers[i])
+			c.corroborate(lists[i])
 		} else {
 			out.refuse(c, refusalsOf(lists[i], protocol.CodeBehind))
 		}

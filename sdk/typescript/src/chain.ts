@@ -45,10 +45,11 @@ export class Chain {
     const { outlook, reachable, doubt, lagMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!reachable) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
-    if (now < this.#disabledUntil) throw notSent("not_enabled", "the network does not take bundles yet");
+    const [first] = this.#open;
+    if (now < this.#disabledUntil || first?.refusal === "not_enabled") throw notSent("not_enabled", "the network does not take bundles yet");
     if (doubt) throw doubt;
     if (!urgent) {
-      const [first] = this.#open, { restraint } = sender;
+      const { restraint } = sender;
       this.#askedAt = now;
       if (first && !restraint.ignoreAdvice && this.#blocked(first, now - first.linkedAt, lagMs)) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");

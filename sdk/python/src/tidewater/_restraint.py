@@ -37,7 +37,7 @@ class Restraint:
             raise NotSentError("full", f"{self.calls} calls await an outcome")
         if not self._reachable:
             raise NotSentError("unreachable", self._nodes.outage())
-        if now < self._disabled_until:
+        if now < self._disabled_until or (chain.first and chain.first.refusal == "not_enabled"):
             raise NotSentError("not_enabled", "the network does not take bundles yet")
         if not urgent:
             chain.asked_at = now

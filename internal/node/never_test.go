@@ -1,0 +1,46 @@
+package node
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+// unsent returns the ID of a transaction that expires so long from now.
+func (n *network) unsent(life protocol.Stamp) protocol.ID {
+	network := n.configs[0].Genesis.Network()
+	tx, err := protocol.SignTx(network, n.configs[0].Key, 0, n.client.Now()+life, nil)
+	n.must(err)
+	return tx.ID(network)
+}
+
+func TestAClientWhoseOnlyRelayIsAnOperatorGetsAProof(t *testing.T) {
+	n := newNetwork(t)
+	_, err := n.via(n.configs[0].ClientListen).Await(n.ctx, n.unsent(0))
+	if never, ok := errors.AsType[*client.NeverError](err); !ok || never.Proof.Verify(n.configs[0].Genesis) != nil {
+		t.Errorf("the outcome is %v", err)
+	}
+}
+
+func TestAPrunedOperatorDeniesWhatExpiredBeforeItsStart(t *testing.T) {
+	n := newNetworkWith(t, protocol.Params{MaxExpiry: 4 * protocol.Second}, func(_ int, c *Config) { c.RetainBytes, c.LogFileBytes = 2<<20, 256<<10 })
+	pruned := n.unsent(0)
+	stream, err := n.client.Stream(client.StreamConfig{})
+	n.must(err)
+	n.until(func() bool {
+		_, err := stream.Submit(n.ctx, slices.Repeat([]client.Call{{Key: n.configs[0].Key, Payload: make([]byte, 1000)}}, 40)...)
+		return err == nil && n.statusOf(0).First > 0
+	})
+	kept := n.unsent(5 * protocol.Second)
+	n.until(func() bool { return n.statusOf(0).Time > kept.Expiry()+4*protocol.Second })
+	n.must(n.stop(0))
+	n.start(0)
+	n.await(0, protocol.NeverPath+"/"+kept.String())
+	if status := n.get(0, protocol.NeverPath+"/"+pruned.String()); status == http.StatusOK {
+		t.Error("it denies an ID that may be in what it has pruned")
+	}
+}
