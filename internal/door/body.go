@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"regexp"
 
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -25,11 +27,32 @@ var (
 // readUnit returns the bytes in a field of a JSON body, up to most bytes. Its
 // error is final only if the content is at fault, and not if the transfer
 // failed.
-func (d *Door) readUnit(body io.Reader, field string, most int, tooLarge error) ([]byte, error) {
-	text, err := d.readText(body, 2*most+jsonRoom+1)
-	if err != nil {
-		return nil, err
+func (d *Door) readUnit(r *http.Request, field string, most int, tooLarge error) ([]byte, error) {
+	limit := 2*most + jsonRoom + 1
+	short := min(2*(protocol.TxOverhead+d.config.Genesis.Params.MaxPayload)+jsonRoom+1, limit)
+	text, err := io.ReadAll(io.LimitReader(r.Body, int64(short)))
+	// Few calls at once may go past what the longest transaction needs, and their addresses pay for the parsing.
+	if err == nil && len(text) == short && short < limit {
+		if !d.longBodies.TryAcquire(1) {
+			return nil, errLongBodies
+		}
+		defer d.longBodies.Release(1)
+		var rest []byte
+		rest, err = io.ReadAll(io.LimitReader(r.Body, int64(limit-short)))
+		if err == nil && !d.posts.longTexts.call(deskapi.AddressOf(r), d.config.Now(), len(rest)/parsedBytes) {
+			return nil, errManyCalls
+		}
+		d.posts.parsers <- struct{}{}
+		defer func() { <-d.posts.parsers }()
+		text = append(text, rest...)
 	}
+	if err != nil {
+		return nil, errCutShort
+	}
+	return parseUnit(text, field, most, tooLarge)
+}
+
+func parseUnit(text []byte, field string, most int, tooLarge error) (_ []byte, err error) {
 	if len(text) > 2*most+jsonRoom {
 		if found := hexField.FindSubmatch(text); found != nil && len(found[1]) > 2*most {
 			return nil, tooLarge
@@ -48,23 +71,4 @@ func (d *Door) readUnit(body io.Reader, field string, most int, tooLarge error) 
 		return nil, protocol.Errorf(protocol.CodeMalformed, `the body must be {"%s": "<hex>"}: %v`, field, err)
 	}
 	return unit, nil
-}
-
-// readText reads up to limit bytes. Few calls at once may go past what the longest transaction needs.
-func (d *Door) readText(body io.Reader, limit int) ([]byte, error) {
-	short := min(2*(protocol.TxOverhead+d.config.Genesis.Params.MaxPayload)+jsonRoom+1, limit)
-	text, err := io.ReadAll(io.LimitReader(body, int64(short)))
-	if err == nil && len(text) == short && short < limit {
-		if !d.longBodies.TryAcquire(1) {
-			return nil, errLongBodies
-		}
-		defer d.longBodies.Release(1)
-		var rest []byte
-		rest, err = io.ReadAll(io.LimitReader(body, int64(limit-short)))
-		text = append(text, rest...)
-	}
-	if err != nil {
-		return nil, errCutShort
-	}
-	return text, nil
 }

@@ -93,6 +93,8 @@ const (
 	followCost = 200
 	// receiptCost is for each call of a bundle that an address posts again.
 	receiptCost = 80
+	// parsedBytes of a long HTTP body cost one.
+	parsedBytes = 40
 	// wastedBytes of refused bulk cost 1. So a stream wastes less in a second than an account may send.
 	wastedBytes = 16
 	// forgeryCost is for each transaction of the batch that was spoilt.
@@ -140,6 +142,8 @@ const (
 	confirmWait = 3 * time.Second
 	// deskPatience is how long a new stream waits for a desk that has fallen silent.
 	deskPatience = 2 * time.Second
+	// maxHeaders bounds a request's headers. Each takes about 100 bytes while the call waits, however short it is.
+	maxHeaders = 100
 	// jsonRoom is what a submission's body may have besides the longest transaction.
 	jsonRoom = 1 << 10
 	// maxLongBodies bounds the bundles being read over HTTP that are longer than any transaction, and so keeps them to about 64 MiB.

@@ -8,14 +8,17 @@ import (
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
 // posts bounds what HTTP submissions cost beyond their frames.
 type posts struct {
 	deserted, longAnswers answer.Places
-	// repeats is apart from the door's other meters, so that a debt here holds up only repeats.
-	repeats *meters
+	// These are apart from the door's other meters, so that a debt here holds up only its own kind.
+	repeats, longTexts *meters
+	// parsers keeps long bodies to a quarter of the processors, however slow those are.
+	parsers chan struct{}
 }
 
 func newPosts(memory int64, secret uint64) *posts {
@@ -24,6 +27,8 @@ func newPosts(memory int64, secret uint64) *posts {
 		deserted:    answer.Places{Limit: int(max(maxDeserted*memory/postsMemory, 1))},
 		longAnswers: answer.Places{Limit: int(max(maxLongAnswers*memory/postsMemory, 1)), What: "long lists of receipts"},
 		repeats:     newMeters(secret),
+		longTexts:   newMeters(secret),
+		parsers:     make(chan struct{}, max(tune.Cores()/4, 1)),
 	}
 }
 

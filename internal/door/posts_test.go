@@ -97,3 +97,36 @@ func TestASlowReaderOfReceiptsKeepsLittleMemory(t *testing.T) {
 		t.Errorf("each reader keeps %d bytes", each)
 	}
 }
+
+func TestAnAddressPaysForLongBodiesBeforeTheyAreParsed(t *testing.T) {
+	network := doortest.Start(t, func(c *door.Config, _ *desk.Config) { c.Now = func() time.Duration { return 0 } })
+	body := "!" + strings.Repeat("0", 2*protocol.MaxBundleSize)
+	post := func(body string) protocol.Code {
+		var answer struct{ Error struct{ Code protocol.Code } }
+		do(t, http.MethodPost, network.URL()+"/v1/bundles", body, &answer)
+		return answer.Error.Code
+	}
+	for left := 100 * runtime.GOMAXPROCS(0); post(body) != protocol.CodeLimit; left-- {
+		if left == 0 {
+			t.Fatal("none is refused")
+		}
+	}
+	if code := post("!"); code != protocol.CodeMalformed {
+		t.Errorf("a short body from that address got %v", code)
+	}
+}
+
+func TestARequestWithVeryManyHeadersIsRefused(t *testing.T) {
+	network := doortest.Start(t, nil)
+	for count, want := range map[int]int{90: http.StatusOK, 1500: http.StatusServiceUnavailable} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, network.URL()+"/health/live", nil)
+		request.Header["A"], request.Close = make([]string, count), true
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%d headers got %s", count, response.Status)
+		}
+	}
+}

@@ -38,7 +38,7 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 	g := d.config.Genesis
 	if r.URL.Path == bundlesPath {
 		tooLarge := protocol.Errorf(protocol.CodeTooLarge, "a bundle may have at most %d bytes", protocol.MaxBundleSize)
-		if sub.bundle, err = d.readUnit(r.Body, "bundle", protocol.MaxBundleSize, tooLarge); err != nil {
+		if sub.bundle, err = d.readUnit(r, "bundle", protocol.MaxBundleSize, tooLarge); err != nil {
 			return sub, err
 		}
 		if len(sub.bundle) >= protocol.BundleHeaderSize && !d.affordsPost(r, sub.bundle.Header()) {
@@ -47,7 +47,7 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 		return sub, g.ValidateBundle(sub.bundle)
 	}
 	tooLarge := protocol.Errorf(protocol.CodeTooLarge, "the payload may have at most %d bytes", g.Params.MaxPayload)
-	if sub.tx, err = d.readUnit(r.Body, "transaction", protocol.TxOverhead+g.Params.MaxPayload, tooLarge); err != nil {
+	if sub.tx, err = d.readUnit(r, "transaction", protocol.TxOverhead+g.Params.MaxPayload, tooLarge); err != nil {
 		return sub, err
 	}
 	return sub, g.ValidateTx(sub.tx)
