@@ -279,10 +279,11 @@ class ProxiedTest(NetworkCase):
         await asyncio.gather(*(proxy.cut() for proxy in self.proxies[:3]))
         await eventually(lambda: [link.ready for link in self.client._nodes.links] == [False] * 3 + [True] * 2)
         with mock.patch("tidewater._nodes.time", lambda: time.time() + 3600):
-            self.assertLess(sent(self.client.stream())._flight.expiry / 1000, time.time() + 4)
+            self.assertLess(sent(self.client.stream())._seal().expiry / 1000, time.time() + 4)
             self.client._nodes._lead_ms = None  # as if it had begun in the outage
             ticket = sent(self.stream)
-        self.assertIsInstance(ticket._flight.outcome, NotSentError)
+            with self.assertRaises(NotSentError):
+                await ticket
         self.heal()
         await eventually(lambda: all(link.ready for link in self.client._nodes.links))
         await self.in_order([sent(self.stream)])
