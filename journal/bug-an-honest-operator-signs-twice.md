@@ -14,6 +14,6 @@
 
 **A quorum that is rolled back whole can give a position twice.** Take one run in which all lose power for an hour, and another in which they run for that hour and are then restored. Every disk, clock and message is the same afterwards. The first must resume unaided, so the second does too.
 
-**A snapshot that includes memory has no start.** See [the entry on waking](bug-waking-beside-a-stand-in.md).
+**A snapshot that includes memory has no start.** Nor has a process that wakes after a stand-in. See [the entry on waking](bug-waking-beside-a-stand-in.md).
 
 **The lab's stand-ins.** `tidelab solo` has one view, and its leader used to propose before operator 0 had finished starting. After this fix that operator waited for a renewal, and 3 runs of 5 never began. The stand-in now waits for its first segment.

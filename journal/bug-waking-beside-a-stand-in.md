@@ -1,14 +1,13 @@
-# A process that woke could vote where its stand-in had
+# A process that woke can vote where its stand-in did (open)
 
 | | |
 |---|---|
 | Found by | A model reviewer, by reading. |
 | How it showed | A process was paused, and a stand-in ran with its key. The first woke, entered the stand-in's view, and prepared whatever a lying leader gave it, before any final block showed it the other's reports. |
-| Cause | Only a start asked which views the key could have voted in. |
-| Fix | A stand-in is a start, so it votes only after the view in which the first process paused. That view therefore stays safe. After a gap of over a second in its clock, a process polls its peers, and votes in no later view until a quorum less one have answered. It then skips every view that their answers allow to have opened. No evidence is needed, so liars have none to withhold. |
-| Test | `TestAProcessThatWakesVotesInNoViewThatAStandInCanHaveUsed` |
-| Cost | A pause in which the view changed, as it does when the leader pauses, costs one renewal. Any other costs one poll. |
-| Not chosen | Repeating the whole start-up exchange would stop the lane and cost a renewal at every stall, which starved processors could not afford. |
+| Cause | Only a start asks which views the key can have voted in. |
+| Test | `TestAProcessThatWakesVotesInNoViewThatAStandInCanHaveUsed` is expected to fail. |
+| Tried and undone | After a gap of over a second in its clock, a process polled its peers, and skipped every view that their answers allowed to have opened. A model tester broke that twice on real processes. One liar that claimed a late timeout turned each ordinary pause into a halt of up to 14 s, or 19 s with two liars of nine. And it missed a suspended machine, whose monotonic clock stands still, and a stand-in that voted within 0.6 s. The old bug takes a breach of the runbook and a lying leader, so it is the lesser. |
+| Left to try | A stand-in replaces the links to a quorum less one, so a link that was made anew is a sign that needs no clock. The poll would have to go on listening, and lower its bound as honest answers outnumber the liars'. That touches every reconnection, and was not built. |
 
 ## What has no cure
 
@@ -16,4 +15,4 @@
 
 **Two processes that both run.** If the stand-in is still running, or the first was only cut off, both may vote in the next view. They find each other out by the next final block that takes the other's reports.
 
-In both cases the operator counts as one faulty seat. That gives no position twice while such seats and liars together are fewer than two quorums share: 3 of 5, or 9 of 21.
+In all these cases the operator counts as one faulty seat. That gives no position twice while such seats and liars together are fewer than two quorums share: 3 of 5, or 9 of 21.

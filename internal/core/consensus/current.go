@@ -21,7 +21,7 @@ type word struct{ open, met claim }
 
 // Poll asks every peer for its highest certificate.
 func (m *Machine) Poll(now time.Duration) {
-	if m.setNow(now); m.startup == nil {
+	if m.now = now; m.startup == nil {
 		m.host.Broadcast(&Ask{m.nonce + uint64(now)})
 		m.noteClaim(m.self, claim{now, m.high.Height})
 	}
@@ -30,7 +30,6 @@ func (m *Machine) Poll(now time.Duration) {
 func (m *Machine) onPolled(from int, answer *Answer) {
 	if askedAt := answer.Nonce - m.nonce; askedAt <= uint64(m.now) && answer.Past == Known {
 		m.noteClaim(from, claim{time.Duration(askedAt), answer.High.Height})
-		m.onAnswerAfterPause(from, time.Duration(askedAt), answer)
 	}
 }
 

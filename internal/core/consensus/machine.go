@@ -47,7 +47,6 @@ type Machine struct {
 	greeted  uint64   // the height of the highest certificate when it ended
 	// votesFrom is the first view in which no earlier process can have voted with this key.
 	votesFrom uint64
-	waking    *waking // or nil
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
 	knownToHaveRun  bool // see MarkHasRun
@@ -145,7 +144,7 @@ func (m *Machine) Start(now time.Duration, base *Block) {
 // blocks above it are handed over, again if need be. The certificate, which may
 // be nil, is that of b or of a descendant, and the host has verified it.
 func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
-	m.setNow(now)
+	m.now = now
 	if c != nil {
 		m.adoptFinal(c)
 	}
@@ -187,7 +186,7 @@ func (m *Machine) Step(now time.Duration, from int, message Message) {
 	if m.err != nil || from == m.self {
 		return
 	}
-	m.setNow(now)
+	m.now = now
 	switch message := message.(type) {
 	case *Proposal:
 		m.onProposal(from, message)
@@ -230,11 +229,10 @@ func (m *Machine) Tick(now time.Duration) {
 	if m.err != nil {
 		return
 	}
-	m.setNow(now)
+	m.now = now
 	m.view.mayPropose, m.changed = true, true
 	m.advance()
 	m.ask()
-	m.askAfterPause()
 	m.judge()
 	m.timeOutIfWanted()
 	m.advance()
@@ -248,15 +246,14 @@ func (m *Machine) Tick(now time.Duration) {
 
 // Retry says that a Check which returned Wait, or a Propose that failed, may now have an answer.
 func (m *Machine) Retry(now time.Duration) {
-	m.setNow(now)
-	m.changed, m.view.mayPropose = true, true
+	m.now, m.changed, m.view.mayPropose = now, true, true
 	m.advance()
 }
 
 // Executed gives the result of a block that Host.Certified handed over. The
 // bodies of its output must have been stored.
 func (m *Machine) Executed(now time.Duration, block protocol.Hash, result protocol.Result) {
-	m.setNow(now)
+	m.now = now
 	if e := m.chain.find(block); e != nil && e.ordered {
 		e.result = &result
 		m.chain.executed = e.Height

@@ -109,7 +109,7 @@ func (m *Machine) changeOverdue() bool {
 // Succeed moves to a later committee. The key is nil if this operator is not in it.
 // Call it after Start, and before any message that needed that committee to pass Verify.
 func (m *Machine) Succeed(now time.Duration, committee *protocol.Genesis, key *protocol.PrivateKey) {
-	m.setNow(now)
+	m.now = now
 	start := startOf(committee)
 	// Repeat the start-up exchange if the seam may have been final at the last
 	// one, as a certificate that high would show. An earlier process with this

@@ -40,7 +40,7 @@ func (m *Machine) trusted() bool {
 }
 
 func (m *Machine) mayVote() bool {
-	return m.trusted() && m.view.number >= max(m.promises.timedOut, m.votesFrom) && !m.unsureOfView()
+	return m.trusted() && m.view.number >= max(m.promises.timedOut, m.votesFrom)
 }
 
 // root returns the block that the next prepare must descend from.

@@ -87,7 +87,6 @@ func (m *Machine) Displaced(resume time.Duration) {
 
 func (m *Machine) askAgain(begins time.Duration) {
 	m.nonce++
-	m.waking = nil
 	m.startup = &startup{answers: make([]*Answer, m.genesis.N()), begins: begins, askNext: begins, high: m.high.Rank}
 }
 
@@ -134,7 +133,10 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	if forgotLane := len(answer.Lane) > 0 && m.host.Forgot(answer.Lane); forgotLane || m.forgotVote(answer) || m.forgotTaken() {
 		m.MarkStale()
 	}
-	m.adoptView(from, answer)
+	m.adoptHigh(answer.High)
+	if answer.Opening != nil {
+		m.onOpening(from, answer.Opening)
+	}
 	if m.awaitsHistory() {
 		s.answers[from] = nil // so that it is asked again
 		return
@@ -143,7 +145,10 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 		return
 	}
 
-	entered := m.lastEntered(s.timedOut)
+	// To enter a view, an earlier self needed a quorum's timeouts. An honest
+	// one of that quorum has now answered, with its timeout and with proof of a
+	// view at most one round below it.
+	entered := max(m.view.number, min(s.timedOut, m.renewal()))
 	if !m.founding() {
 		// Liars may have kept back the proof of an old disk. It still signs timeouts, so that all can restart at once.
 		m.votesFrom = entered + 1
@@ -161,20 +166,6 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	}
 	m.startup, m.greeted, m.changed = nil, m.high.Height, true
 	m.host.Rejoined(stale)
-}
-
-func (m *Machine) adoptView(from int, answer *Answer) {
-	m.adoptHigh(answer.High)
-	if answer.Opening != nil {
-		m.onOpening(from, answer.Opening)
-	}
-}
-
-// lastEntered bounds the views that another process with this key has entered, given the latest timeout in a quorum's answers.
-// To enter a view, it needed a quorum's timeouts. An honest one of that quorum has answered,
-// with its timeout and with proof of a view at most one round below it.
-func (m *Machine) lastEntered(timedOut uint64) uint64 {
-	return max(m.view.number, min(timedOut, m.renewal()))
 }
 
 // vouchedFor reports whether enough peers have answered who would remember this operator.
