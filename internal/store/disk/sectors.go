@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"syscall"
@@ -14,15 +15,18 @@ const (
 	maxBadSectors = 512
 )
 
-// PastBadSectors returns a file system on which a sector that stays unreadable, while others of its file can be read,
-// reads as zeros. So it is only for files with checksums. It writes nothing, and any other failed read is still an error.
-func PastBadSectors(fsys FS) FS { return sectorFS{fsys} }
+// PastBadSectors returns a file system on which a sector that stays unreadable for BadSectorAge, while others of its file can be read,
+// reads as zeros. So it is only for files with checksums. It leaves the sector alone, and any other failed read is still an error.
+func PastBadSectors(fsys FS) FS { return sectorFS{fsys, &suspects{fsys: fsys}} }
 
-type sectorFS struct{ FS }
+type sectorFS struct {
+	FS
+	suspects *suspects
+}
 
 type sectorFile struct {
 	File
-	fsys FS
+	fsys sectorFS
 	name string
 }
 
@@ -31,7 +35,7 @@ func (s sectorFS) Open(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sectorFile{file, s.FS, name}, nil
+	return sectorFile{file, s, name}, nil
 }
 
 func (s sectorFS) ReadUncached(name string, p []byte, offset int64) (int, error) {
@@ -44,12 +48,12 @@ func (s sectorFS) ReadUncached(name string, p []byte, offset int64) (int, error)
 		return n, err
 	}
 	defer file.Close()
-	f := sectorFile{file, s.FS, name}
+	f := sectorFile{file, s, name}
 	return f.salvage(f.readUncached, p, offset, err)
 }
 
 func (f sectorFile) readUncached(p []byte, offset int64) (int, error) {
-	return f.fsys.ReadUncached(f.name, p, offset)
+	return f.fsys.FS.ReadUncached(f.name, p, offset)
 }
 
 func (f sectorFile) ReadAt(p []byte, offset int64) (int, error) {
@@ -73,24 +77,27 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 	if err != nil {
 		return 0, failure
 	}
-	bad, end := 0, min(offset+int64(len(p)), size)
+	var bad []int64
+	end := min(offset+int64(len(p)), size)
 	for at := offset; at < end; {
 		part := p[at-offset : min(at-at%directAlignment+directAlignment, end)-offset]
 		for tries := 1; ; tries++ {
 			if _, err := read(part, at); err == nil {
 				break
-			} else if !isMediumError(err) || bad == maxBadSectors || !f.responds(size) {
+			} else if !isMediumError(err) || len(bad) == maxBadSectors || !f.responds(size) {
 				return 0, failure
 			} else if tries == badSectorTries {
 				clear(part)
-				bad++
+				bad = append(bad, at/directAlignment)
 				break
 			}
 		}
 		at += int64(len(part))
 	}
-	if bad == 0 {
+	if len(bad) == 0 {
 		return 0, failure
+	} else if !f.fsys.suspects.confirm(f.name, bad) {
+		return 0, fmt.Errorf("%w; if that sector still fails after %v, it will count as damaged", failure, BadSectorAge)
 	} else if n := int(end - offset); n < len(p) {
 		return n, io.EOF
 	}

@@ -232,6 +232,11 @@ func TestAnySectorThatStaysUnreadableIsMendedLikeDamage(t *testing.T) {
 			second, _ := r.grow(1 << 16)
 			r.check(r.Log.Close())
 			r.FS = feedtest.BadSector{FS: r.memory, Name: r.memory.Names()[0], Offset: sector << 12}
+			for began := time.Now(); !r.opens(); time.Sleep(disk.BadSectorAge) {
+				if time.Since(began) > 0 {
+					t.Fatalf("sector %d still stops the start", sector)
+				}
+			}
 			r.start()
 			if r.run(3*time.Second, func() {}); r.Status().Stuck {
 				t.Fatalf("the scrub is stuck at sector %d", sector)
@@ -251,4 +256,29 @@ func TestAnySectorThatStaysUnreadableIsMendedLikeDamage(t *testing.T) {
 	if lost == 0 {
 		t.Error("no sector held a position")
 	}
+}
+
+// opens reports whether the log can be opened.
+func (r *rig) opens() bool {
+	log, err := wal.Open(r.FS, r.Dir, r.files)
+	return err == nil && log.Close() == nil
+}
+
+func TestASectorThatFailsForSomeMinutesIsNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(1 << 16)
+		r.check(r.Log.Close())
+		r.FS = feedtest.BadSector{FS: r.memory, Name: r.memory.Names()[0], Offset: 1 << 12}
+		for minute := range 9 {
+			if time.Sleep(time.Minute); r.opens() {
+				t.Fatalf("after %d minutes a start took the sector for damage", minute)
+			}
+		}
+		r.FS = r.memory
+		r.start()
+		if r.run(3*time.Second, func() {}); r.Status().Found > 0 {
+			t.Errorf("it has %+v", r.Status())
+		}
+	})
 }
