@@ -46,6 +46,23 @@ func TestEachBlockIsOrderedByItsOwnEdition(t *testing.T) {
 	}
 }
 
+// One call stays in two lanes, and blocks a burst that reaches only one more.
+func TestOnlyEdition7CapsTheFloor(t *testing.T) {
+	for _, capped := range []bool{false, true} {
+		s, n := setUpBundles(t)
+		if capped {
+			s.marksFrom = s.last.Height + 1
+		}
+		s.list(s.newTx(start+20*second), start+ms, 0, 1)
+		for i := range protocol.Stamp(6000) {
+			s.list(s.newTx(start+20*second), start+second+2*i, 0, 1, 2)
+		}
+		if ordered, _ := n.final(s.cut(start + 3*second)); ordered.floor == 0 || capped != (ordered.floor <= 100*ms) {
+			t.Errorf("capped: %t, and the floor is %v", capped, ordered.floor.Duration())
+		}
+	}
+}
+
 func TestACheckpointIsPastReferencesOnlyOnceNoneIsPendingOrUnexpired(t *testing.T) {
 	for _, lonely := range []bool{false, true} {
 		config := testConfig(t, 5, 3*second)

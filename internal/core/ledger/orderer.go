@@ -174,6 +174,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.rule.SetWaits(params.Hold, params.Deadline)
 	o.rule.SetOldRule(!out.Rules.WeighsSites)
 	o.rule.SetOwesAll(!out.Rules.ByID)
+	o.rule.SetUncapped(!out.Rules.CapsFloor)
 	for ended := false; !ended; {
 		ended = o.runStage(out)
 	}

@@ -61,40 +61,71 @@ func slowRelays(delay Stamp) (stamps [][]Stamp) {
 	return stamps
 }
 
-func TestSlowRelaysLiftTheFloorToTheirDelay(t *testing.T) {
+func TestSlowRelaysLiftTheFloorToTheirDelayOrItsCap(t *testing.T) {
 	for _, delay := range []Stamp{10 * ms, 100 * ms, 1000 * ms} {
 		w, x := newWorld(defaults(21), slowRelays(delay)), newIndexed(defaults(21))
 		w.cutAt(delay + 310*ms)
+		if w.play(x, nil); x.Floor() != 64*ms/10 {
+			t.Errorf("a delay of %v gives a capped floor of %v", delay.Duration(), x.Floor().Duration())
+		}
+		w.uncapped, x = true, newIndexed(w.Params)
 		if w.play(x, nil); x.Floor() < delay || x.Floor() > (delay+2*ms)*5/4 {
 			t.Errorf("a delay of %v gives a floor of %v", delay.Duration(), x.Floor().Duration())
 		}
 	}
 }
 
+// A theft is a race among 21 lanes, of which the first few lie by omitting the victim.
+type theft struct {
+	liars, listers int // of the thief
+	lead           Stamp
+	uncapped       bool
+}
+
+func (r theft) succeeds(t *testing.T, others [][]Stamp) bool {
+	t.Helper()
+	const victim, thief = 0, 1
+	// Eleven lanes are near, and the rest 150 ms away.
+	arrival := func(lane int) Stamp { return 1311*ms + 150*ms*Stamp(lane/11) }
+	w := newWorld(defaults(21), append([][]Stamp{row(21, arrival), row(21, arrival)}, others...))
+	shift(w.stamps[thief], r.lead)
+	for lane := range r.liars {
+		w.liar[lane], w.stamps[victim][lane] = true, Missing
+	}
+	for lane := r.listers; lane < 21; lane++ {
+		w.stamps[thief][lane] = Missing
+	}
+	w.uncapped = r.uncapped
+	w.cutAt(2000 * ms)
+	out := slices.DeleteFunc(w.play(newIndexed(w.Params), nil), func(p placed) bool { return txOf(p.ref) > thief })
+	if len(out) != 2 {
+		t.Fatalf("%d of the pair are ordered", len(out))
+	}
+	return txOf(out[0].ref) == thief
+}
+
 // The pair is on no cycle, and comes 300 ms after all that opened the valve.
-func TestAnOpenValveLetsOneLiarReorderNoBystanders(t *testing.T) {
-	const victim, thief, lead = 0, 1, 50 * ms
-	stolen := func(others [][]Stamp) bool {
-		// The liar and ten others are near, and the rest 100 ms away.
-		arrival := func(lane int) Stamp { return 1311*ms + 100*ms*Stamp(lane/11) }
-		w := newWorld(defaults(21), append([][]Stamp{row(21, arrival), row(21, arrival)}, others...))
-		shift(w.stamps[thief], lead)
-		w.liar[0], w.stamps[victim][0] = true, Missing
-		w.cutAt(1310 * ms)
-		w.cutAt(1470 * ms)
-		out := w.play(newIndexed(w.Params), nil)
-		out = slices.DeleteFunc(out, func(p placed) bool { return txOf(p.ref) > thief })
-		if len(out) != 2 {
-			t.Fatalf("%d of the pair are ordered", len(out))
+func TestAnOpenValveGivesLiarsNoMoreThanIsPublished(t *testing.T) {
+	for liars, published := range map[int]Stamp{1: 64 * ms / 10, 2: 256 * ms / 10, 3: 576 * ms / 10, 5: 96 * ms} {
+		for race, want := range map[theft]bool{
+			{liars, 21, published, false}: true, {liars, 21, published + 1, false}: false, {liars, 21, 140 * ms, true}: true,
+		} {
+			if race.succeeds(t, nil) || race.succeeds(t, slowRelays(1000*ms)) != want {
+				t.Errorf("%+v should fail with the valve shut, and give %t with it open", race, want)
+			}
 		}
-		return txOf(out[0].ref) == thief
 	}
-	if stolen(nil) {
-		t.Fatal("the thief wins with the valve shut")
-	}
+}
+
+// No relay comes within the deadline, so the thief is forced out behind a blocker that has no key.
+func TestRelaysThatMissTheDeadlineGiveOneLiarNothing(t *testing.T) {
+	keyless := slowRelays(0)[0]
+	decoy := slices.Clone(keyless) // it leads the first walk away from the victim
+	shift(decoy[:10], ms)
+	decoy[10] = 1455 * ms
 	var seen error
-	if stolen(slowRelays(1000 * ms)) {
-		seen = fmt.Errorf("one liar of 21 overturns a lead of %v", lead.Duration())
+	if race := (theft{liars: 1, listers: 11, lead: 140 * ms}); race.succeeds(t, [][]Stamp{keyless, decoy}) {
+		seen = fmt.Errorf("one liar of 21 overturns a lead of %v", race.lead.Duration())
 	}
 	knownbug.Always(t, seen)
 }

@@ -17,6 +17,7 @@ type queued struct {
 	lost         float64 // the share of queues that stop for good
 	length, most Stamp
 	block        Stamp
+	uncapped     bool
 }
 
 // lanes returns what each lists: stamps, and units in place of entries.
@@ -50,6 +51,7 @@ func (q queued) lanes() (listed [21][]keyed, count int) {
 
 func (q queued) play(listed [21][]keyed, count int) *Order {
 	o := New(defaults(len(listed)))
+	o.SetUncapped(q.uncapped)
 	names, added := make([]Name, count), make([]bool, count)
 	var out []Output
 	for now := q.block; now < q.length+q.most+1000*ms; now += q.block {
@@ -75,10 +77,13 @@ func (q queued) play(listed [21][]keyed, count int) *Order {
 // Units that too few lanes list stay pending, and block thousands of later ones weakly. Each search used to meet them all.
 func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
 	for _, most := range []Stamp{300 * ms, 2000 * ms} {
-		q := queued{rate: 40_000, dead: 8, lost: 0.3, length: 1000 * ms, most: most, block: 500 * ms}
-		stats := q.play(q.lanes()).Stats()
-		if stats.Output < 10_000 || stats.Passed > 60*stats.Output {
-			t.Errorf("with queues of %v, searches met %d entries for %d outputs", most.Duration(), stats.Passed, stats.Output)
+		// A capped floor hides fewer of those edges.
+		for uncapped, limit := range map[bool]uint64{true: 60, false: 300} {
+			q := queued{rate: 40_000, dead: 8, lost: 0.3, length: 1000 * ms, most: most, block: 500 * ms, uncapped: uncapped}
+			stats := q.play(q.lanes()).Stats()
+			if stats.Output < 10_000 || stats.Passed > limit*stats.Output {
+				t.Errorf("%+v: searches met %d entries for %d outputs", q, stats.Passed, stats.Output)
+			}
 		}
 	}
 }

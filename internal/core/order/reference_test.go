@@ -115,6 +115,15 @@ func byStrength(a, b referenceEdge) int {
 	return a.strength.Cmp(b.strength)
 }
 
+// SetUncapped otherwise stops the debt just under the first notch that would hide a lead of over 100 ms.
+func (r *reference) SetUncapped(uncapped bool) {
+	r.valve.mostDebt = 0
+	for trial := (valve{}); !uncapped && trial.floor*Stamp(r.weight(r.f)) <= 100*ms; {
+		trial.set(trial.debt + valveNotch)
+		r.valve.mostDebt = trial.debt - 1
+	}
+}
+
 // aboveFloor is whether the first walk heeds the finite edge from a to b.
 func (r *reference) aboveFloor(a, b *referenceTx) bool {
 	var rungs []int

@@ -166,7 +166,9 @@ func (o *Order) restore(r *reader) error {
 	if header := r.bytes(2); r.err == nil && (header[0] != snapshotVersion || int(header[1]) != o.n) {
 		return fmt.Errorf("version %d with %d lanes, want version %d with %d", header[0], header[1], snapshotVersion, o.n)
 	}
+	o.SetUncapped(true) // as the snapshot's edition may have been
 	o.valve.set(r.number("valve debt", 0, maxDebt))
+	o.SetUncapped(false)
 	for lane := range o.frontiers {
 		o.frontiers[lane] = r.number("frontier", -1, Missing-1)
 	}

@@ -1,6 +1,10 @@
 package order
 
-import "tidewater/protocol"
+import (
+	"cmp"
+
+	"tidewater/protocol"
+)
 
 // The valve's constants are part of the rule: operators that differ in them compute different orders.
 const (
@@ -9,6 +13,8 @@ const (
 	valveNotch = 10 * protocol.Millisecond  // of further debt, for each notch
 	leastFloor = protocol.Millisecond / 50  // at the first notch; four notches double it
 	lastNotch  = 4 * 54                     // where the floor is above any real lead
+	// mostHidden is the longest lead that the floor may hide, even from f dissenters.
+	mostHidden = 100 * protocol.Millisecond
 
 	// freeDepth is how long a path may grow before each step costs. Without it, blocks that leave the
 	// watermark where it is would run up a debt by walking the same short path again and again.
@@ -22,12 +28,29 @@ const (
 
 // valve bounds the costly steps of the rule: those that weigh edges, and those of a path that is very long
 // or is given up. Each adds to a debt, which drains as the watermark advances, and the floor grows
-// exponentially with the debt. A higher floor leaves fewer edges and so fewer cycles; above every
-// lead it leaves none, and no step is costly.
-// So the floor settles at the least value at which the steps fit the budget.
+// exponentially with the debt. A higher floor leaves fewer edges and so fewer cycles.
+// So the floor settles at the least value at which the steps fit the budget, or else at its cap.
+// Stronger cycles cost what they cost, and admission refuses load. See journal/bug-slow-relays-lift-the-floor.md.
 type valve struct {
-	debt  Stamp
-	floor Stamp
+	debt     Stamp
+	floor    Stamp
+	mostDebt Stamp // or zero, if the floor has no cap
+}
+
+// debtUnder returns the most debt whose floor is no higher than this.
+func debtUnder(floor Stamp) Stamp {
+	notch := Stamp(0)
+	for floorAt(notch) <= floor {
+		notch++
+	}
+	return valveBurst + notch*valveNotch - 1
+}
+
+func floorAt(notch Stamp) Stamp {
+	if notch == lastNotch {
+		return Missing
+	}
+	return leastFloor / 4 * (4 + notch%4) << (notch / 4)
 }
 
 func (v *valve) drain(elapsed Stamp) { v.set(v.debt - min(v.debt, elapsed)) }
@@ -37,14 +60,16 @@ func (v *valve) charge(steps int) { v.set(v.debt + Stamp(steps)*stepCost) }
 const maxDebt = valveBurst + lastNotch*valveNotch
 
 func (v *valve) set(debt Stamp) {
-	v.debt, v.floor = min(debt, maxDebt), 0
-	if v.debt < valveBurst {
-		return
+	v.debt, v.floor = min(debt, cmp.Or(v.mostDebt, maxDebt)), 0
+	if v.debt >= valveBurst {
+		v.floor = floorAt((v.debt - valveBurst) / valveNotch)
 	}
-	notch := (v.debt - valveBurst) / valveNotch
-	v.floor = leastFloor / 4 * (4 + notch%4) << (notch / 4)
-	if notch == lastNotch {
-		v.floor = Missing
+}
+
+// SetUncapped says whether, in the next blocks, the floor may rise above every lead, as it could up to edition 6.
+func (o *Order) SetUncapped(uncapped bool) {
+	if o.valve.mostDebt = 0; !uncapped {
+		o.valve.mostDebt = debtUnder(mostHidden / Stamp(o.Weight(o.f)))
 	}
 }
 

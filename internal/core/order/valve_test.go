@@ -102,6 +102,7 @@ func TestARisenFloorHidesAnEdgeThatWasWeighed(t *testing.T) {
 	if from := o.blocker(entryID(b), true).from; from != entryID(a) {
 		t.Fatalf("the edge is from %d", from)
 	}
+	o.SetUncapped(true)
 	o.valve.set(maxDebt)
 	if from := o.blocker(entryID(b), true).from; from != noEntry {
 		t.Errorf("an edge from %d is above the highest floor", from)

@@ -25,6 +25,7 @@ type world struct {
 	drops map[int][]int // by block: the transactions that are dropped after it, if they are pending
 
 	oldBlocks int   // follow the old rule
+	uncapped  bool  // the floor, as in edition 6
 	stage     Stamp // how far one may go past the settled time, if not zero
 }
 
@@ -159,7 +160,7 @@ func crowdedWorld(seed uint64, crowd int) *world {
 			w.debts[block] = elapsed + pick(r, 0, near, near, near, near+valveNotch, maxDebt)
 		}
 	}
-	w.oldBlocks = pick(r, 0, 0, 0, r.IntN(blocks+2))
+	w.oldBlocks, w.uncapped = pick(r, 0, 0, 0, r.IntN(blocks+2)), seed%3 == 0
 	return w.finish()
 }
 
@@ -179,6 +180,7 @@ type subject interface {
 	setDebt(Stamp)
 	SetOldRule(bool)
 	SetOwesAll(bool)
+	SetUncapped(bool)
 	advance(frontiers []Stamp) []placed
 }
 
@@ -202,6 +204,7 @@ func (w *world) play(s subject, after func(out []placed)) (all []placed) {
 		}
 		s.SetOldRule(block < w.oldBlocks)
 		s.SetOwesAll(block < 2*w.oldBlocks) // it was in force for longer
+		s.SetUncapped(block < 3*w.oldBlocks || w.uncapped)
 		out := s.advance(cut)
 		for _, p := range out {
 			done[txOf(p.ref)] = true

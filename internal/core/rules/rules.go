@@ -32,6 +32,8 @@ type Rules struct {
 	Marks bool
 	// AllDebts has voters demand that a cut takes what f+1 of its tips acknowledge, and not only what 2f+1 do.
 	AllDebts bool
+	// CapsFloor keeps the order's valve from hiding any lead of over 100 ms.
+	CapsFloor bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
@@ -57,7 +59,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, DataVersion: 6},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, DataVersion: 6},
 }
 
 func (k Book) rows() Book {

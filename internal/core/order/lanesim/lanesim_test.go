@@ -57,6 +57,7 @@ func TestLargeScenariosKeepTheirOutput(t *testing.T) {
 				o := order.New(Params())
 				o.SetOldRule(i == 0)
 				o.SetOwesAll(i < 2)
+				o.SetUncapped(i < 2)
 				outcome := traffic.Run(o)()
 				sum := sha256.Sum256(fmt.Append(nil, outcome.Positions, outcome.Alone))
 				if got := hex.EncodeToString(sum[:8]); got != want {
