@@ -35,7 +35,9 @@ A laggard marks a block only once it has read that block's segments. If it is eq
 
 ## What is left
 
-**The hold ends 9 s behind the watermark.** An entry's digits cannot say that the settled time trails by 10 s. The reviewer's design left the rest of such a block to later ones. That deadlocks: the marks that would free the time are stamped after the entries that wait for it. So after a longer stall, the oldest takers are released as in edition 6. One liar cannot stall for that long. A cure needs a new form of entry in every reader. `TestNoTakerIsReleasedBeforeACancelThatCameBeforeItWasFinal` shows it at 15 s.
+**The hold ends 9 s behind the watermark.** An entry's digits cannot say that the settled time trails by 10 s. The reviewer's design left the rest of such a block to later ones. That deadlocks: the marks that would free the time are stamped after the entries that wait for it. So after a longer stall, the oldest takers are released as in edition 6. One liar cannot stall for that long. `TestNoTakerIsReleasedBeforeACancelThatCameBeforeItWasFinal` shows it at 15 s.
+
+No rule cures that for every stall while entries keep their form and meaning. A taker's time is at most 10 s after its arrival, since the settled time cannot pass it before it is out. A cancel's entry gives a settled time at most 10 s before its own arrival. So a cancel that comes 20 s and the delay after a taker always finds it released. What is left to try is a new form of entry, or entries dated before their arrival. Either touches every reader.
 
 **More than f laggards still let a leader hide a lane,** for as long as they have not heard it. Such a lane looks like a dead one that only liars acknowledge. If they miss just those lanes and refuse a cancel too, it depends on their relays, which were in time in the simulator. Nothing is promised then, since at most 2f honest operators had it.
 

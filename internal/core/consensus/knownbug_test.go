@@ -18,3 +18,13 @@ func TestEightEmptyLeadersInARowStopOutputForUnderFiveSeconds(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+// Voters judge a leader once a tick, and allow a new one two ticks.
+func TestFiveEmptyLeadersInARowStopOutputForUnderFiveSecondsAtAnyTick(t *testing.T) {
+	t.Parallel()
+	var seen error
+	if pause := newWorld(t, 500*ms, 0).startAll().pauseUnderEmptyLeaders(); pause > 5*time.Second {
+		seen = fmt.Errorf("output paused for %v", pause)
+	}
+	knownbug.Always(t, seen)
+}
