@@ -18,6 +18,7 @@ var (
 type quest struct {
 	statements map[protocol.ID][]*protocol.Never // one for each operator
 	asked      time.Time                         // when nodes were last asked
+	polled     time.Time                         // when they were last asked for Heads
 	rounds     int                               // rounds of asking since the first sign that nodes can answer
 	// The network's agreed time has been at least reached ever since since.
 	reached protocol.Stamp
@@ -65,6 +66,11 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 		return
 	}
 	q, passed := f.seeking(), s.view.time > expiry
+	// A node that cannot tell ends its watch, and so its heartbeats. Only those show that the network runs.
+	if now.Sub(q.polled) >= alarmAfter && slices.ContainsFunc(f.items, func(it item) bool { return it.unsure != 0 }) {
+		q.polled = now
+		s.Refresh(now)
+	}
 	if trails := clock-s.view.time > protocol.MaxLag; !passed || q.reached <= expiry || trails {
 		q.reached, q.since = s.view.time, now
 	} else if now.Sub(q.since) > s.config.Patience {
@@ -138,7 +144,7 @@ func (s *Sender) giveUpProof(f *Flight, waited time.Duration) {
 		case f.bundle != nil && f.bundle.refusal != 0:
 			cause = fmt.Errorf("%w (they refused it as %v)", errNoProof, f.bundle.refusal)
 		case it.unsure != 0:
-			cause = fmt.Errorf("%w (a node that could not tell said %v)", errNoProof, it.unsure)
+			cause = fmt.Errorf("%w (a node that could not tell said %w)", errNoProof, it.unsure.Err())
 		}
 		s.fail(&f.items[i], &UnknownError{Cause: cause})
 	}

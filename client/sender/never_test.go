@@ -287,3 +287,30 @@ func TestARefusedFormat1CallStaysOpenUntilItsOutcomeIsProven(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+// A node that has ended its watch sends no heartbeats.
+func TestAnIdleClientGivesUpOnAnIDThatNoNodeCanDecide(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	ids := s.calls(1, 1)[0].IDs
+	s.pass((ids[0].Expiry() - s.Clock(s.now)).Duration())
+	f, _ := s.PrepareAwait(ids, nil)
+	if _, err := s.Start(f, s.now); err != nil {
+		t.Fatal(err)
+	}
+	for end := s.now.Add(defaultPatience + 3*time.Second); s.now.Before(end); s.now = s.now.Add(SweepEvery) {
+		s.Sweep(s.now)
+		for node, l := range s.links {
+			if len(l.watches) > 0 {
+				s.read(node)
+				s.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: ids[0], Code: protocol.CodePruned}}}, s.now)
+			}
+			if !l.probed.IsZero() {
+				s.Hear(node, s.head(), s.now)
+				s.Spoke(node, s.now)
+			}
+		}
+	}
+	if ended := s.Ended().outcomes; len(ended) != 1 || !errors.Is(ended[0].Err, protocol.CodePruned.Err()) {
+		t.Errorf("it has ended with %v", ended)
+	}
+}

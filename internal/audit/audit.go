@@ -48,6 +48,9 @@ var ErrViolation = errors.New("the certified sequence breaks the rules")
 // ErrOutOfRange means that the reports start too late or end too soon.
 var ErrOutOfRange = errors.New("the reports do not cover enough")
 
+// ErrEnded means that a source gave all that it has so far, and that is too little.
+var ErrEnded = errors.New("the certified reports end")
+
 var errCovered = errors.New("the range is covered")
 
 // FirstHeight returns the height of the first block in reports, or 0 if there
@@ -221,7 +224,7 @@ func (a *auditor) read() error {
 			return a.readTail()
 		}
 		if err == nil && a.checked != nil && a.checked.Height < a.ToHeight {
-			err = fmt.Errorf("the certified reports end at block %d", a.checked.Height)
+			err = fmt.Errorf("%w at block %d", ErrEnded, a.checked.Height)
 		}
 		if err == nil || a.Resume == nil || a.checked == nil || a.broken || a.ctx.Err() != nil {
 			return err

@@ -62,8 +62,9 @@ type auditRun struct {
 	options   audit.Options
 	reach     protocol.Stamp // how long before its first named block the range begins
 	doublings int            // how often firstStint has been doubled
-	shown     time.Time      // when progress was last printed
-	advanced  bool           // a block has matched its certificate; blocks before a saved file do not count
+	began     time.Time
+	shown     time.Time // when progress was last printed
+	advanced  bool      // a block has matched its certificate; blocks before a saved file do not count
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -76,7 +77,7 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	r := &auditRun{auditCommand: c, session: session, console: out, shown: time.Now(), options: audit.Options{
+	r := &auditRun{auditCommand: c, session: session, console: out, began: time.Now(), shown: time.Now(), options: audit.Options{
 		Genesis: g, Feed: session.Follow, FeedChecksBundles: true, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
 	}}
 	r.learn(ctx)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/audit"
 	"tidewater/protocol"
 )
 
@@ -24,6 +25,9 @@ const reportsPatience = time.Minute
 var firstStint = time.Minute // a test shortens it
 
 const maxStintDoublings = 4
+
+// reportsLag is twice the time by which a follower's reports trail its feed.
+const reportsLag = 14 * time.Second
 
 var (
 	errGap       = errors.New("no operator has the reports")
@@ -38,6 +42,7 @@ type rotation struct {
 	at      int  // the source in use
 	asked   int  // the sources asked in this round
 	hurried bool // one of them ran out of time
+	early   bool // one of them has yet to get the block
 }
 
 func (t *rotation) source() string { return t.sources[t.at] }
@@ -45,11 +50,17 @@ func (t *rotation) source() string { return t.sources[t.at] }
 // next moves on from a source that ended with failure, and reports whether any
 // source is left.
 func (t *rotation) next(failure error) bool {
+	t.early = t.early || errors.Is(failure, audit.ErrEnded)
 	if t.hurried = t.hurried || errors.Is(failure, errStintOver); t.asked == len(t.sources) {
-		if !t.hurried || t.run.doublings == maxStintDoublings {
+		switch {
+		case t.hurried && t.run.doublings < maxStintDoublings:
+			t.run.doublings++
+		case t.early && time.Since(t.run.began) < reportsLag:
+			time.Sleep(time.Second)
+		default:
 			return false
 		}
-		t.run.doublings, t.asked, t.hurried = t.run.doublings+1, 0, false
+		t.asked, t.hurried, t.early = 0, false, false
 	}
 	t.at, t.asked = (t.at+1)%len(t.sources), t.asked+1
 	return true
@@ -141,7 +152,10 @@ func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.Rea
 	}
 	if download.body = response.Body; response.StatusCode != http.StatusOK {
 		response.Body = io.NopCloser(download)
-		return nil, errors.Join(refusal(response), download.Close())
+		if err = refusal(response); strings.HasPrefix(err.Error(), protocol.CodeNotFound.String()) {
+			err = fmt.Errorf("%w: %w", audit.ErrEnded, err)
+		}
+		return nil, errors.Join(err, download.Close())
 	}
 	return download, nil
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater/internal/audit"
@@ -270,5 +271,19 @@ func TestTimeIsCountedInBlocksOfTheShortestTick(t *testing.T) {
 	}
 	if blocks := audit.MostBlocks(g, 1500*g.Params.Tick); blocks < 1500 {
 		t.Errorf("1,500 ticks of the first epoch are taken for %d blocks", blocks)
+	}
+}
+
+func TestAnAuditWaitsAWhileForAFollowersReports(t *testing.T) {
+	for failure, want := range map[error]time.Duration{audit.ErrEnded: reportsLag, io.ErrUnexpectedEOF: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			sources := rotation{run: &auditRun{began: time.Now()}, sources: []string{"follower"}}
+			for sources.next(failure) {
+				continue
+			}
+			if waited := time.Since(sources.run.began); waited != want {
+				t.Errorf("after %v it went on asking for %v", failure, waited)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"net/http"
 	"testing"
 
 	"tidewater/internal/door/desk"
@@ -18,7 +19,9 @@ func TestAFollowerPassesOnAdviceAndItsEnd(t *testing.T) {
 		doortest.Eventually(t, "a follower's client hears what the operators ask", func() bool {
 			second.client.Status() // an idle client hears nothing unless it asks
 			rate, cutback := second.client.Advice()
-			return rate == state.Advice && cutback == state.Cutback
+			var status desk.Status
+			second.ask(t, http.MethodGet, "/v1/status", "", &status)
+			return rate == state.Advice && cutback == state.Cutback && (status.AccountAdvice == 500) == (rate == 500)
 		})
 	}
 }

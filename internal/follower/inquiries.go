@@ -231,10 +231,18 @@ func (f *follower) endInquiries(outcomes []client.Outcome) {
 	fates := make([]desk.Fate, len(outcomes))
 	for i := range outcomes {
 		if fates[i] = fateOf(&outcomes[i]); fates[i].Code != 0 {
-			fates[i].Code = protocol.CodeTimeout
+			fates[i].Code = whyUnanswered(&outcomes[i], f.State().Final)
 		}
 	}
 	f.inquire(f.inquiries.end(fates))
+}
+
+// whyUnanswered passes on a node's word that it has pruned an ID's time, once no dead lane can be holding up the proof.
+func whyUnanswered(outcome *client.Outcome, final protocol.Stamp) protocol.Code {
+	if errors.Is(outcome.Err, protocol.CodePruned.Err()) && outcome.ID.UnitExpiry() < final-protocol.LanePatience {
+		return protocol.CodePruned
+	}
+	return protocol.CodeTimeout
 }
 
 func fateOf(outcome *client.Outcome) desk.Fate {

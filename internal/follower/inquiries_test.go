@@ -178,3 +178,12 @@ func TestAStatementIsNotPassedOnOnceForEachOfItsIDs(t *testing.T) {
 		t.Errorf("%d copies came, and then %v", copies, err)
 	}
 }
+
+func TestPrunedIsPassedOnOnlyForAnOldID(t *testing.T) {
+	outcome := &client.Outcome{Err: &client.UnknownError{Cause: errors.Join(protocol.CodeTimeout.Err(), protocol.CodePruned.Err())}}
+	for age, want := range map[protocol.Stamp]protocol.Code{protocol.LanePatience / 2: protocol.CodeTimeout, 2 * protocol.LanePatience: protocol.CodePruned} {
+		if got := whyUnanswered(outcome, age); got != want {
+			t.Errorf("%v after its expiry it gets %v", age.Duration(), got)
+		}
+	}
+}

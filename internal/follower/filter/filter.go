@@ -150,14 +150,18 @@ func (s *search) pass(part archive.Range) {
 	}
 }
 
-// nextPart returns what is left of the nearest stretch.
+// nextPart returns what is left of the nearest stretch, up to any hole, so that all that is held is given before a failure.
 func (s *search) nextPart() archive.Range {
 	if !s.backward {
-		return archive.Range{From: s.left.From, To: min(s.left.To, (s.left.From/stretchSize+1)*stretchSize)}
+		part := archive.Range{From: s.left.From, To: min(s.left.To, (s.left.From/stretchSize+1)*stretchSize)}
+		if holes := s.archive.Holes(part); len(holes) > 0 && holes[0].From > part.From {
+			part.To = holes[0].From
+		}
+		return part
 	}
 	part := archive.Range{From: (s.left.To - 1) / stretchSize * stretchSize, To: s.left.To}
 	if holes := s.archive.Holes(part); len(holes) > 0 && holes[len(holes)-1].To < part.To {
-		part.From = holes[len(holes)-1].To // give all that is held before failing
+		part.From = holes[len(holes)-1].To
 	}
 	return part
 }

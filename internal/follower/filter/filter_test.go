@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
 
@@ -187,5 +188,22 @@ func TestAFollowerThatIsBehindListsBackwardOnlyFromWhatItHas(t *testing.T) {
 	}
 	if page := must(f.ask("before", 1000)); page.Calls[0].Receipt.Entry.Position != want[len(want)-1] {
 		t.Errorf("the latest call is at %d", page.Calls[0].Receipt.Entry.Position)
+	}
+}
+
+func TestCallsBeforeAGapAreGiven(t *testing.T) {
+	network, want := feed(t, 2)
+	gapped := doortest.Start(t, nil).Archive // with the same keys
+	for _, r := range []archive.Range{{To: 100}, {From: 1900, To: 2000}} {
+		if err := gapped.ImportVerified(must(network.Archive.Read(r, archive.FeedBytes, true))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f, found := New(NewIndex(2000, IndexSize), gapped, idleDesk("")), 0
+	for page, err := f.ask("from", 0); err == nil && page.Next <= 100; page, err = f.ask("from", page.Next) {
+		found += len(page.Calls)
+	}
+	if held, _ := slices.BinarySearch(want, 100); found != held {
+		t.Errorf("it gave %d of %d calls", found, held)
 	}
 }

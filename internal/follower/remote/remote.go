@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,7 +45,8 @@ func New(genesis *protocol.Genesis, urls func() []string) *Nodes {
 
 // Follow is a client's Follow by block, on connections of its own.
 func (n *Nodes) Follow(ctx context.Context, from uint64, take func(*protocol.Proven) error) error {
-	urls := n.urls()
+	// One operator's card must not shut out the others.
+	urls := slices.DeleteFunc(slices.Clone(n.urls()), func(url string) bool { return !client.UsableURL(url) })
 	if len(urls) == 0 {
 		return errNoNode
 	}

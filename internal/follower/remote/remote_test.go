@@ -1,11 +1,15 @@
 package remote
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
 )
 
 // hanging answers at once for every host but "hung".
@@ -32,4 +36,13 @@ func TestAHungNodeDelaysReportsOnlyOnce(t *testing.T) {
 			t.Errorf("nine fetches took %v", took)
 		}
 	})
+}
+
+func TestAnUnusableURLDoesNotShutOutTheOtherNodes(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.Seal(network.Sign(1, 8))
+	nodes := New(network.Genesis, func() []string { return []string{"ftp://nowhere", network.URL()} })
+	if err := nodes.Follow(t.Context(), 0, func(*protocol.Proven) error { return io.EOF }); !errors.Is(err, io.EOF) {
+		t.Error(err)
+	}
 }

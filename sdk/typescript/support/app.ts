@@ -27,21 +27,25 @@ async function attempt(out: Element, work: () => Promise<void>): Promise<void> {
 }
 
 async function listCalls(follower: Follower, out: Element, account: string): Promise<void> {
-  const table = callTable(), reach = element("p"), more = element("button", "Search further back"), { first, size } = follower.status;
+  const table = callTable(), reach = element("p"), more = element("button", "Search further back"), { first, size, kept } = follower.status;
   const caveat = "This browser verified each call below. Nothing proves that the list is complete, and calls that were never ordered are not in it.";
   out.append(element("h2", "The account's latest calls"), element("p", caveat), table, reach, more);
-  let before = size;
+  let before = size, skipped = 0;
   const step = async () => {
     more.hidden = true;
     try {
       for (const enough = table.rows.length + STEP_CALLS, end = Date.now() + STEP_MS; before > first && table.rows.length < enough && Date.now() < end;) {
-        const { calls, next } = await follower.calls(account, before);
+        // Pass over a gap in what the follower keeps.
+        const [, top = first] = kept.filter(([from]) => from < before).at(-1) ?? [];
+        skipped += Math.max(before - top, 0);
+        const { calls, next } = await follower.calls(account, before = Math.min(before, top));
         table.append(...calls.map(callRow));
         before = next;
       }
     } finally {
       more.hidden = before <= first;
       reach.textContent = `Found ${table.rows.length - 1} in the last ${size - before} of ${size} positions.`;
+      if (skipped > 0) reach.append(` This follower lacks ${skipped} of those.`);
       if (first > 0) reach.append(` This follower's disk keeps none before position ${first}.`);
     }
   };
@@ -63,7 +67,7 @@ async function outcomeOf(follower: Follower, id: string): Promise<Found | Unplac
     unless("pruned", "not_held", "timeout")(error);
     mayBeRef = true;
   });
-  const unplaced = async () => ({ id, mayBeRef, proof: await follower.never(id).catch(unless("timeout")) });
+  const unplaced = async () => ({ id, mayBeRef, proof: await follower.never(id).catch(unless("timeout", "pruned")) });
   // The last not_found means that the call has just been ordered.
   return await follower.find(id).catch(unless("not_found")) ?? await byRef() ?? await unplaced().catch(unless("not_found")) ?? follower.find(id);
 }
@@ -82,6 +86,9 @@ function showUnplaced(follower: Follower, out: Element, { id, proof, mayBeRef }:
     out.append(element("h2", mayBeRef ? "No call has this ID" : "Never ordered"), element("p", `${id} expired at ${utc(expiry)}. ${verdict}`));
     out.append(warning("A mistyped ID gets this answer too."));
     if (mayBeRef) out.append(warning("This follower cannot tell whether it is a receipt's ref. Search for a receipt by its id or position."));
+  } else if (expiry < Date.now()) {
+    out.append(element("h2", "No proof"), element("p", `${id} expired at ${utc(expiry)}. This follower has no such call, but the operators give no proof of that.`));
+    out.append(element("p", "If they are stalled, it may yet be ordered. If they have pruned that time, no proof will come."));
   } else {
     out.append(element("h2", "Not known yet"), element("p", `${id} expires at ${utc(expiry)}. It may still be ordered, so ask again after that.`));
     if (expiry > Date.now() + 2 * follower.genesis.maxExpiryMs) out.append(warning("That expiry is too far ahead for a real ID. Is this an account?"));

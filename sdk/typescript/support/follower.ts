@@ -17,6 +17,7 @@ export interface Explained {
 interface Status {
   serving: boolean;
   first: number;
+  kept: [from: number, to: number][];
   size: number;
 }
 

@@ -164,6 +164,19 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     assert.equal(await page.inputValue("[name=call]"), unsent.id);
   });
 
+  await t.test("an expired ID with no proof is not called open, and a list goes past a gap", async () => {
+    await page.route("**/v1/never/*", (route) => route.fulfill({ status: 410, json: { error: { code: "pruned", message: "pruned" } } }));
+    assert.match(await ask({ call: unsent.id }), /No proof/);
+    await page.route("**/v1/status", async (route) => {
+      const status = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...status, kept: [[0, first + 2], [last, status.size]] } });
+    });
+    await page.route(`**/v1/calls?*before=${last}`, (route) => route.abort());
+    await page.route((url) => Number(url.searchParams.get("before")) > last, (route) => route.fulfill({ json: { calls: [], next: last } }));
+    assert.match(await ask({ account: busy.account }), /Found 2 in.*lacks 67 of those/s);
+    await page.unrouteAll();
+  });
+
   await t.test("a call that is ordered during the search is shown", async () => {
     const denial = await (await fetch(`${follower}/v1/transactions/${unsent.id}`)).json();
     await page.route(/transactions/, (route) => route.fulfill({ status: 404, json: denial }), { times: 1 });
