@@ -31,25 +31,35 @@ func (d *Door) readUnit(r *http.Request, field string, most int, tooLarge error)
 	limit := 2*most + jsonRoom + 1
 	short := min(2*(protocol.TxOverhead+d.config.Genesis.Params.MaxPayload)+jsonRoom+1, limit)
 	text, err := io.ReadAll(io.LimitReader(r.Body, int64(short)))
-	// Few calls at once may go past what the longest transaction needs, and their addresses pay for the parsing.
-	if err == nil && len(text) == short && short < limit {
-		if !d.longBodies.TryAcquire(1) {
-			return nil, errLongBodies
-		}
-		defer d.longBodies.Release(1)
-		var rest []byte
-		rest, err = io.ReadAll(io.LimitReader(r.Body, int64(limit-short)))
-		if err == nil && !d.posts.longTexts.call(deskapi.AddressOf(r), d.config.Now(), len(rest)/parsedBytes) {
-			return nil, errManyCalls
-		}
-		d.posts.parsers <- struct{}{}
-		defer func() { <-d.posts.parsers }()
-		text = append(text, rest...)
-	}
 	if err != nil {
 		return nil, errCutShort
 	}
+	if len(text) == short && short < limit {
+		if text, err = d.readRest(text, io.LimitReader(r.Body, int64(limit-short))); err != nil {
+			return nil, err
+		}
+		// A long text waits for its turn to be parsed, and its address pays first.
+		if !d.posts.longTexts.call(deskapi.AddressOf(r), d.config.Now(), len(text)/parsedBytes) || !d.posts.unparsed.TryAcquire(int64(cap(text))) {
+			return nil, errManyCalls
+		}
+		defer d.posts.unparsed.Release(int64(cap(text)))
+		d.posts.parsers <- struct{}{}
+		defer func() { <-d.posts.parsers }()
+	}
 	return parseUnit(text, field, most, tooLarge)
+}
+
+// readRest is for a body that is longer than any transaction needs. Few calls at once may read one.
+func (d *Door) readRest(start []byte, body io.Reader) ([]byte, error) {
+	if !d.longBodies.TryAcquire(1) {
+		return nil, errLongBodies
+	}
+	defer d.longBodies.Release(1)
+	rest, err := io.ReadAll(body)
+	if err != nil {
+		return nil, errCutShort
+	}
+	return append(start, rest...), nil
 }
 
 func parseUnit(text []byte, field string, most int, tooLarge error) (_ []byte, err error) {

@@ -148,6 +148,8 @@ const (
 	jsonRoom = 1 << 10
 	// maxLongBodies bounds the bundles being read over HTTP that are longer than any transaction, and so keeps them to about 64 MiB.
 	maxLongBodies = 64
+	// maxUnparsed bounds the bytes of those that have been read, and wait to be parsed.
+	maxUnparsed = 32 << 20
 	// Past maxDeserted posts that wait though their callers have stopped sending, the oldest ends with a timeout.
 	maxDeserted = 2048
 	// The receipts of over shortAnswer calls need one of maxLongAnswers places, and take up to 200 kB while they are sent.

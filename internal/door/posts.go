@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/tune"
@@ -18,7 +20,8 @@ type posts struct {
 	// These are apart from the door's other meters, so that a debt here holds up only its own kind.
 	repeats, longTexts *meters
 	// parsers keeps long bodies to a quarter of the processors, however slow those are.
-	parsers chan struct{}
+	parsers  chan struct{}
+	unparsed *semaphore.Weighted // in bytes
 }
 
 func newPosts(memory int64, secret uint64) *posts {
@@ -28,6 +31,7 @@ func newPosts(memory int64, secret uint64) *posts {
 		longAnswers: answer.Places{Limit: int(max(maxLongAnswers*memory/postsMemory, 1)), What: "long lists of receipts"},
 		repeats:     newMeters(secret),
 		longTexts:   newMeters(secret),
+		unparsed:    semaphore.NewWeighted(maxUnparsed),
 		parsers:     make(chan struct{}, max(tune.Cores()/4, 1)),
 	}
 }
