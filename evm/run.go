@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -73,7 +74,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	own := recency.New(recency.Config{Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(), Claimed: network.Now, Certified: chain.Time})
+	own := recency.New(recency.Config{Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(), Claimed: network.Now, Certified: chain.Time, Logger: slog.Default()})
 	now := func() protocol.Stamp { return max(network.Now(), own.Now()) }
 	node := &node{
 		Gateway: gateway.New(chain, now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),

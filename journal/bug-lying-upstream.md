@@ -29,4 +29,6 @@ A stopwatch cannot tell a network that lost a minute from an upstream that withh
 
 **Tests.** `TestOnlyAReceiptSetsTheClockBack`, `TestAFeedThatSeemsOldIsCurrentOnlyOnceACallIsOrdered` and `TestAnUpstreamThatGivesNoCertificateMakesItDenyNothing`.
 
-**Left.** A follower whose wall clock is slow at its start can be held that far behind.
+A model tester then found that a reserved door refuses the call, so a follower behind only that stayed behind if its clock was fast. The clock now follows a wall clock that is mended, and the log names the lead and the refusal. Believing a refusal would let any liar refuse.
+
+**Left.** Such a follower stays behind until its clock is right, or it names an open door too. A follower whose wall clock is slow can be held that far behind.

@@ -24,7 +24,8 @@ type certified struct {
 
 func newCertified(f *follower) *certified {
 	c := &certified{follower: f}
-	c.clock = recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Claimed: func() protocol.Stamp { return f.State().Clock }, Certified: c.reached})
+	c.clock = recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Claimed: func() protocol.Stamp { return f.State().Clock }, Certified: c.reached,
+		Logger: f.config.Logger})
 	return c
 }
 

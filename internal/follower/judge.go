@@ -18,7 +18,7 @@ import (
 const (
 	judgeInterval = 100 * time.Millisecond
 	tooFew        = "too few upstream nodes are ready"
-	noCertificate = "its upstream nodes give no recent certificate"
+	noCertificate = "its upstream nodes give no certificate that is recent by its own clock"
 )
 
 // verdict is what the judge last found.

@@ -2,11 +2,12 @@
 //
 // The network's clock comes by the same nodes and lines as the feed. If they trail, it trails too, and hides the delay.
 // So a reader keeps the time itself. It starts from its wall clock, runs on its stopwatch, and moves forward with any
-// later certificate. Only a receipt can set it back, since the operators cannot have signed that before the call was made.
+// later certificate. Only a receipt can set it back past a certificate, since the operators cannot have signed that before the call was made.
 package recency
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -30,29 +31,37 @@ type Config struct {
 	Stopwatch func() time.Duration
 	// Claimed is the network's time as nodes give it, and Certified that of the reader's newest certificate.
 	Claimed, Certified func() protocol.Stamp
+	// Logger is told why a doubt stays.
+	Logger *slog.Logger
+
+	wall func() time.Time // Replaces the wall clock, in tests.
 }
 
 // Clock is safe for concurrent use.
 type Clock struct {
 	config Config
 
-	mu   sync.Mutex
-	lead protocol.Stamp // the time less the stopwatch
+	mu sync.Mutex
+	// Both are a time less the stopwatch. wall is the least by the wall clock, which may be mended after the start.
+	lead, wall protocol.Stamp
 }
 
 // New returns a clock that is set from the wall clock.
 func New(config Config) *Clock {
-	elapsed := config.Stopwatch()
-	return &Clock{config: config, lead: protocol.StampOf(time.Now().Add(-elapsed))}
+	if config.wall == nil {
+		config.wall = time.Now
+	}
+	return &Clock{config: config, wall: protocol.MaxStamp}
 }
 
 // Now returns the time by which to date certificates.
 func (c *Clock) Now() protocol.Stamp {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	certified, elapsed := c.config.Certified(), protocol.SpanOf(c.config.Stopwatch())
-	c.lead = max(c.lead, certified-elapsed)
-	return c.lead + elapsed
+	certified, before, wall := c.config.Certified(), protocol.SpanOf(c.config.Stopwatch()), protocol.StampOf(c.config.wall())
+	elapsed := protocol.SpanOf(c.config.Stopwatch())
+	c.lead, c.wall = max(c.lead, certified-elapsed), min(c.wall, wall-before)
+	return max(c.lead, c.wall) + elapsed
 }
 
 // Run sets the clock back where the network proves that it is ahead, until ctx ends.
@@ -63,10 +72,13 @@ func (c *Clock) Run(ctx context.Context, prove func(context.Context) (protocol.S
 			return
 		}
 		asked := protocol.SpanOf(c.config.Stopwatch())
-		if proven, err := prove(ctx); err == nil { // Otherwise the reader goes on saying that it is behind.
+		if proven, err := prove(ctx); err == nil {
 			c.mu.Lock()
-			c.lead = min(c.lead, proven-asked)
+			c.lead, c.wall = min(c.lead, proven-asked), min(c.wall, proven-asked)
 			c.mu.Unlock()
+		} else if ctx.Err() == nil {
+			c.config.Logger.Warn("the feed seems old, and a call to check that got no receipt; check this machine's clock, and use a node that takes any account's calls",
+				"clock_ahead", (c.Now() - c.config.Claimed()).Duration().String(), "error", err)
 		}
 		wait.Sleep(ctx, callEvery)
 	})

@@ -3,6 +3,7 @@ package recency
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,7 +39,7 @@ func TestOnlyAReceiptSetsTheClockBack(t *testing.T) {
 			network := func() protocol.Stamp { return protocol.StampOf(time.Now().Add(-c.lost(at()))) }
 			shown := func() protocol.Stamp { return network() - protocol.SpanOf(c.delay(at())) }
 			frozen := func() bool { return c.lost(at()+time.Millisecond) > c.lost(at()) }
-			clock := New(Config{Limit: limit, Stopwatch: at, Certified: shown, Claimed: func() protocol.Stamp {
+			clock := New(Config{Limit: limit, Logger: slog.New(slog.DiscardHandler), Stopwatch: at, Certified: shown, Claimed: func() protocol.Stamp {
 				if frozen() { // No node says otherwise.
 					return protocol.StampOf(time.Now())
 				}
@@ -57,5 +58,16 @@ func TestOnlyAReceiptSetsTheClockBack(t *testing.T) {
 				t.Errorf("%s: the certificate seems %v old, after %d calls", name, age, calls.Load())
 			}
 		})
+	}
+}
+
+func TestAMendedWallClockCountsButNotPastACertificate(t *testing.T) {
+	const certified = 1_800_000_000 * protocol.Second
+	var wall protocol.Stamp
+	clock := New(Config{Stopwatch: func() time.Duration { return 0 }, Certified: func() protocol.Stamp { return certified }, wall: func() time.Time { return wall.Time() }})
+	for _, step := range [][2]protocol.Stamp{{60, 60}, {600, 60}, {1, 1}, {-60, 0}} {
+		if wall = certified + step[0]*protocol.Second; clock.Now() != certified+step[1]*protocol.Second {
+			t.Errorf("with a wall clock %d s ahead, it is %v ahead", step[0], (clock.Now() - certified).Duration())
+		}
 	}
 }
