@@ -43,8 +43,8 @@ const (
 // State is a look at a Window, in units of Cost.
 type State struct {
 	Waiting, Limit float64
-	// Rate is what has lately become final in a second.
-	Rate float64
+	// Rate is what has lately become final in a second. It falls quickly in a stall, and Mean does not.
+	Rate, Mean float64
 }
 
 // Room returns how much more may be listed.
@@ -137,12 +137,13 @@ func (w *Window) Shallow() bool { return w.listed-w.final < w.proven-w.brief.bef
 
 // State returns the present one.
 func (w *Window) State() State {
-	rate := min(w.proven-w.brief.before, (w.proven-w.long.before)/span.Duration().Seconds())
+	mean := (w.proven - w.long.before) / span.Duration().Seconds()
+	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
 	if w.hold == Straggler {
 		least, earned = Least, min(earned, rate*(2*w.usual+slack).Duration().Seconds())
 	}
-	return State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate}
+	return State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}
 }
 
 // recent has Window.proven at each of the last few blocks, and before them.

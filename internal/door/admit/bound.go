@@ -18,6 +18,25 @@ func (g *governor) bound(w backlog.State, o offer) (most, least float64) {
 	return max(w.Rate+min(room/(2*smoothing).Seconds(), room/smoothing.Seconds()), least), least
 }
 
+// chainShare of what has lately become final stays open to chains on full processors. The backlog still shrinks at that rate.
+const chainShare = 0.7
+
+// keptForChains returns the rate below which a cut would do more harm than good. However short it is, it holes the chains that it
+// refuses, and all that they send for the next 4 s is checked in vain. Full processors would then be cut back again for that work.
+func (c *Controller) keptForChains(w backlog.State) float64 {
+	if !c.governor.full() || !c.gauge.long.mostlyChains() {
+		return 0
+	}
+	return chainShare * w.Mean
+}
+
+// raise has a level admit at least a rate of an offer.
+func (l *Level) raise(o offer, rate float64) {
+	if usual, rest := o.share(rate); rate > 0 {
+		l.Usual, l.Rest = max(l.Usual, usual), max(l.Rest, rest)
+	}
+}
+
 // inForce returns the level that frames are judged by. No poll can lift that of a full window.
 func (c *Controller) inForce() Level {
 	level := c.level

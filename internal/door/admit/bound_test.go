@@ -23,3 +23,24 @@ func TestNoPollOpensADoorWhoseWindowIsFull(t *testing.T) {
 	during := n.run(10*second, 2)
 	n.require(during.worstWait < 5*second, "promise 4 holds", during)
 }
+
+// A chain is served only if it wins through every dip of the level, so the lowest level is what counts.
+func TestNoDipOfTheLevelHolesMostChainsOnFullProcessors(t *testing.T) {
+	each(t, []float64{1.5, 2}, func(n *network, load float64) {
+		n.chains, n.crowded = true, true
+		n.run(8*second, 0.9)
+		least, worst := 1.0, outcome{}
+		for look := range 12 * second / Interval {
+			if n.capacity = capacity; look%80 >= 74 { // the order stalls for 300 ms
+				n.capacity = 1
+			}
+			if during := n.run(Interval, load); during.worstWait > worst.worstWait {
+				worst = during
+			}
+			o := n.operators[2]
+			least = min(least, load*float64(o.inForce().chance(0, float32(o.offer.usual/o.offer.all))))
+		}
+		n.Logf("the lowest level admitted %.2f of the capacity", least)
+		n.require(least > 1.0/3 && worst.worstWait < 3*second, "the level keeps a third of the capacity open, and waits are under 3 s", worst)
+	})
+}

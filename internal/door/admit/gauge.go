@@ -56,7 +56,7 @@ func (g *gauge) wait() time.Duration {
 	return time.Duration(g.quick.waited / max(g.quick.checked, minRate) * float64(time.Second))
 }
 
-func (g *gauge) mostlyChains() bool { return g.recent.chained > g.recent.checked/2 }
+func (s *sums) mostlyChains() bool { return s.chained > s.checked/2 }
 
 // offer returns the rates that are offered. Few frames are checked in a flood, and a level that followed their luck
 // would swing. So the doors' count gives the rate, and the checked frames say what it consists of.

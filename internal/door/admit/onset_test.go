@@ -19,6 +19,7 @@ type slowDoor struct {
 	speed                 float64
 	outage                time.Duration // more lag
 	wishes                []Level
+	chains                bool // makes all frames count as bundles
 	admitted, refused     int
 }
 
@@ -82,7 +83,7 @@ func (d *slowDoor) read() {
 func (d *slowDoor) check() {
 	f, codes := d.hand[0], make([]protocol.Code, frameLength)
 	d.hand, d.time = d.hand[1:], d.time-frameLength/2
-	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, Sifted: f.sifted, Backlogged: d.age(d.sockets) > deskapi.MaxTrail/2}}, codes)
+	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, Sifted: f.sifted, Drawn: d.chains, Backlogged: d.age(d.sockets) > deskapi.MaxTrail/2}}, codes)
 	if codes[0] == 0 {
 		d.time -= frameLength / 2
 		d.listed, d.admitted = append(d.listed, f), d.admitted+frameLength
@@ -164,5 +165,20 @@ func TestDoorsThatAreTooLateToReadASurgeDoNotOpenTheLevel(t *testing.T) {
 	}
 	if d.DoorWait() <= doorWait {
 		t.Errorf("frames wait only %v", d.DoorWait())
+	}
+}
+
+func TestFullDoorsThatFallBehindDoNotWaitForACutback(t *testing.T) {
+	t.Parallel()
+	refusesAfter := func(chains bool) (took time.Duration) {
+		d := newSlowDoor()
+		d.chains = chains
+		for d.run(8*second, 0.9); d.refused == 0 && took < recall; took += Interval {
+			d.run(Interval, 1.5)
+		}
+		return took
+	}
+	if chains, frames := refusesAfter(true), refusesAfter(false); chains >= frames+heedTime {
+		t.Errorf("bundles were first refused after %v, and frames after %v", chains, frames)
 	}
 }
