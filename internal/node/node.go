@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"sync"
@@ -199,7 +200,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	if ctx.Err() != nil && errors.Is(context.Cause(running), context.Cause(ctx)) {
 		return nil
 	}
-	return context.Cause(running)
+	if err = context.Cause(running); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", err, disk.ErrDetached)
+	}
+	return err
 }
 
 // run connects to the peers and sets the clock while it reads the disk, to

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -61,4 +63,22 @@ func (n *network) status(operator int) string {
 	text, err := io.ReadAll(response.Body)
 	n.must(err)
 	return string(text)
+}
+
+// vanished is a disk whose folder has gone, which only the question for free space notices.
+type vanished struct{ disk.FS }
+
+func (vanished) Free(string) (int64, error) { return 0, fs.ErrNotExist }
+
+func TestAnOperatorNamesADeletedFolderWhateverNoticesIt(t *testing.T) {
+	n := newNetwork(t)
+	n.must(n.stop(0))
+	n.configs[0].FS = vanished{n.disks[0]}
+	n.start(0)
+	<-n.operators[0].done
+	if err := n.stop(0); !errors.Is(err, disk.ErrDetached) {
+		t.Errorf("it stopped with %v", err)
+	}
+	n.configs[0].FS = n.disks[0]
+	n.start(0)
 }
