@@ -1,4 +1,4 @@
-# Three tests failed by chance
+# Tests failed by chance
 
 **Found by** CI, and by running the tests on starved processors. In each, the product kept its promises.
 
@@ -7,5 +7,7 @@
 | TypeScript: a repeat gets the same position | It got `busy` 37 ms after the test before it had sent 4,400 calls to the same operators. They may refuse for 3 s. | Each test that may overload its operators replaces them afterwards. |
 | `TestAnOperatorWakesAfterAStandInUsedItsKey` | It waited for one line of the log. A process that joins past the stand-in's blocks finds out from its peers, and logs another. | Either line counts, if it comes after the waking. |
 | `TestAChainOfFreshKeysThatHasWonGainsNothing` | Lots go by IDs, IDs hold the time, and the rig's clock began at the real time. So every test on that rig drew new lots in each run. | The rig's clock begins at a fixed time. |
+| `TestNoBundleIsTakenBeforeTheSeam` | Its operators fell behind, so `rules submit` gave that as its reason. The package ran 23 networks at once. | It runs one network for each four cores, and the test asks again while operators are behind. |
+| `TestAnOperatorWhoseFolderIsDeletedStops` | Only a sync named the cause. If retention noticed first, the operator stopped with a bare "no such file". | An operator that stops for a missing file says that it was deleted, replaced or unmounted. |
 
 **What failed.** The first and third could not be made to fail again. A second network beside the shared one starved both on few cores.

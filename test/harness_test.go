@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +25,9 @@ import (
 // hang is a wait that only a broken system outlasts.
 const hang = time.Minute
 
+// coresEach is what one test's network needs.
+const coresEach = 4
+
 var binDir, binary string
 
 var networkSize = flag.Int("operators", 5, "the size of the networks under test")
@@ -34,6 +38,8 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}
 	defer os.RemoveAll(binDir)
+	// By default go test would run a whole network on each core. The flag exists, so this cannot fail.
+	_ = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresEach, 1)))
 	m.Run()
 }
 

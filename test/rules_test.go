@@ -41,7 +41,12 @@ func (l laterRelease) try(arguments ...string) error {
 
 func (l laterRelease) mustFail(cause string, arguments ...string) {
 	l.t.Helper()
-	if err := l.try(arguments...); !strings.Contains(fmt.Sprint(err), cause) {
+	var err error
+	eventually(l.t, "no operator is behind", func() bool {
+		err = l.try(arguments...)
+		return !strings.Contains(fmt.Sprint(err), " is behind")
+	})
+	if !strings.Contains(fmt.Sprint(err), cause) {
 		l.t.Errorf("%v should fail with %q, and gives: %v", arguments, cause, err)
 	}
 }
