@@ -33,7 +33,7 @@ The same tester slowed a line to 2.8 s. Every Head was late, so clients believed
 
 A reading now remembers its peak. While it is over 0.5 s below that, the client asks again after each 2 s of silence. An answer within 0.5 s ends this, since after a silence no earlier Head is likely to be on its way. So a true step back costs one more probe, and a slow line is forgotten 2 s after it mends.
 
-In Python a cancel, a full bundle and `flush` signed at once after a freeze. Every bundle now waits for the operators' time, unless the caller asks for its IDs.
+In Python a cancel, a full bundle and `flush` signed at once after a freeze. Every bundle now waits for the operators' time, unless the caller asks for its IDs. At first a waiting bundle had no age, so its Stream called it overdue. Another model tester found that.
 
 ## What was rejected
 

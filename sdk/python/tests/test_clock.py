@@ -88,3 +88,16 @@ class ClockTest(IsolatedAsyncioTestCase):
             await asyncio.sleep(0.01)  # timers fire in their order, so the stream's has fired
         self.assertGreaterEqual(ticket._flight.expiry, 16_000)
         self.sender.close()
+
+    async def test_calls_that_wait_for_the_time_are_not_overdue(self) -> None:
+        stream, call = Stream(self.sender, 2000, 1), Call(Key.generate(), b"order")
+        self.now = 60_000
+        await self.say(0)
+        with patch("tidewater._nodes.time", return_value=74):
+            order = stream.send(call)
+            stream.send(call, after=order)
+            stream.send(call)
+            await self.say(14_000)
+            await asyncio.sleep(0.01)
+        self.assertGreaterEqual(order._flight.expiry, 76_000)
+        self.sender.close()

@@ -63,7 +63,7 @@ class Stream:
         flight.calls += len(checked)
         flight.size += size
         if not isinstance(after, EllipsisType):
-            order = after._seal() if after else None
+            order = None if after is None else after._flight if after._stream is self else after._seal()  # its own are signed in turn
             self._launch(flight, checked, None if order is None or order.unsent else order)
             return ticket
         if not self._gathering:
@@ -83,6 +83,7 @@ class Stream:
             self._launch(flight, calls, last)
 
     def _launch(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
+        flight.made_at = stopwatch()
         self._unsigned.append((flight, calls, after))
         if len(self._unsigned) == 1:
             self._sign_in_time()
