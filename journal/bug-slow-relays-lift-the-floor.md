@@ -14,7 +14,7 @@ The lab now fails a run in which liars overturn a lead of 100 ms.
 
 ## The cap
 
-Edition 7 stops the debt where the floor would hide a lead of over 100 ms from f dissenters. That is a floor of 6.4 ms among 21, 41 ms among nine and 82 ms among five. Nothing changes below the cap, so the search for tilt was not repeated.
+Edition 7 stops the debt where the floor would hide a lead of over 100 ms from f dissenters. That is a floor of 6.4 ms among 21, 41 ms among nine and 82 ms among five. Nothing changes below the cap. Five liars reach it in the two worst published cases of `lab/races`, where their tilt stayed at 95 and 89 ms. The rest of that search was not repeated.
 
 We had feared that stronger cycles would then cost work without limit. No bound is proved, but the measured cost is small. These are counts for each transaction, from one run of each benchmark. Of 21 cases tried, 15 did not change.
 

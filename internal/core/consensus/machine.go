@@ -47,6 +47,7 @@ type Machine struct {
 	greeted  uint64   // the height of the highest certificate when it ended
 	// votesFrom is the first view in which no earlier process can have voted with this key.
 	votesFrom uint64
+	exchanged *startup // the exchange that gave votesFrom
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
 	knownToHaveRun  bool // see MarkHasRun

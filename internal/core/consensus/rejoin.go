@@ -46,6 +46,9 @@ func (m *Machine) requestRenewal() {
 // askedInVain reports whether the quorum needs this node, and its peers have yet to take up its request.
 // Those of 5e0f9c8c count on its vote until it times out. They would ration the renewal, and then blame the leader.
 func (m *Machine) askedInVain() bool {
+	if m.finalEdition() >= m.firstEdition { // so no peer is older
+		return false
+	}
 	if m.peers[m.self].asked <= m.view.number || !m.trusted() || m.promises.timedOut > m.view.number ||
 		max(m.renewers(), m.heardLeaving()) > m.genesis.F() {
 		return false

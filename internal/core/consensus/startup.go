@@ -38,6 +38,8 @@ type startup struct {
 	high Rank
 	// timedOut is the latest view that an answering peer claims to have timed out to.
 	timedOut uint64
+	// endedIn is the view when enough had answered.
+	endedIn uint64
 }
 
 // awaits reports whether a peer has yet to answer from a past that it knows.
@@ -86,12 +88,15 @@ func (m *Machine) Displaced(resume time.Duration) {
 }
 
 func (m *Machine) askAgain(begins time.Duration) {
-	m.nonce++
+	m.nonce, m.exchanged = m.nonce+1, nil
 	m.startup = &startup{answers: make([]*Answer, m.genesis.N()), begins: begins, askNext: begins, high: m.high.Rank}
 }
 
 func (m *Machine) ask() {
 	s := m.startup
+	if m.doubts() {
+		s = m.exchanged
+	}
 	if s == nil || m.now < s.askNext {
 		return
 	}
@@ -122,6 +127,10 @@ func (m *Machine) onAsk(from int, ask *Ask) {
 func (m *Machine) onAnswer(from int, answer *Answer) {
 	s := m.startup
 	if s == nil {
+		if m.doubts() && answer.Nonce == m.nonce && m.exchanged.awaits(from) && m.ofTerm(answer.High.View) {
+			m.exchanged.answers[from] = answer
+			m.reviewVotesFrom()
+		}
 		m.onPolled(from, answer)
 		return
 	}
@@ -151,7 +160,7 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	entered := max(m.view.number, min(s.timedOut, m.renewal()))
 	if !m.founding() {
 		// Liars may have kept back the proof of an old disk. It still signs timeouts, so that all can restart at once.
-		m.votesFrom = entered + 1
+		m.votesFrom, m.exchanged, s.endedIn = entered+1, s, m.view.number
 	}
 	stale := m.promises.stale
 	if stale {

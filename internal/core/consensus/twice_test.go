@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,6 +107,7 @@ func TestAStartThatTheQuorumNeedsTimesOutBeforeTheLeaderCanBeBlamed(t *testing.T
 		w.drop = func(_, _ *node, m Message) bool { return m.kind() == kindRejoin }
 		w.nodes[3].crash()
 		w.nodes[3].start()
+		w.nodes[3].machine.firstEdition++ // it is ahead of the network's rules
 		w.run(w.nodes[1].machine.leastAllowance() / 2)
 		if pledge := w.nodes[1].machine.peers[3].pledge; needed != (pledge != nil && pledge.Next == 5) {
 			t.Fatalf("needed: %t, and its timeout: %+v", needed, pledge)
@@ -124,6 +127,53 @@ func TestAProcessThatWakesVotesInNoViewThatAStandInCanHaveUsed(t *testing.T) {
 	var seen error
 	if s.node.machine.promises.prepared.View == 5 {
 		seen = errors.New("it voted in a view that opened while it was paused")
+	}
+	knownbug.Always(t, seen)
+}
+
+// restartBesideLiars has f liars say that they have timed out a whole round ahead. They sign nothing, but their lanes are heard.
+func restartBesideLiars(t *testing.T) (deposedAt []uint64) {
+	t.Helper()
+	for _, n := range []int{5, 9} {
+		w := running(t, 1, n)
+		starter := w.nodes[n-w.genesis.F()-1]
+		for _, liar := range w.nodes[starter.operator+1:] {
+			w.judge.liars[liar.operator] = true
+		}
+		w.drop = func(from, to *node, m Message) bool {
+			answer, answers := m.(*Answer)
+			if answers && w.judge.liars[from.operator] {
+				lie := *answer
+				lie.TimedOut = from.machine.renewal()
+				to.after(ms, func() { to.machine.Step(w.now, from.operator, &lie) })
+			}
+			return w.judge.liars[from.operator]
+		}
+		for start := range uint64(4) {
+			starter.crash()
+			starter.start()
+			w.run(100 * ms)
+			w.settle(3 * time.Second)
+			w.run(time.Second)
+			if w.wantViewChanges(start + 1); w.leader().operator != 0 {
+				deposedAt = append(deposedAt, start+1)
+			}
+		}
+	}
+	return deposedAt
+}
+
+func TestALiarStretchesNoStart(t *testing.T) {
+	if deposedAt := restartBesideLiars(t); slices.Contains(deposedAt, 2) {
+		t.Errorf("the leader is gone after starts %v", deposedAt)
+	}
+}
+
+// Peers count on the liars' votes, and so ration the renewal.
+func TestAThirdStartBesideLiarsDeposesNobody(t *testing.T) {
+	var seen error
+	if deposedAt := restartBesideLiars(t); len(deposedAt) > 0 {
+		seen = fmt.Errorf("the leader is gone after start %d", deposedAt[0])
 	}
 	knownbug.Always(t, seen)
 }
