@@ -20,7 +20,8 @@ var (
 	ErrNoReceipt = sender.ErrNoReceipt
 	// ErrOvertaken ends a transaction that has no receipt although a later one of
 	// the same account has a receipt. The client does not resend it, because it
-	// would be ordered out of turn. It wraps ErrNoReceipt.
+	// would be ordered out of turn. It wraps ErrNoReceipt. Only a client with
+	// Config.EndOnRefusal stops waiting for that reason.
 	ErrOvertaken = sender.ErrOvertaken
 	// ErrNotSent means that the client held a call back: too many calls were open
 	// in an overload, the connections were too slow, or the account was over the
@@ -39,7 +40,8 @@ var (
 	errConnecting = errors.New("no answer yet")
 )
 
-// RefusedError says that too many operators refused a transaction to expect a receipt. It wraps the
+// RefusedError says that too many operators refused a transaction to expect a receipt. Without
+// Config.EndOnRefusal, it ends a call only if nothing was sent or the expiry is too far to wait for. It wraps the
 // *protocol.Error that most of them gave. Code is its code, and Count how many refused, which is zero in ErrNotSent.
 type RefusedError = sender.RefusedError
 

@@ -113,7 +113,7 @@ func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
 }
 
 func (f *fakeNetwork) dial(t testing.TB, config client.Config) *client.Client {
-	config.Genesis = f.genesis
+	config.Genesis, config.EndOnRefusal = f.genesis, true // these operators sign no statements
 	c, err := client.Dial(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

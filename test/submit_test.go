@@ -83,7 +83,7 @@ func TestBadInputIsNamedAndDisturbsNobody(t *testing.T) {
 					t.Errorf("%s answered %v on the stream", operator.Name, got)
 				}
 			}
-			if _, err := l.client.Submit(within(t), tx); protocol.CodeOf(err) != code || client.Final(err) != code.Final() {
+			if _, err := l.client.Submit(within(t), tx); protocol.CodeOf(err) != code || client.Final(err) != (code.Final() || code == protocol.CodeExpired) {
 				t.Errorf("the client answered %v", err)
 			}
 		})

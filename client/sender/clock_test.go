@@ -97,14 +97,7 @@ func TestAClientAsksTheTimeAgainAfterASlowGreeting(t *testing.T) {
 
 func TestAStatementBeforeTheExpiryMakesAClientAskTheTime(t *testing.T) {
 	s := newStage(t, 5, Config{})
-	ids := s.calls(1, 1)[0].IDs
-	f, err := s.PrepareAwait(ids, nil)
-	if err == nil {
-		_, err = s.Start(f, s.now)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	ids, _ := s.refuseFirst(1)
 	s.now = s.now.Add(time.Second)
 	if s.Hear(0, s.statement(0, ids[0]), s.now); s.links[4].probed.IsZero() {
 		t.Error("it sent no probe")

@@ -10,9 +10,11 @@ import (
 
 // Flight is a Call, a Bundle or some awaited IDs, until each has its outcome.
 type Flight struct {
-	bundle   *bundle // nil unless it is one, and then it has one item
-	awaiting bool    // it has IDs only, and sends nothing but Watches
-	quest    *quest  // nil until a proof of never is sought
+	bundle     *bundle // nil unless it is one, and then it has one item
+	awaiting   bool    // it has IDs only, and sends nothing but Watches
+	sequel     *sequel // nil unless it is one
+	lastSequel *Flight // the last that took over some of its items
+	quest      *quest  // nil until a proof of never is sought
 	// The flight was last swept at swept. It needs no sweep before due, unless
 	// Sender.upset is later than swept.
 	swept, due time.Time
@@ -219,6 +221,10 @@ func (s *Sender) find(id *protocol.ID, last *item) *item {
 
 func (s *Sender) end(it *item, outcome Outcome) {
 	f := it.flight
+	undecided := s.undecided(it, outcome.Err)
+	if undecided {
+		s.awaitInSequel(it, outcome.Err)
+	}
 	it.ended, it.newest = true, false
 	s.count(f, -1)
 	s.leaveTurn(it)
@@ -232,7 +238,9 @@ func (s *Sender) end(it *item, outcome Outcome) {
 	if f.bundle != nil && f.bundle.chained {
 		f.bundle.chain.end(f, outcome.Err)
 	}
-	s.ended.add(it, outcome)
+	if !undecided {
+		s.ended.add(it, outcome)
+	}
 }
 
 func (s *Sender) failAll(f *Flight, err error) {

@@ -42,7 +42,7 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 
 // dropFarIDs ends the wait for IDs that no operator would admit, even a little later.
 func (s *Sender) dropFarIDs(f *Flight, now time.Time) {
-	furthest := s.Clock(now.Add(defaultPatience)) + s.genesis.Params.MaxExpiry + protocol.SpanOf(MaxSkew-s.clock.skew)
+	furthest := s.furthest(s.Clock(now.Add(defaultPatience)))
 	for i := 0; i < len(f.items) && f.awaiting && f.lastExpiry > furthest && s.clock.compared; i++ {
 		if it := &f.items[i]; it.id.UnitExpiry() > furthest {
 			s.fail(it, &UnknownError{Cause: protocol.CodeExpiryTooFar.Err()})
@@ -199,6 +199,9 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 			continue
 		}
 		never := &NeverError{Proof: proof}
+		if refused, ok := errors.AsType[*RefusedError](it.refusal()); ok {
+			never.Refusal = refused.Code
+		}
 		if f.bundle != nil {
 			never.Refusal = f.bundle.refusal
 		}

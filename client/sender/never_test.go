@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -139,7 +138,7 @@ func TestBeforeTheSeamTheCallerIsSoonToldWhy(t *testing.T) {
 }
 
 func TestAnAwaitedIDGetsItsProofWhileItsSenderGetsTheRefusal(t *testing.T) {
-	s := newStage(t, 5, Config{})
+	s := newStage(t, 5, Config{EndOnRefusal: true})
 	call := s.calls(1, 1)[0]
 	f, err := s.PrepareAwait(call.IDs, nil)
 	if err == nil {
@@ -271,21 +270,6 @@ func TestBeforeTheSeamAStreamWithAnOpenCallIsNotCalledBusy(t *testing.T) {
 			t.Fatalf("after %v it got %v", v.now.Sub(v.began), err)
 		}
 	}
-}
-
-func TestARefusedFormat1CallStaysOpenUntilItsOutcomeIsProven(t *testing.T) {
-	s := newStage(t, 5, Config{})
-	call := s.calls(1, 1)[0]
-	s.start(call)
-	s.pass(SweepEvery)
-	for node := range s.links {
-		s.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: call.IDs[0], Code: protocol.CodeBusy}}}, s.now)
-	}
-	var seen error
-	for _, outcome := range s.Ended().outcomes {
-		seen = outcome.Err
-	}
-	knownbug.Always(t, seen)
 }
 
 // A node that has ended its watch sends no heartbeats.

@@ -22,7 +22,8 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		entry := &proven.Entries[i]
 		for it := s.awaited[entry.ID]; it != nil; it = it.twin {
 			delete(s.awaited, entry.ID)
-			s.end(it, Outcome{Entry: *entry, Certificate: proven.Certificate, proof: shared, proofIndex: i})
+			refused := it.flight.sequel != nil && it.flight.sequel.fair
+			s.end(it, Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(it, entry), ReachedTooFew: refused, proof: shared, proofIndex: i})
 		}
 		it := s.pending[entry.ID]
 		if it == nil || !provesAll(proven.Entries[i:], it.flight.width()) {

@@ -25,7 +25,7 @@ func (s *stage) stall(d time.Duration) {
 
 // The others would never get it, and it would be ordered behind later calls.
 func TestACallThatReachesTheFirstNodeToRecoverWaitsForTheOthers(t *testing.T) {
-	s := newStage(t, 5, Config{})
+	s := newStage(t, 5, Config{EndOnRefusal: true})
 	s.stall(time.Second)
 	calls := s.calls(2, 1)
 	s.start(calls[0])
@@ -42,7 +42,7 @@ func TestACallThatReachesTheFirstNodeToRecoverWaitsForTheOthers(t *testing.T) {
 }
 
 func TestACallThatEndsAsRefusedIsReleasedAtASilentNodeToo(t *testing.T) {
-	s := newStage(t, 5, Config{})
+	s := newStage(t, 5, Config{EndOnRefusal: true})
 	calls := s.calls(2, 1)
 	s.start(calls...)
 	s.pass(SweepEvery)
@@ -54,7 +54,7 @@ func TestACallThatEndsAsRefusedIsReleasedAtASilentNodeToo(t *testing.T) {
 }
 
 func TestNodesThatWereSentNothingWhileBehindAreNotReached(t *testing.T) {
-	s := newStage(t, 5, Config{})
+	s := newStage(t, 5, Config{EndOnRefusal: true})
 	s.stall(time.Second)
 	calls := s.calls(2, 1)
 	s.start(calls[0])
@@ -71,7 +71,7 @@ func TestNodesThatWereSentNothingWhileBehindAreNotReached(t *testing.T) {
 
 func TestACallThatMoreThanFNodesHeldBackIsMarked(t *testing.T) {
 	for delayers, marked := range []bool{false, false, true} {
-		s := newStage(t, 5, Config{})
+		s := newStage(t, 5, Config{EndOnRefusal: true})
 		call := s.calls(1, 1)[0]
 		s.start(call)
 		s.pass(SweepEvery)
@@ -88,7 +88,7 @@ func TestACallThatMoreThanFNodesHeldBackIsMarked(t *testing.T) {
 
 func TestAReplayThatAnOverloadKeepsRefusingEndsUnlessANodeWithTheLostCopyIsGone(t *testing.T) {
 	for nodes, open := range map[int]int{5: 0, 4: 1} {
-		s := newStage(t, 5, Config{})
+		s := newStage(t, 5, Config{EndOnRefusal: true})
 		call := s.calls(1, 1)[0]
 		s.start(call)
 		s.pass(SweepEvery)

@@ -31,6 +31,7 @@ type Config struct {
 	MaxPending   int
 	IgnoreAdvice bool
 	ForStrangers bool
+	EndOnRefusal bool
 }
 
 const (
@@ -84,6 +85,9 @@ type Sender struct {
 	answered time.Time // when the newest flight with a receipt was made
 	rushed   uint64    // the calls up to this are replayed with no pause
 
+	sequels      []*Flight // oldest first
+	sequelsSwept time.Time
+
 	accounts    map[protocol.PublicKey]*account // those with open items
 	placed      []placing                       // calls and their positions, sorted by both; of those older than every open flight, only the last is kept
 	lastOrdered uint64                          // the newest call to have had a receipt
@@ -108,6 +112,7 @@ type Sender struct {
 func New(config Config, transport Transport, now time.Time) *Sender {
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
 	config.MaxPending = cmp.Or(config.MaxPending, defaultMaxPending)
+	config.EndOnRefusal = config.EndOnRefusal || config.ForStrangers
 	config.Forward = config.Forward || config.Relayed
 	s := &Sender{
 		config: config, genesis: config.Genesis, transport: transport, began: now,
@@ -140,6 +145,9 @@ func (s *Sender) Ended() Reports {
 func (s *Sender) Abandon(err error) {
 	for s.queue.oldest != nil {
 		s.Forget(s.queue.oldest, err)
+	}
+	for _, f := range s.sequels {
+		s.Forget(f, err)
 	}
 }
 

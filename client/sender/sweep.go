@@ -32,10 +32,11 @@ const (
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
 	s.resumeWatches(now)
-	q, doubting := &s.queue, s.settleDoubts(now)
+	q, more := &s.queue, s.settleDoubts(now)
+	more = s.sweepSequels(now) || more
 	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}
-		return q.oldest != nil || doubting
+		return q.oldest != nil || more
 	}
 	if s.source != nil && !s.source.healthy(now, s.view) {
 		s.chooseSource(now)
@@ -57,7 +58,7 @@ func (s *Sender) Sweep(now time.Time) bool {
 		}
 	}
 	q.unswept = next
-	return q.oldest != nil || doubting
+	return q.oldest != nil || more || len(s.sequels) > 0
 }
 
 // visit does what is due for f, and returns how much work that was.

@@ -31,7 +31,13 @@ type account struct {
 type placing struct{ turn, position uint64 }
 
 // turn is its place in the order of all calls.
-func (it *item) turn() uint64 { return it.flight.call*protocol.MaxFrameItems + uint64(it.index) }
+func (it *item) turn() uint64 {
+	call := it.flight.call
+	if it.flight.sequel != nil {
+		call = it.flight.sequel.origin
+	}
+	return call*protocol.MaxFrameItems + uint64(it.index)
+}
 
 func (s *Sender) takeTurn(it *item) {
 	if it.flight.named || it.flight.unasked || it.flight.needsProof() || it.question() {
@@ -72,7 +78,7 @@ func (s *Sender) place(it *item, entry *protocol.Entry) bool {
 	if a.open > 1 {
 		a.placed, s.lastOrdered = max(a.placed, it.turn()), max(s.lastOrdered, it.flight.call)
 	}
-	for len(s.placed) > 1 && s.placed[1].turn < s.queue.oldest.call*protocol.MaxFrameItems {
+	for len(s.placed) > 1 && s.placed[1].turn < s.oldestCall()*protocol.MaxFrameItems {
 		s.placed = s.placed[1:]
 	}
 	at, _ := slices.BinarySearchFunc(s.placed, it.turn(), func(p placing, turn uint64) int { return cmp.Compare(p.turn, turn) })

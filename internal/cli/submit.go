@@ -55,7 +55,7 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		_, err := fmt.Fprintln(out.out, hex.EncodeToString(tx))
 		return err
 	}
-	session, err := client.Dial(ctx, client.Config{Genesis: g, Relays: c.Via, Lifetime: c.lifetime(g)})
+	session, err := client.Dial(ctx, client.Config{Genesis: g, Relays: c.Via, Lifetime: c.lifetime(g), EndOnRefusal: true})
 	if err != nil {
 		return err
 	}

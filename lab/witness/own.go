@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -110,7 +111,7 @@ func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 	for _, r := range e.requests {
 		at, ordered := placed[r.id]
 		outage := e.nearOutage(r.at)
-		v.require(checkOutcomes, r.outcomes == 1 && (r.err == nil && ordered && at.Position == r.position || r.err != nil && outage && !client.Final(r.err)),
+		v.require(checkOutcomes, r.outcomes == 1 && (r.err == nil && ordered && at.Position == r.position || r.err != nil && outage && (!client.Final(r.err) || !ordered && errors.Is(r.err, client.ErrNever))),
 			"%v, sent at %v, had %d outcomes: position %d, error %v; the feed has %v", r.id, e.clock(r.at), r.outcomes, r.position, r.err, at)
 		switch {
 		case r.err != nil || !ordered:

@@ -44,6 +44,12 @@ export interface ClientOptions extends CallOptions {
    * Sends everything, even in an overload. Use it for accounts with a reserved rate, which the client cannot detect.
    */
   ignoreAdvice?: boolean;
+  /**
+   * Ends a `submit` as soon as operators refuse it, although it may still be ordered. It is off because that is no outcome:
+   * the default waits for the receipt, or until about 2 s after the expiry for the proof of never. Turn it on to send the
+   * same bytes again, or to pass refusals on. See journal/bug-format-1-ends-on-a-refusal.md.
+   */
+  endOnRefusal?: boolean;
 }
 
 export interface SignOptions {
@@ -85,6 +91,7 @@ export class Client {
       maxPending: json.whole(options.maxPending ?? 100_000, "maxPending", 1),
       patienceMs: json.whole(options.patienceMs ?? 10_000, "patienceMs"),
       ignoreAdvice: options.ignoreAdvice ?? false,
+      endOnRefusal: options.endOnRefusal ?? false,
     });
     this.#nodes.start(this.#sender);
   }
@@ -152,6 +159,7 @@ export class Client {
    * Sends a transaction to every operator, and resolves with its verified receipt. Calls made together share a frame.
    * Every connection carries the transactions in the order of the calls, through resends and reconnections.
    * Nothing is sent again behind a later call of its account: see the error's `overtaken`, and the receipt's `outOfOrder`.
+   * If operators refuse it, the call stays open until it has a receipt or a `NeverError`.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
    * In an overload, a call beyond the client's window or the operators' advice rejects at once with `busy` and `notSent`.
    */

@@ -23,8 +23,8 @@ export interface SignedBundle {
 }
 
 /**
- * A format 1 transaction, a bundle, or an ID that is only awaited. Refusals can end a format 1 transaction. The other
- * two need a receipt or a proof.
+ * A format 1 transaction, a bundle, or an ID that is only awaited. Refusals can end the sending of a format 1
+ * transaction, whose ID is then awaited.
  */
 export interface Pending {
   readonly id: string;
@@ -66,6 +66,8 @@ export class Flight {
   /** It only asks for the outcomes of its IDs. */
   awaiting = false;
   quest: Quest | undefined;
+  /** Awaits the outcomes of its transactions that are no longer being sent. */
+  sequel: Flight | undefined;
   /** How many more sweeps may skip this flight. */
   rest = 0;
   /** At its last visit, another copy could still be of use. */

@@ -33,6 +33,8 @@ export class Order {
   readonly #placed: { turn: number; position: number }[] = [];
   /** The newest call to have had a receipt. */
   #lastPlaced = 0;
+  /** The calls that are no longer sent but may yet get a position, each with the oldest turn that was pending as it came here. */
+  readonly #lingering = new Map<Pending, number>();
   #copies = 0;
   #reviewedAt = -Infinity;
 
@@ -46,6 +48,17 @@ export class Order {
     pending.account = account;
   }
 
+  /** Keeps a call's turn after it has left, until the function that this returns is called. */
+  linger(pending: Pending): () => void {
+    const [oldest] = this.flights;
+    if (pending.account) pending.account.pending++;
+    this.#lingering.set(pending, oldest?.firstTurn ?? 0);
+    return () => {
+      this.#lingering.delete(pending);
+      this.leave(pending);
+    };
+  }
+
   leave({ account }: Pending): void {
     if (account && --account.pending === 0) this.#accounts.delete(account.name);
     if (this.#accounts.size === 0) this.#placed.length = 0;
@@ -56,7 +69,8 @@ export class Order {
     if (!account) return true;
     account.placed = Math.max(account.placed, turn);
     this.#lastPlaced = Math.max(this.#lastPlaced, turn);
-    const placed = this.#placed, [oldest] = this.flights, bygone = placed.findIndex((other) => other.turn >= (oldest?.firstTurn ?? 0));
+    const placed = this.#placed, [oldest] = this.flights, [floor = oldest?.firstTurn ?? 0] = this.#lingering.values();
+    const bygone = placed.findIndex((other) => other.turn >= floor);
     placed.splice(0, (bygone < 0 ? placed.length : bygone) - 1);
     const at = placed.findLastIndex((other) => other.turn < turn) + 1;
     if ((placed[at - 1]?.position ?? -1) > position || (placed[at]?.position ?? Infinity) < position) return false;

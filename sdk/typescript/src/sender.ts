@@ -34,6 +34,8 @@ export class Sender implements Listener, Swept {
   readonly restraint: Restraint;
   /** The format 1 transactions, and the calls that streams have admitted, that have no outcome. */
   open = 0;
+  /** These are not in the outbox, so they hold back no later call, and ask nothing of the nodes before the expiry. */
+  readonly sequels = new Set<Flight>();
   /** The first parcel of each ID. Two streams can make the very same bundle. */
   readonly linked = new Map<string, Parcel>();
   #reservedBytes = 0;
@@ -46,7 +48,7 @@ export class Sender implements Listener, Swept {
   /** Runs only while something is pending. */
   #timer: ReturnType<typeof setInterval> | undefined;
 
-  constructor(private readonly nodes: Nodes, private readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean }) {
+  constructor(private readonly nodes: Nodes, private readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean; endOnRefusal: boolean }) {
     this.outbox = new Outbox(nodes);
     this.restraint = new Restraint(nodes, this.outbox.flights, limits.ignoreAdvice);
   }
@@ -56,8 +58,7 @@ export class Sender implements Listener, Swept {
   }
 
   outcome(id: string, signal?: AbortSignal): Promise<Receipt> {
-    const furthest = this.nodes.now() - this.nodes.skewMs() + this.nodes.genesis.maxExpiryMs + MAX_SKEW_MS;
-    if (expiryOf(id) > furthest + FAR_MS) return Promise.reject(new TidewaterError("expiry_too_far", "no operator would admit that ID yet"));
+    if (expiryOf(id) > this.#furthest() + FAR_MS) return Promise.reject(new TidewaterError("expiry_too_far", "no operator would admit that ID yet"));
     return this.#join(() => this.#awaited.get(id) ?? this.#board(id, expiryOf(id)), signal);
   }
 
@@ -110,9 +111,49 @@ export class Sender implements Listener, Swept {
   judge(pending: Pending, behind: Link[], late: boolean): boolean {
     const refusal = verdict(this.nodes, pending, behind, late);
     if (!refusal) return false;
-    this.releases.withdraw(pending);
-    this.fail(pending, new TidewaterError(refusal.code, refusal.message, { hearsay: true }));
+    this.stopSending(pending, new TidewaterError(refusal.code, refusal.message, { hearsay: true }));
     return true;
+  }
+
+  /**
+   * Any operator that has a transaction's bytes can list them until the expiry. So refusals end only the sending, and the
+   * callers go on waiting for the receipt, or for the proof that there will be none. The twin of client/sender/sequel.go.
+   */
+  stopSending(pending: Pending, cause: TidewaterError): void {
+    const { id, flight, callers } = pending, { order } = this.outbox;
+    this.releases.withdraw(pending);
+    if (this.limits.endOnRefusal || flight.wrote.size === 0 || pending.expiry > this.#furthest()) {
+      this.fail(pending, cause);
+      return;
+    }
+    const leave = order.linger(pending);
+    this.#forget(pending);
+    (this.#awaited.get(id) ?? this.#awaitInSequel(pending)).callers.add({
+      resolve: ([receipt]) => {
+        if (!order.place(pending, receipt.entry.position)) receipt = marked(receipt, "outOfOrder");
+        leave();
+        for (const caller of callers) caller.resolve([this.nodes.relayed ? receipt : marked(receipt, "reachedTooFew")]);
+      },
+      reject: (error) => {
+        leave();
+        const outcome = error instanceof NeverError ? new NeverError(error.proof, cause.overtaken ? undefined : cause.code) : new UnknownOutcomeError([id], cause);
+        for (const caller of callers) caller.reject(this.nodes.closed ? error : outcome);
+      },
+    });
+  }
+
+  #awaitInSequel({ id, expiry, deadline, turn, question, flight: origin }: Pending): Pending {
+    const flight = (origin.sequel ??= Object.assign(new Flight(), { awaiting: true }));
+    const awaited = { id, expiry, deadline, turn, question, flight, callers: new Set<Caller>() };
+    flight.add(awaited);
+    this.sequels.add(flight);
+    this.#awaited.set(id, awaited);
+    return awaited;
+  }
+
+  /** The last expiry that is worth waiting for. */
+  #furthest(): number {
+    return this.nodes.now() - this.nodes.skewMs() + this.nodes.genesis.maxExpiryMs + MAX_SKEW_MS;
   }
 
   fail(pending: Pending, error: TidewaterError): void {
@@ -190,7 +231,7 @@ export class Sender implements Listener, Swept {
   }
 
   #sweep(): void {
-    if (this.outbox.flights.size === 0) {
+    if (this.outbox.flights.size + this.sequels.size === 0) {
       clearInterval(this.#timer);
       this.#timer = undefined;
       return;
@@ -304,6 +345,6 @@ export class Sender implements Listener, Swept {
     if (transaction) this.open--;
     this.outbox.order.leave(pending);
     this.releases.release(pending);
-    if (flight.pending.size === 0) this.outbox.remove(flight);
+    if (flight.pending.size === 0 && !this.sequels.delete(flight)) this.outbox.remove(flight);
   }
 }

@@ -28,9 +28,11 @@ export interface Swept {
   readonly releases: Releases;
   readonly restraint: Restraint;
   readonly open: number;
+  readonly sequels: ReadonlySet<Flight>;
   /** Reports whether refusals have ended a transaction. */
   judge(pending: Pending, behind: Link[], late: boolean): boolean;
   fail(pending: Pending, error: TidewaterError): void;
+  stopSending(pending: Pending, cause: TidewaterError): void;
 }
 
 /** One pass over the flights. It reads the transactions of a flight only if something can be due for them. */
@@ -62,6 +64,10 @@ export class Sweep {
       if (flight.rest-- <= 0) this.#visit(flight, age);
       // Check resting flights too, or a later flight could be resent before them.
       if (flight.resendable && flight.attempts > 0 && flight.pending.size > 0 && this.#resendDue(flight, age)) due.push(flight);
+    }
+    for (const flight of this.sender.sequels) {
+      if (this.#now > flight.firstDeadline) for (const pending of flight.pending) if (this.#now > pending.deadline) this.sender.fail(pending, unanswered(pending));
+      if (flight.pending.size > 0) this.#seekProofs(flight);
     }
     // Only Heads show that the network has passed an expiry.
     if (this.#seeking && !this.#shedding) this.nodes.refresh();
@@ -126,8 +132,9 @@ export class Sweep {
     const what = passed ? "not sent again, since a later call of its account is ordered" : "none came in time";
     const why = unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : "";
     const message = `${what}; the transaction may still be ordered, so look it up${why}${this.nodes.outage()}`;
-    if (passed) this.sender.releases.withdraw(pending);
-    this.sender.fail(pending, new TidewaterError("no_receipt", message, { hearsay: true, overtaken: passed }));
+    const error = new TidewaterError("no_receipt", message, { hearsay: true, overtaken: passed });
+    if (passed) this.sender.stopSending(pending, error);
+    else this.sender.fail(pending, error);
   }
 
   /** Asks for statements once a bundle or an awaited ID has expired. */

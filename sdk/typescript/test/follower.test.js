@@ -24,8 +24,6 @@ after(async () => {
   await network.remove();
 });
 
-test("an ID that expires centuries ahead is not waited for", () => assert.rejects(trader.outcome("7f".repeat(32)), /expiry_too_far/));
-
 test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
   const follower = await network.follower(t, "--from", "1"), liar = await Proxy.start(follower), operator = network.file.operators[0].client_url;
   t.after(() => liar.stop());

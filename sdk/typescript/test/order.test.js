@@ -25,7 +25,7 @@ after(() => network.remove());
 /** Connects through proxies, of which the first `relays` are used as relays. */
 async function connect(t, relays = 0) {
   const { proxies, file } = await network.proxied(t);
-  const client = await Client.connect(Genesis.parse(file), { relays: proxies.slice(0, relays).map(({ url }) => url) });
+  const client = await Client.connect(Genesis.parse(file), { endOnRefusal: true, relays: proxies.slice(0, relays).map(({ url }) => url) });
   t.after(() => client.close());
   await eventually("all are ready", () => client.status().every(({ ready }) => ready));
   return { client, proxies: relays ? proxies.slice(0, relays) : proxies };

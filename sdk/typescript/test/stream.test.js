@@ -276,7 +276,7 @@ describe("streams", { concurrency: 4 }, () => {
   });
 
   test("a format 1 transaction's outcome outlasts its refusal", async (t) => {
-    const { client, proxies } = await connect(t), [lost, taken] = await Promise.all([SHORT, LONG].map((life) => client.sign(key, "refused", life)));
+    const { client, proxies } = await connect(t, { endOnRefusal: true }), [lost, taken] = await Promise.all([SHORT, LONG].map((life) => client.sign(key, "refused", life)));
     for (const proxy of proxies) {
       proxy.toNode = (frame, { reply }) => {
         if (frame[0] !== SUBMIT) return [frame];

@@ -1,0 +1,39 @@
+// What becomes of a format 1 call that every operator has refused.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Client, Genesis, Key, verifyNever } from "../dist/index.js";
+import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
+
+const SUBMIT = 1, RELEASE = 4, BUSY = 8, key = Key.generate();
+let network;
+before(async () => (network = await Localnet.start()));
+after(() => network.remove());
+
+/** Has all operators refuse one call, and order the next. */
+async function refuseOne(t, lifetimeMs) {
+  const { proxies, file } = await network.proxied(t), client = await Client.connect(Genesis.parse(file), { patienceMs: HANG_MS });
+  t.after(() => client.close());
+  await eventually("all are ready", () => client.status().every(({ ready }) => ready));
+  const refused = await client.sign(key, "order", { lifetimeMs });
+  for (const proxy of proxies) proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && frame.includes(refused.bytes) ? (reply(refusal(refused.id, BUSY)), []) : [frame]);
+  let ended = false;
+  const outcome = client.submit(refused).catch((error) => error).finally(() => (ended = true));
+  const all = (kind) => ended || proxies.every(({ received }) => received.some((frame) => frame[0] === kind));
+  await eventually("it has left", () => all(SUBMIT));
+  await client.submit(await client.sign(key, "cancel", { lifetimeMs: 29_000 }));
+  await eventually("it is released", () => all(RELEASE));
+  return { client, refused, outcome };
+}
+
+test("a refused call that is ordered after all gets its receipt, with marks", { timeout: HANG_MS }, async (t) => {
+  const { refused, outcome } = await refuseOne(t, 29_000);
+  await network.command("submit", "--signed", Buffer.from(refused.bytes).toString("hex"));
+  const { entry, outOfOrder, reachedTooFew } = await outcome;
+  assert.deepEqual([entry?.id, outOfOrder, reachedTooFew], [refused.id, true, true]);
+});
+
+test("any other ends with a proof", { timeout: HANG_MS }, async (t) => {
+  const { client, refused, outcome } = await refuseOne(t, 2000);
+  await verifyNever(client.genesis, (await outcome).proof, refused.id);
+  await assert.rejects(client.outcome("7f".repeat(32)), /expiry_too_far/);
+});
