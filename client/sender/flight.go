@@ -101,6 +101,7 @@ type item struct {
 	// copy when their connections ended.
 	taken  bool
 	takers set
+	silent set // the keepers when it was last sent again: see outage
 	ended  bool
 	// unsure is the last answer of a node that could not tell whether it is ordered.
 	unsure protocol.Code

@@ -183,6 +183,7 @@ func (s *Sender) chooseSource(now time.Time) {
 // survey follows a Head, or a change in the connections.
 func (s *Sender) survey(now time.Time) {
 	s.view = s.look()
+	s.noteOutage(now)
 	s.measureClock()
 	s.chooseSource(now)
 }

@@ -82,6 +82,7 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	switch code {
 	case protocol.CodeBehind:
 		s.turnAway(it, from)
+		s.noteOutage(now)
 	case protocol.CodeBusy:
 		it.shedders.add(from.number)
 		from.shed = now
@@ -171,7 +172,7 @@ func (s *Sender) noteTaken(f *Flight) {
 		if f.refusals != nil {
 			silent -= it.answers.count()
 		}
-		it.taken = it.taken || !f.roaming && silent >= s.enough(f)
+		it.taken, it.silent = it.taken || !f.roaming && silent >= s.enough(f), s.keepers(it)
 	}
 }
 
@@ -236,6 +237,8 @@ func (s *Sender) verdict(it *item, late bool) error {
 	case occurrences(row, protocol.CodeExpired) >= s.enough(f):
 		return s.refusal(it, protocol.CodeExpired)
 	case code == protocol.CodeExpired, cannotKnow(code), it.question() && !code.Final():
+		return nil
+	case !coversEveryCopy(code) && s.keepers(it) != (set{}):
 		return nil
 	default:
 		return s.refusal(it, code)

@@ -67,10 +67,10 @@ func (s *Sender) releaseStalled(f *Flight) {
 
 // stalled reports whether only another copy of f can unblock the later calls.
 // That is so when its replay was widely refused, but a copy on a lost
-// connection may have been admitted.
+// connection may have been admitted, or after an outage any copy.
 func (s *Sender) stalled(f *Flight) bool {
 	return f.held && !f.forward && !f.named && slices.ContainsFunc(f.items, func(it item) bool {
-		return !it.ended && !it.passed && it.takers.count() >= s.enough(f) && s.widely(f, it.refusers)
+		return !it.ended && !it.passed && (it.takers.count() >= s.enough(f) || s.keepers(&it) != (set{})) && s.widely(f, it.refusers)
 	})
 }
 
@@ -86,12 +86,15 @@ func (s *Sender) jams(f *Flight, now time.Time) bool {
 // previous attempt: had any of them admitted the lost copy, it would be ordered
 // by then. Without this, an overload would keep the item open until it expired,
 // and every later call would be refused behind it.
+//
+// A refusal does not say which copy it answers. So an item stays if any node has
+// kept a copy waiting, since that may yet be listed.
 func (s *Sender) endStall(f *Flight, now time.Time) {
 	if f.stalls < maxStalls || now.Sub(f.sent) <= refusalGrace || s.view.time <= s.stopwatch(f.sent.Add(-refusalGrace))+s.view.reach {
 		return
 	}
 	for i := range f.items {
-		if it := &f.items[i]; it.takers.without(it.shedders) == (set{}) && s.widely(f, it.shedders) {
+		if it := &f.items[i]; it.takers.with(s.keepers(it)).without(it.shedders).with(it.unanswered()).with(it.delayers) == (set{}) && s.widely(f, it.shedders) {
 			s.fail(it, &RefusedError{Code: protocol.CodeBusy, Count: it.shedders.count()})
 		}
 	}

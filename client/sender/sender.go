@@ -79,6 +79,7 @@ type Sender struct {
 	aside    int                   // those of them that the window does not count
 	jammer   *Flight               // a flight that jammed when it was last swept
 	backlog  backlog
+	outage   outage
 	ended    Reports
 	heldBack int       // how many outcomes in ended are of calls that Start held back
 	upset    time.Time // when something last happened that any open flight may have to act on

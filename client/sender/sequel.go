@@ -11,7 +11,7 @@ import (
 
 // Any operator that has a transaction's bytes can list them until the expiry. So refusals end only the sending. The caller
 // then waits in a sequel: a flight that awaits the receipt, or the proof that there will be none. A sequel is not in the
-// queue, so it holds back no later call, and asks nothing of the nodes before the expiry.
+// queue, so it holds back no later call, and asks nothing of the nodes before the expiry. It keeps no body.
 
 // sequelItems is how many transactions of one flight share a sequel.
 const sequelItems = 64
@@ -52,7 +52,7 @@ func (s *Sender) awaitInSequel(it *item, cause error) {
 		next.begin(f.created, f.born)
 		f.lastSequel, s.sequels = next, append(s.sequels, next)
 	}
-	next.items = append(next.items, item{flight: next, index: it.index, id: it.id, tx: it.tx, account: it.account})
+	next.items = append(next.items, item{flight: next, index: it.index, id: it.id, account: it.account})
 	next.sequel.causes[it.index] = cause
 	if next.open++; it.account != nil {
 		it.account.open++

@@ -88,3 +88,17 @@ func TestAnIDThatExpiresCenturiesAheadIsNotWaitedFor(t *testing.T) {
 		t.Errorf("it ended as %+v", s.ended.outcomes)
 	}
 }
+
+func TestARefusedCallCountsAsPendingButKeepsNoBody(t *testing.T) {
+	s := newStage(t, 5, Config{MaxPending: 1})
+	ids, outcomes := s.refuseFirst(1)
+	if err := s.sendAt(s.calls(1, 1)[0], s.now); !errors.Is(err, ErrFull) || s.Pending() != 1 || s.awaited[ids[0]].tx != nil {
+		t.Errorf("with %d pending and %d bytes kept, another call gets %v", s.Pending(), len(s.awaited[ids[0]].tx), err)
+	}
+	s.pass(stageLifetime)
+	for node := range 2 {
+		s.Hear(node, s.statement(node, ids[0]), s.now)
+	}
+	outcomes()
+	s.start(s.calls(1, 1)...)
+}

@@ -24,6 +24,7 @@ const (
 
 // account is what the client keeps of one while it has open items.
 type account struct {
+	key    protocol.PublicKey
 	open   int
 	placed uint64 // the turn of its latest call that has a position
 }
@@ -45,7 +46,7 @@ func (s *Sender) takeTurn(it *item) {
 	}
 	key := it.tx.Account()
 	if it.account = s.accounts[key]; it.account == nil {
-		it.account = new(account)
+		it.account = &account{key: key}
 		s.accounts[key] = it.account
 	}
 	it.account.open++
@@ -54,7 +55,7 @@ func (s *Sender) takeTurn(it *item) {
 func (s *Sender) leaveTurn(it *item) {
 	if a := it.account; a != nil {
 		if a.open--; a.open == 0 {
-			delete(s.accounts, it.tx.Account())
+			delete(s.accounts, a.key)
 		}
 		if len(s.accounts) == 0 {
 			s.placed = nil

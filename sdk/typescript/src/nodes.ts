@@ -4,6 +4,7 @@ import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import type { ClientFrame, Head, NodeFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
+import { Outage } from "./outage.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
 import { type Cutback, NO_CUTBACK } from "./throttle.js";
@@ -206,6 +207,7 @@ export class Nodes {
   readonly faulty: number;
   readonly seats: Seats;
   readonly pace = new Pace();
+  readonly lastOutage = new Outage();
   readonly clock: Clock = new Clock(this);
   readonly #closing = new AbortController();
 
@@ -350,6 +352,7 @@ export class Nodes {
     link.clock.endDoubt();
     link.connection = link.head = undefined;
     [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
+    this.lastOutage.note(this);
     listener.lost(link);
   }
 
@@ -404,6 +407,7 @@ export class Nodes {
         link.connection = connection;
         link.hear(frame);
         this.clock.measure();
+        this.lastOutage.note(this);
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {

@@ -18,11 +18,12 @@ export function widelyRefused({ links, faulty }: Nodes, { refusers }: Pending): 
 
 /**
  * Reports whether only another copy can unblock the later calls. That is so when the replay was widely refused, but a
- * copy on a lost connection may have been admitted.
+ * copy on a lost connection may have been admitted, or after an outage any copy.
  */
 export function stalled(nodes: Nodes, pending: Pending): boolean {
   const { flight, passed, takers } = pending;
-  return !nodes.relayed && !passed && flight.cutOff && (takers?.size ?? 0) > nodes.faulty && widelyRefused(nodes, pending);
+  if (nodes.relayed || passed || !widelyRefused(nodes, pending)) return false;
+  return (flight.cutOff && (takers?.size ?? 0) > nodes.faulty) || nodes.lastOutage.keeps(pending);
 }
 
 export class Releases {

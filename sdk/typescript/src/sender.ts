@@ -321,6 +321,7 @@ export class Sender implements Listener, Swept {
     if (code === "behind") {
       // It will take transactions again soon, and this one must then be the first.
       link.rest();
+      this.nodes.lastOutage.note(this.nodes);
       this.outbox.rewind(flight, link);
     }
     if (bundle) this.#heed(link, pending, bundle, code);

@@ -25,7 +25,7 @@ export function verdict(nodes: Nodes, pending: Pending, behind: Link[], late: bo
   // One relay's word is not enough if there are others to ask.
   const absent = count("expired") >= Math.min(nodes.genesis.faulty + 1, links.length);
   // Other refusals say nothing of an earlier copy.
-  if ((takers?.size ?? 0) > faulty && !absent && count("expiry_too_far") < codes.length) return undefined;
+  if (!absent && count("expiry_too_far") < codes.length && ((takers?.size ?? 0) > faulty || nodes.lastOutage.keeps(pending))) return undefined;
   const code = absent ? "expired" : codes.reduce((best, other) => (other !== best && count(other) > count(best) ? other : best));
   if (!absent && (code === "expired" || cannotKnow(code) || pending.question)) return undefined;
   const skew = code.startsWith("expir") ? Math.round(nodes.skewMs() / 1000) : 0;

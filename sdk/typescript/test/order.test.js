@@ -8,7 +8,9 @@ import { Client, Genesis, Key, Transaction } from "../dist/index.js";
 import { Flight } from "../dist/flight.js";
 import { watchFrame } from "../dist/frames.js";
 import { STAMPS_PER_MS } from "../dist/nodes.js";
+import { Outage } from "../dist/outage.js";
 import { Outbox } from "../dist/outbox.js";
+import { stalled } from "../dist/releases.js";
 import { verdict } from "../dist/verdict.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
@@ -347,6 +349,19 @@ test("what all refuse after a lost copy is sent again, and not released", async 
   await eventually("it is released", () => proxies.every(released));
 });
 
+test("only after an outage does a call keep its turn for one silent operator", () => {
+  for (const down of [0, 1, 2]) {
+    const links = upTo(5).map(() => ({})), nodes = { faulty: 1, links, genesis: { faulty: 1 }, lastOutage: new Outage() };
+    for (const missing of [5, 0, down, 0]) {
+      for (const [index, link] of links.entries()) link.connection = index < missing ? undefined : {};
+      nodes.lastOutage.note(nodes);
+    }
+    const flight = Object.assign(new Flight(), { madeAt: 0, carriers: new Set(links), wrote: new Map(links.map((link) => [link, 1])) }), refusers = links.slice(1);
+    const pending = { flight, refusers: new Set(refusers), refusals: new Map(refusers.map((link) => [link, "busy"])) };
+    assert.deepEqual([verdict(nodes, pending, [], true)?.code, stalled(nodes, pending)], down > 1 ? [undefined, true] : ["busy", false]);
+  }
+});
+
 test("no new call is sent behind a replay that an overload keeps refusing", async (t) => {
   const { client, proxies } = await afterALostCopy(t, BUSY);
   await eventually("the replay is repeated twice", () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT).length > 3));
@@ -362,7 +377,7 @@ test("a call that expired in an outage keeps its place if it was written", () =>
 });
 
 test("one relay of two cannot say that a call has expired", () => {
-  const links = [{ connection: {} }, { connection: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, skewMs: () => 0 };
+  const links = [{ connection: {} }, { connection: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, lastOutage: new Outage(), skewMs: () => 0 };
   const pending = { refusals: new Map([[links[0], "expired"]]), passed: [links[0]], flight: new Flight() };
   assert.equal(verdict(nodes, pending, [], true), undefined);
   pending.refusals.set(links[1], "busy");
