@@ -105,3 +105,34 @@ func TestAnExpiredCallHoldsBackNoAccountThatWasLateItself(t *testing.T) {
 		})
 	}
 }
+
+func TestNoCallWaitsForALaterOneOfItsFrame(t *testing.T) {
+	for name, quote := range map[string]func(*rig) protocol.Tx{
+		"expired": (*rig).justExpired,
+		"refused": func(r *rig) protocol.Tx { return r.SignUntil(0, 8, r.clock()+3600*protocol.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			w, cancel, missed, next := r.dialOrdered(), r.lookalike(), quote(r), r.call(2)
+			w.submit(cancel, missed, next)
+			r.expectAdmitted(cancel)
+			if held := heard[*protocol.Held](w); len(held) != 1 || !slices.Equal(held[0].IDs, []protocol.ID{r.ID(next)}) {
+				t.Errorf("the client hears that %v wait", held)
+			}
+			w.release(missed)
+			r.expectAdmitted(next)
+		})
+	}
+}
+
+func TestTheBackendsRefusalRecallsTheStartOfAFrameWhoseRestWaits(t *testing.T) {
+	r := newRig(t, nil)
+	w, order := r.dialOrdered(), r.call(1)
+	w.submit(order)
+	w.submit(r.call(2), r.justExpired(), r.call(3))
+	r.run()
+	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(order), Code: protocol.CodeBehind}})
+	if f := r.drafted[1]; !f.Recalled.Load() || f.Withdrawn.Load() {
+		t.Errorf("the start is recalled: %v; the rest has lost its turn: %v", f.Recalled.Load(), f.Withdrawn.Load())
+	}
+}

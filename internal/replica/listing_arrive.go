@@ -25,6 +25,8 @@ type Frame struct {
 	Checked bool
 	// Waiting, unless nil, marks those of the refused that only wait for their turn, and will come again.
 	Waiting []bool
+	// Withdrawn is set with Waiting, and becomes true if they will not.
+	Withdrawn *atomic.Bool
 	// Accounts has a bit for each account in an ordered stream's frame. Accounts may share a bit.
 	Accounts uint64
 	// Recalled, unless nil, becomes true if the frame must not be listed after all.
@@ -48,15 +50,16 @@ type Arrival struct {
 	// Late says that the lane has passed the time at which it was read, so it must not be listed.
 	Late bool
 
-	run      *pool.Run // a draft
-	after    pool.Key  // of a bundle's predecessor, or zero
-	forward  bool
-	confirm  bool
-	refused  []bool
-	waiting  []bool
-	accounts uint64
-	recalled *atomic.Bool
-	client   Client
+	run       *pool.Run // a draft
+	after     pool.Key  // of a bundle's predecessor, or zero
+	forward   bool
+	confirm   bool
+	refused   []bool
+	waiting   []bool
+	withdrawn *atomic.Bool
+	accounts  uint64
+	recalled  *atomic.Bool
+	client    Client
 }
 
 // Len returns the number of its transactions.
@@ -78,7 +81,7 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 					a.after = pool.KeyOf(protocol.Ref(after))
 				}
 			} else if f.Waiting != nil {
-				a.waiting = f.Waiting[from:to]
+				a.waiting, a.withdrawn = f.Waiting[from:to], f.Withdrawn
 			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
 				a.refused = f.Refused[from:to]

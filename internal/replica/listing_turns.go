@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,7 @@ func (ts *turns) note(a *Arrival, source *pool.Source, run *pool.Run, now time.D
 	if a.refused == nil || run.Listed() || len(ts.all) == maxTurns {
 		return
 	}
-	t := &turn{run: run, waiting: a.waiting, accounts: a.accounts, source: source, previous: ts.newest[source], since: now, recalled: a.recalled}
+	t := &turn{run: run, waiting: a.waiting, accounts: a.accounts, source: source, previous: ts.newest[source], since: now, recalled: cmp.Or(a.withdrawn, a.recalled)}
 	// Nothing goes ahead of a copy that is sent again. The desk knows one by its mark, and gives it no
 	// accounts. It still needs a turn while it waits, or yet another copy would be given one behind later calls.
 	resent := a.accounts == 0 || run != a.run && run.Source == source

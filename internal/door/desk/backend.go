@@ -100,6 +100,8 @@ type Frame struct {
 	Refused []bool
 	// Waiting, unless nil, marks those of the refused that only wait for their turn. The frame comes again when they have it.
 	Waiting []bool
+	// Withdrawn is set with Waiting, and becomes true if the wait ends in vain.
+	Withdrawn *atomic.Bool
 	// Accounts has those of all its transactions, if the stream is ordered. It is empty for
 	// another copy of a frame that is refused or waits, since what waits was not sent before that.
 	Accounts inorder.Accounts

@@ -114,20 +114,26 @@ func (c *Client) dropQueue() {
 }
 
 // keepTurn marks what is refused of a frame, and changes the fate of the rest if that may not be listed yet.
+// No call waits only for one that comes after it.
 func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	c, q := frame.Client, frame.Client.queue
 	var admitted inorder.Accounts
 	late := j.giveWay(frame, items, fates)
 	refused, second := false, late.followed // second means that something admitted follows a mark
-	bytes := 0
+	bytes, lead := 0, len(items)            // lead is how many items come before the first mark
 	for i := range items {
 		account := inorder.AccountOf(items[i].Body.Tx())
 		bytes, frame.Accounts = bytes+max(itemBytes, len(items[i].Body)/bodyShare), frame.Accounts|account
 		if fates[i] == open {
 			admitted, second = admitted|account, second || refused
 		} else if protocol.Code(fates[i]).HoldsBack() {
-			refused = true
+			refused, lead = true, min(lead, i)
+		} else if len(late.ids) > 0 && items[i].ID == late.ids[0] {
+			lead = min(lead, i)
 		}
+	}
+	if !second || q.broken || q.Len() > 0 {
+		lead = 0 // the frame goes or waits whole
 	}
 	frame.Recalled = q.recalled
 	resent := q.firstMarked(items, fates)
@@ -142,7 +148,7 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	// Only a refusal, of which its client hears, may cost a frame its place.
 	unwarned := !second && !q.Marked() && !j.hasRoom()
 	if q.broken || waits && (c.gone || unwarned || !c.fits(bytes, room)) {
-		decideOpen(fates, fate(protocol.CodeBusy))
+		decideOpen(fates[lead:], fate(protocol.CodeBusy))
 		waits, refused = false, true
 	}
 	if second {
@@ -150,10 +156,10 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 		j.markRefused(frame, items, fates)
 	}
 	if waits && !c.gone {
-		j.wait(frame, resent, inorder.Waiter[*Frame]{Frame: copyFrame(*frame, items, fates), Accounts: admitted, Since: j.now, Bytes: bytes})
+		j.wait(frame, resent, inorder.Waiter[*Frame]{Frame: copyFrame(*frame, items, fates, lead), Accounts: admitted, Since: j.now, Bytes: bytes})
 	}
 	if waits {
-		decideOpen(fates, waiting)
+		decideOpen(fates[lead:], waiting)
 	}
 	if !second && (refused || len(late.ids) > 0) {
 		c.markExpired(late)
@@ -179,7 +185,7 @@ func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]
 	resumed := resent != nil && j.resume(c.queue, *resent, w)
 	if !resumed {
 		c.queue.Wait(w)
-		frame.Recalled, frame.Waiting = w.Frame.Recalled, make([]bool, len(w.Frame.Items))
+		frame.Withdrawn, frame.Waiting = w.Frame.Recalled, make([]bool, len(w.Frame.Items))
 		for i := range frame.Waiting {
 			frame.Waiting[i] = w.Frame.Admitted(i)
 		}
@@ -241,8 +247,9 @@ func decideOpen(fates []fate, next fate) {
 	}
 }
 
-// copyFrame returns what submit would pass on. Of the batch's memory it keeps only the bodies that are admitted.
-func copyFrame(frame Frame, items []deskapi.Item, fates []fate) *Frame {
+// copyFrame returns what submit would pass on, but admits none of the first lead items, which do not wait.
+// Of the batch's memory it keeps only the bodies that are admitted.
+func copyFrame(frame Frame, items []deskapi.Item, fates []fate, lead int) *Frame {
 	frame.Recalled, frame.Items, frame.Refused = new(atomic.Bool), make([]deskapi.Item, 0, len(items)), make([]bool, 0, len(items))
 	for i, item := range items {
 		if fates[i] == tooFar {
@@ -251,7 +258,7 @@ func copyFrame(frame Frame, items []deskapi.Item, fates []fate) *Frame {
 		if fates[i] != open {
 			item.Body = slices.Clone(item.Body)
 		}
-		frame.Items, frame.Refused = append(frame.Items, item), append(frame.Refused, fates[i] != open)
+		frame.Items, frame.Refused = append(frame.Items, item), append(frame.Refused, fates[i] != open || i < lead)
 	}
 	return &frame
 }
