@@ -28,8 +28,11 @@ Two failed on paper:
 - **A queue for each account.** Another account's call would pass one that waits, though every operator admits both. That breaks the promise on one connection's order, and was [a bug before](bug-another-account-passes-a-waiting-call.md).
 - **Refusing what waits as soon as another account follows.** Each refusal leaves a new mark for a round trip. An account that sends more often than that would never get in again.
 
-## Still open
+## What the second fix left
 
 A model tester sent one frame with B's cancel, A's quote that expired on its way, and A's next quote. Takers sent 100 to 309 ms later passed the cancel in 30 of 30 rounds, against 0 of 15 with a live quote. Every such receipt was marked `ReachedTooFew`.
 
-A's next quote must wait, and a frame waits whole. Only an account that comes after the expired call ends the hold. `TestAnExpiredCallHoldsBackNoAccountBeforeItInItsFrame` is the expected failure.
+A's next quote must wait, and a frame waited whole. It did so for a refusal in its middle too. Now the calls before the first expired or refused one are listed at once, unless the connection already has something standing. The two parts need a flag each: the lane may turn away the first while the second keeps its turn.
+`TestNoCallWaitsForALaterOneOfItsFrame` shows it. Such a frame was listed call by call before too, so it costs the lanes nothing more.
+
+Ending A's hold would have been shorter, but lets A's quotes swap. Handing the frame on twice would have made the replica take it for a resent copy, which has no defence against liars.

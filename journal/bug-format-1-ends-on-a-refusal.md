@@ -1,7 +1,5 @@
 # A format 1 call ended as refused, and was then ordered
 
-**This bug is open.** The fix below is a492b5d4, which was undone. With it, `restart-swaps-own-order` found 24 to 1,356 calls behind a later one of their account, in seven runs of seven, and none before. Those swaps turned out to be old: without the fix they end as refused, and the check does not count them. So the fix is probably right. It should return with a cure for the swaps, once it has been run in an overload.
-
 Model testers found it: up to 1,700 calls in a run with restarts, and some with no fault. They were ordered behind later calls, and no receipt had a mark. A model reviewer proposed the fix.
 
 ## Cause
@@ -29,11 +27,13 @@ The first draft put it there. But the oldest flight is resent and chased free of
 
 A call can still be ordered after a later one. Format 1 signs no predecessor, so operators cannot tell a liar's late listing from a client's late call. Streams rule it out.
 
-## Swaps that now show
+## Undone once
 
-The [restart of all operators under load](own-order-through-a-restart.md) counts only swaps in which both calls have receipts, so it now fails. One run had 144, all marked. With `EndOnRefusal`, two runs had none, but 120 and 2,584 calls were swapped after they had ended as refused, with no mark. So the swaps are old, and callers now hear of them. Preventing them takes holding back an account's later calls until a refused one is decided, which was not tried.
+The first fix, a492b5d4, was undone. With it, a restart of all operators under load showed 24 to 1,356 calls behind a later one of their account, in seven runs of seven. But those swaps were old. Without the fix they had ended as refused, and the check counted only calls with receipts. The fix came back with [a cure for them](bug-released-while-an-operator-had-it.md).
 
-In that first run 19,166 calls ended with proofs. Another 8,352 had no final outcome, among five outages in a row.
+That first sequel also kept its whole frame in memory, outside the limit of 1 GiB. It now keeps only IDs.
+
+In those runs 700 to 9,000 calls end as unknown, since five outages in a row leave no time for a proof within 10 s of the expiry.
 
 ## Tests
 

@@ -49,15 +49,15 @@ func TestAReplayKeepsItsTurnWhileOneCopyMayBeListed(t *testing.T) {
 			s.keepRefusing(call, 5*time.Second, 0, 1, 2, 3, 4)
 		},
 	} {
-		s := newStage(t, 5, Config{})
+		s := newStage(t, 5, Config{EndOnRefusal: true})
 		call := s.calls(1, 1)[0]
 		s.start(call)
 		s.pass(SweepEvery)
 		s.cutOff()
 		s.connect()
 		s.keepRefusing(call, refusalGrace*3/2, 0, 1, 2, 3, 4)
-		if then(s, call); s.released.count() > 0 {
-			t.Errorf("it is released though %s", name)
+		if then(s, call); s.Pending() == 0 {
+			t.Errorf("it is given up though %s", name)
 		}
 	}
 }
