@@ -26,7 +26,8 @@ A copy of the programs logged each arrival, Release and listing. The machine was
 | Such refusals count as an outage | 0, 0, 0, 4, 64, 224 | Other clients were still replaying. Go also gave up a replay by the refusals of earlier copies. |
 | Patience for 10 s, and the last copy must be refused | 0 in six runs; 48 | A refusal does not say which copy it answers. Another copy still waited at that operator. |
 | Never giving up a replay | 0 in six runs | Not kept. One reset in an overload would again stop a client for 9 s. |
-| **Not giving up one that any operator has held** | RESULT | |
+| Not giving up one that any operator has held | 0 in five runs; 104 | A new call too was refused by operators at which a copy waited. |
+| **Nor any call that one has held** | Not yet run | |
 
 ## Left
 

@@ -32,12 +32,13 @@ func (s *Sender) noteOutage(now time.Time) {
 }
 
 // keepers returns the nodes for whose sake an item keeps its turn after an outage: they had a copy, and did not refuse it.
+// One that has kept a copy waiting stays among them, since its refusal may be of another copy.
 func (s *Sender) keepers(it *item) set {
 	f := it.flight
 	if !f.keepsPlace() || !s.outage.lasts && f.created.Sub(s.outage.ended) > aftermath {
 		return set{}
 	}
-	return it.takers.with(it.silent).with(it.unanswered())
+	return it.takers.with(it.silent).with(it.delayers).with(it.unanswered())
 }
 
 // unanswered returns the nodes that have not refused the last copy on their present connection.

@@ -61,3 +61,16 @@ func TestAReplayKeepsItsTurnWhileOneCopyMayBeListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterAnOutageACallKeepsItsTurnForANodeThatHeldACopy(t *testing.T) {
+	s := newStage(t, 5, Config{EndOnRefusal: true})
+	s.cutOff()
+	s.connect()
+	call := s.calls(1, 1)[0]
+	s.start(call)
+	s.pass(SweepEvery)
+	s.Hear(4, &protocol.Held{IDs: call.IDs}, s.now)
+	if s.refuse(call, protocol.CodeBusy, 0, 1, 2, 3, 4); s.Pending() == 0 {
+		t.Error("it is given up")
+	}
+}

@@ -22,9 +22,9 @@ export class Outage {
     } else if (this.#served) this.#endedAt = Infinity;
   }
 
-  /** Reports whether a transaction keeps its turn, because some node had a copy and did not refuse it. */
-  keeps({ flight, takers, refusers }: Pending): boolean {
+  /** Reports whether a transaction keeps its turn, because some node kept a copy waiting, or did not refuse one. */
+  keeps({ flight, takers, delayers, refusers }: Pending): boolean {
     if (flight.madeAt > this.#endedAt + AFTERMATH_MS) return false;
-    return [...flight.wrote.keys()].some((link) => takers?.has(link) === true || (flight.carriers.has(link) && !refusers?.has(link)));
+    return [...flight.wrote.keys()].some((link) => takers?.has(link) === true || delayers?.has(link) === true || (flight.carriers.has(link) && !refusers?.has(link)));
   }
 }

@@ -359,6 +359,9 @@ test("only after an outage does a call keep its turn for one silent operator", (
     const flight = Object.assign(new Flight(), { madeAt: 0, carriers: new Set(links), wrote: new Map(links.map((link) => [link, 1])) }), refusers = links.slice(1);
     const pending = { flight, refusers: new Set(refusers), refusals: new Map(refusers.map((link) => [link, "busy"])) };
     assert.deepEqual([verdict(nodes, pending, [], true)?.code, stalled(nodes, pending)], down > 1 ? [undefined, true] : ["busy", false]);
+    // Its refusal may be of another copy than the one that waits.
+    [pending.delayers, pending.refusers] = [new Set([links[0]]), new Set(links)];
+    assert.equal(stalled(nodes, pending), down > 1);
   }
 });
 
