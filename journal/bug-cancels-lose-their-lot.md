@@ -26,12 +26,21 @@ It costs a connection up to 2,304 bytes in an overload. An account that sends on
 | Counting orders from before the overload too | A whole crowd would pass as the overload began. |
 | A flag by which a client marks a cancel | It would keep new orders from spending the count. It needs a new wire format in three clients and the followers, and is the next to try. |
 
+## On another connection
+
+The count was the connection's, so a trader who reconnected lost it. So did an account once 64 others had won on its connection, as behind a follower.
+
+A door now keeps a second count for all its connections, with room for about 65,000 accounts in 2.3 MiB. A cancel needs either count, and spends both. The door's alone would not do: it counts before it checks a signature, so a rival could spend it with a forgery.
+An account that uses two connections can so get two calls through for each that wins. That was not measured in a real overload.
+The tests are `TestAServedOrderCanBeCancelledOnANewConnection` and `TestNoOtherConnectionSpendsATradersCancel`.
+
 ## Left open
 
 A cancel still draws its own lot, anew at each try, if:
 
-- it comes on another connection, or a new chain of its account has spent the count (`TestEveryServedOrderCanBeCancelled`, expected to fail);
+- a new chain of its account has spent the count (`TestAServedOrderCanBeCancelledAfterAnotherOrder`, expected to fail);
+- it comes to another door than its order did. A follower tries one operator after another, and a model tester saw 4 to 30% of such cancels end as never, before the second count;
 - it names an order that the door has forgotten;
-- its order came before the overload, or 64 other accounts have won on its connection since.
+- its order came before the overload.
 
 It also loses if its connection's purse is empty, or if it names an order whose lot the level has fallen below. No design serves every cancel at once, since more orders can rest than the network orders in a second.

@@ -33,26 +33,36 @@ func TestAServedOrderLetsOneCancelOfItsAccountThrough(t *testing.T) {
 	}
 }
 
-// A door cannot tell a cancel from a new order, and trusts no connection's word about another.
-func TestEveryServedOrderCanBeCancelled(t *testing.T) {
-	for name, between := range map[string]func(*shedder, *wire) *wire{
-		"on a new connection": func(s *shedder, _ *wire) *wire { return s.dial(1) },
-		"after another order": func(s *shedder, w *wire) *wire { w.send(s.drawing(1000, false, nil)); return w },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newShedder(t, flooded)
-			w, order, cancel := s.dial(1), s.drawing(1000, true, nil), s.drawing(1000, false, nil)
-			w.send(order)
-			between(s, w).send(cancel)
-			admitted, _ := s.taken()
-			if !slices.Contains(admitted, idOf(order)) {
-				t.Fatal("the order is refused")
-			}
-			var seen error
-			if !slices.Contains(admitted, idOf(cancel)) {
-				seen = errors.New("the order is served, and its cancel refused")
-			}
-			knownbug.Always(t, seen)
-		})
+// cancelAfter has an order served, and then sends its cancel on the connection that between returns. It says if that is refused.
+func cancelAfter(t *testing.T, between func(*shedder, *wire) *wire) error {
+	t.Helper()
+	s := newShedder(t, flooded)
+	w, order, cancel := s.dial(1), s.drawing(1000, true, nil), s.drawing(1000, false, nil)
+	w.send(order)
+	if admitted, _ := s.taken(); !slices.Contains(admitted, idOf(order)) {
+		t.Fatal("the order is refused")
 	}
+	between(s, w).send(cancel)
+	if admitted, _ := s.taken(); !slices.Contains(admitted, idOf(cancel)) {
+		return errors.New("the order is served, and its cancel refused")
+	}
+	return nil
+}
+
+func TestAServedOrderCanBeCancelledOnANewConnection(t *testing.T) {
+	if err := cancelAfter(t, func(s *shedder, _ *wire) *wire { return s.dial(1) }); err != nil {
+		t.Error(err)
+	}
+}
+
+// A door counts before it checks a signature, so anyone could send that bundle.
+func TestNoOtherConnectionSpendsATradersCancel(t *testing.T) {
+	if err := cancelAfter(t, func(s *shedder, w *wire) *wire { s.dial(2).send(s.drawing(1000, false, nil)); return w }); err != nil {
+		t.Error(err)
+	}
+}
+
+// A door cannot tell a cancel from a new order.
+func TestAServedOrderCanBeCancelledAfterAnotherOrder(t *testing.T) {
+	knownbug.Always(t, cancelAfter(t, func(s *shedder, w *wire) *wire { w.send(s.drawing(1000, false, nil)); return w }))
 }

@@ -117,8 +117,9 @@ func New(config Config) *Door {
 	}
 	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
 	d.posts = newPosts(config.Memory, secret)
-	for range loops + 1 {
-		d.trays = append(d.trays, &tray{chains: admit.NewChains(max(config.Limits.Sightings/sightingsPerChain, leastChains), secret)})
+	d.trays = []*tray{{chains: admit.NewChains(max(config.Limits.Sightings/sightingsPerChain, leastChains), secret)}}
+	for len(d.trays) < loops+1 {
+		d.trays = append(d.trays, &tray{chains: d.trays[0].chains.Sibling()})
 	}
 	for range outlets {
 		d.outlets = append(d.outlets, newOutlet(d))

@@ -33,6 +33,7 @@ type Chains struct {
 	mu     sync.Mutex
 	tips   []tip
 	visits uint32
+	served *served
 }
 
 // tip is the state of a chain on one stream, as of one of its bundles.
@@ -52,11 +53,17 @@ type tip struct {
 
 // NewChains remembers up to so many, which is a power of two. The one that was seen longest ago gives way.
 func NewChains(tips int, secret uint64) *Chains {
-	return &Chains{secret: secret, tips: make([]tip, max(tips, ways))}
+	return &Chains{secret: secret, tips: make([]tip, max(tips, ways)), served: &served{secret: secret}}
+}
+
+// Sibling returns another for the same door, which remembers as many chains of its own.
+func (c *Chains) Sibling() *Chains {
+	return &Chains{secret: c.secret, tips: make([]tip, len(c.tips)), served: c.served}
 }
 
 // Sift is the package's Sift for a bundle, which it notes as the last of its chain. It reads only the header and
-// the accounts, and unless the door is pressed it passes all. What one stream sends changes no other's answer.
+// the accounts, and unless the door is pressed it passes all. What one stream sends changes no other's answer,
+// but for the cancels that served lets through.
 func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle, id *protocol.ID, pressed bool) (lot, mesh float32) {
 	header := bundle.Header()
 	after, linked := header.After()
@@ -89,6 +96,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 		part, spared = usualOf(sieve, accountsOf(bundle))
 	} else {
 		purse.credit, purse.usual, purse.cancels = 0, 0, nil
+		c.served.forget()
 	}
 	calls := float32(header.CallCount())
 	if part = chain.count(calls, part, gap); spared {
@@ -96,7 +104,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 		return 0, 1
 	}
 	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)
-	cancel := lot >= mesh && begins && purse.cancels.cover(bundle)
+	cancel := lot >= mesh && begins && c.served.cover(&purse.cancels, bundle)
 	if cancel {
 		lot *= mesh // what follows it still goes by its root
 	}
@@ -107,9 +115,9 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	}
 	switch served := !chain.lost; {
 	case lot < mesh && cancel:
-		purse.cancels.spend(bundle)
+		c.served.spend(&purse.cancels, bundle)
 	case lot < mesh:
-		purse.cancels.earn(bundle)
+		c.served.earn(&purse.cancels, bundle)
 	case !known:
 		c.put(tries, chain)
 	case served: // the hole begins here
