@@ -27,7 +27,7 @@ A copy of the programs logged each arrival, Release and listing. The machine was
 | Patience for 10 s, and the last copy must be refused | 0 in six runs; 48 | A refusal does not say which copy it answers. Another copy still waited at that operator. |
 | Never giving up a replay | 0 in six runs | Not kept. One reset in an overload would again stop a client for 9 s. |
 | Not giving up one that any operator has held | 0 in five runs; 104 | A new call too was refused by operators at which a copy waited. |
-| **Nor any call that one has held** | Not yet run | |
+| **Nor any call that one has held** | 0 in all ten runs | |
 
 ## Left
 
