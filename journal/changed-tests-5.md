@@ -46,7 +46,7 @@ All of these ran and pass.
 | `TestTheFirstCallAfterTheWallClockJumpsGoesByTheOperators`, `TestEachAwaitedIDEndsByItsOwnExpiry`, Python's trap of a wrong clock | A sleep moves the time; a far ID ends; a measured client signs. | The limits stand. |
 | `TestDoorsOutlastTheirCores`, the stand-in door of `doorlink` | Waits until every door serves; gives one time. | They mend races in the tests. The demands stand. |
 
-The changes that came with `EndOnRefusal` went when [that fix was undone](bug-format-1-ends-on-a-refusal.md).
+The changes that came with `EndOnRefusal` went when [that fix was undone](bug-format-1-ends-on-a-refusal.md), and came back with it.
 
 ## A false alarm in `streams-under-faults`
 

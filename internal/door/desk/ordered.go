@@ -124,11 +124,12 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	for i := range items {
 		account := inorder.AccountOf(items[i].Body.Tx())
 		bytes, frame.Accounts = bytes+max(itemBytes, len(items[i].Body)/bodyShare), frame.Accounts|account
-		if fates[i] == open {
+		switch {
+		case fates[i] == open:
 			admitted, second = admitted|account, second || refused
-		} else if protocol.Code(fates[i]).HoldsBack() {
+		case protocol.Code(fates[i]).HoldsBack():
 			refused, lead = true, min(lead, i)
-		} else if len(late.ids) > 0 && items[i].ID == late.ids[0] {
+		case len(late.ids) > 0 && items[i].ID == late.ids[0]:
 			lead = min(lead, i)
 		}
 	}
