@@ -15,9 +15,9 @@ const (
 	maxBadSectors = 512
 )
 
-// PastBadSectors returns a file system on which a sector that stays unreadable for BadSectorAge, while others of its file can be read,
+// PastBadSectors returns a file system for one folder, on which a sector that stays unreadable for BadSectorAge, while others of its file can be read,
 // reads as zeros. So it is only for files with checksums. It leaves the sector alone, and any other failed read is still an error.
-func PastBadSectors(fsys FS) FS { return sectorFS{fsys, &suspects{fsys: fsys}} }
+func PastBadSectors(fsys FS, dir string) FS { return sectorFS{fsys, loadSuspects(fsys, dir)} }
 
 type sectorFS struct {
 	FS
@@ -41,6 +41,7 @@ func (s sectorFS) Open(name string) (File, error) {
 func (s sectorFS) ReadUncached(name string, p []byte, offset int64) (int, error) {
 	n, err := s.FS.ReadUncached(name, p, offset)
 	if !isMediumError(err) {
+		s.suspects.retry(name, offset, offset+int64(n))
 		return n, err
 	}
 	file, openErr := s.FS.Open(name)
@@ -61,6 +62,7 @@ func (f sectorFile) ReadAt(p []byte, offset int64) (int, error) {
 	if isMediumError(err) {
 		return f.salvage(f.File.ReadAt, p, offset, err)
 	}
+	f.fsys.suspects.retry(f.name, offset, offset+int64(n))
 	return n, err
 }
 
@@ -83,6 +85,7 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 		part := p[at-offset : min(at-at%directAlignment+directAlignment, end)-offset]
 		for tries := 1; ; tries++ {
 			if _, err := read(part, at); err == nil {
+				f.fsys.suspects.retry(f.name, at, at+1)
 				break
 			} else if !isMediumError(err) || len(bad) == maxBadSectors || !f.responds(size) {
 				return 0, failure

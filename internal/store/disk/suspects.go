@@ -2,10 +2,15 @@ package disk
 
 import (
 	"encoding/json"
-	"fmt"
+	"errors"
 	"io"
+	"io/fs"
+	"maps"
+	"math"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,35 +25,94 @@ const (
 	maxSuspectsBytes = 1 << 20
 )
 
-// suspects has the time at which each sector of one folder first failed. A file carries that from one start to the next.
+// suspects has the time since which each sector of one folder has failed, with no good read. A file carries that from one start to the next.
 type suspects struct {
 	fsys  FS
+	dir   string
+	count atomic.Int64 // It spares the reads of a sound disk the lock.
 	mu    sync.Mutex
-	since map[string]time.Time
+	since map[string]map[int64]time.Time // By file and sector.
 }
 
-// confirm notes that some sectors of a file fail, and reports whether all of them did so long ago too.
+func loadSuspects(fsys FS, dir string) *suspects {
+	s := &suspects{fsys: fsys, dir: dir}
+	text, _ := ReadFile(fsys, filepath.Join(dir, suspectsName), maxSuspectsBytes)
+	if json.Unmarshal(text, &s.since) != nil { // Without a record each wait begins anew.
+		s.since = nil
+	}
+	s.recount()
+	for _, file := range slices.Sorted(maps.Keys(s.since)) {
+		s.retry(filepath.Join(dir, file), 0, math.MaxInt64)
+	}
+	return s
+}
+
+// confirm notes that some sectors of a file fail, and reports whether all of them have done so for long.
 func (s *suspects) confirm(name string, sectors []int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	record := filepath.Join(filepath.Dir(name), suspectsName)
-	if s.since == nil {
-		text, _ := ReadFile(s.fsys, record, maxSuspectsBytes)
-		_ = json.Unmarshal(text, &s.since) // Without a record the wait begins now.
+	if s.since == nil || s.count.Load() > maxSuspects {
+		s.since = map[string]map[int64]time.Time{}
 	}
-	if s.since == nil || len(s.since) > maxSuspects {
-		s.since = map[string]time.Time{}
+	since := s.since[filepath.Base(name)]
+	if since == nil {
+		since = map[int64]time.Time{}
+		s.since[filepath.Base(name)] = since
 	}
-	known, old := len(s.since), true
+	known, old := len(since), true
 	for _, sector := range sectors {
-		key := fmt.Sprint(filepath.Base(name), " ", sector)
-		if s.since[key].IsZero() {
-			s.since[key] = time.Now()
+		if since[sector].IsZero() {
+			since[sector] = time.Now()
 		}
-		old = old && time.Since(s.since[key]) >= BadSectorAge
+		old = old && time.Since(since[sector]) >= BadSectorAge
 	}
-	if len(s.since) > known {
-		_ = Replace(s.fsys, record, func(w io.Writer) error { return json.NewEncoder(w).Encode(s.since) }) // Or else the next start waits anew.
+	if len(since) > known {
+		s.save()
 	}
 	return old
+}
+
+// retry forgets those suspects in a file's bytes [from, to) that the disk gives now, or that are gone.
+func (s *suspects) retry(name string, from, to int64) {
+	if s.count.Load() == 0 {
+		return
+	}
+	s.mu.Lock()
+	sectors := slices.Sorted(maps.Keys(s.since[filepath.Base(name)]))
+	s.mu.Unlock()
+	sound := slices.DeleteFunc(sectors, func(sector int64) bool {
+		at := sector * directAlignment
+		return max(at, from) >= min(at+directAlignment, to) || s.fails(name, at)
+	})
+	if len(sound) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sector := range sound {
+		delete(s.since[filepath.Base(name)], sector)
+	}
+	s.save()
+}
+
+// fails asks the disk itself, since the page cache can hide a bad sector.
+func (s *suspects) fails(name string, at int64) bool {
+	_, err := s.fsys.ReadUncached(name, make([]byte, directAlignment), at)
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *suspects) recount() {
+	count := 0
+	for file, sectors := range s.since {
+		if count += len(sectors); len(sectors) == 0 {
+			delete(s.since, file)
+		}
+	}
+	s.count.Store(int64(count))
+}
+
+// save may fail, and then the next start waits anew or retries. The caller holds mu.
+func (s *suspects) save() {
+	s.recount()
+	_ = Replace(s.fsys, filepath.Join(s.dir, suspectsName), func(w io.Writer) error { return json.NewEncoder(w).Encode(s.since) })
 }

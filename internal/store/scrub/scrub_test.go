@@ -282,3 +282,31 @@ func TestASectorThatFailsForSomeMinutesIsNoDamage(t *testing.T) {
 		}
 	})
 }
+
+func TestASectorThatReadWellBetweenTwoFailuresIsNoDamage(t *testing.T) {
+	for _, between := range []string{"the scrub", "a start"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.grow(1 << 16)
+			r.check(r.Log.Close())
+			const inside, outside = 1 << 12, 1 << 40
+			fault := &feedtest.BadSector{FS: r.memory, Name: r.memory.Names()[0], Offset: inside}
+			if r.FS = fault; between == "a start" {
+				r.opens()
+				fault.Offset = outside
+				r.start()
+			} else {
+				fault.Offset = outside
+				r.start()
+				for _, fault.Offset = range []int64{inside, outside} {
+					r.run(3*time.Second, func() {})
+				}
+			}
+			r.check(r.Log.Close())
+			time.Sleep(disk.BadSectorAge)
+			if fault.Offset = inside; r.opens() {
+				t.Errorf("a sector that %s read well counts as damage at its next failure", between)
+			}
+		})
+	}
+}

@@ -25,7 +25,7 @@ func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{fsys: disk.PastBadSectors(fsys), dir: dir, lock: lock}
+	l := &Log{fsys: disk.PastBadSectors(fsys, dir), dir: dir, lock: lock}
 	l.beforeVolume = options.BeforeVolume
 	l.fileBytes = Loc(max(cmp.Or(options.FileBytes, DefaultFileBytes), minimumFileSize))
 	l.readers.byBase = map[Loc]*handle{}
