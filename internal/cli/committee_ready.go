@@ -98,7 +98,7 @@ func checkHistory(leavers, stayers []operatorStatus) error {
 		}) {
 			continue
 		}
-		remedy := "wait until one is ready with all of it, which may take as large a retain, or a copy of the leaver's bucket"
+		remedy := "wait until one is ready with all of it, which may take over twice the leaver's retain or a copy of its bucket, or until the leaver has pruned it"
 		if leaver.Status == nil {
 			remedy = "start it, or pass --force if its data is gone"
 		}
@@ -107,20 +107,15 @@ func checkHistory(leavers, stayers []operatorStatus) error {
 	return nil
 }
 
-// covers reports whether a ready operator keeps all that a leaver means to keep. One that gave no answer may keep everything.
+// covers reports whether a ready operator has all that a leaver has. One that gave no answer may have everything.
 func (a *operatorAnswer) covers(leaver *operatorAnswer) bool {
-	own := cmp.Or(a.Node.History, &node.History{WholeFrom: a.First})
-	if own.WholeFrom == 0 || leaver == nil {
-		return own.WholeFrom == 0
+	if leaver == nil {
+		return a.history().WholeFrom == 0
 	}
-	switch its := leaver.Node.History; {
-	case its != nil && own.WholeFrom <= its.Oldest:
-		return true
-	case its == nil && leaver.First == 0, its != nil && (its.Oldest == 0 || its.Bucket || its.RetainBytes == 0):
-		return false
-	case its != nil && a.Node.History != nil: // Operators with equal settings prune at different moments.
-		return own.RetainBytes == 0 || own.RetainBytes >= its.RetainBytes
-	}
-	// An earlier release does not tell its setting. An equal one promises half of what the leaver holds.
-	return own.WholeFrom <= max(leaver.First, leaver.First/2+leaver.Size/2)
+	return a.history().WholeFrom <= leaver.history().Oldest
+}
+
+// history goes by the disk alone for an earlier release, which tells no more.
+func (a *operatorAnswer) history() *node.History {
+	return cmp.Or(a.Node.History, &node.History{Oldest: a.First, WholeFrom: a.First})
 }

@@ -25,9 +25,6 @@ func (n *node) otherDoors() (urls []string) {
 
 // History says how much of the feed an operator keeps.
 type History struct {
-	// RetainBytes is how much its disk keeps, or 0 for all. Bucket says that it uploads the rest.
-	RetainBytes int64 `json:"retain_bytes"`
-	Bucket      bool  `json:"bucket"`
 	// Oldest is the first position that it keeps. From WholeFrom on it has every one.
 	Oldest    uint64 `json:"oldest"`
 	WholeFrom uint64 `json:"whole_from"`
@@ -35,7 +32,7 @@ type History struct {
 
 func (n *node) history() *History {
 	size, kept := n.archive.Size(), n.desk.Kept()
-	h := &History{RetainBytes: n.RetainBytes, Bucket: n.bucket != nil, Oldest: size, WholeFrom: size}
+	h := &History{Oldest: size, WholeFrom: size}
 	if len(kept) > 0 {
 		h.Oldest, h.WholeFrom = kept[0].From, kept[len(kept)-1].From
 	}

@@ -88,7 +88,7 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 		n.start(operator)
 		n.awaitReady(operator)
 	}
-	if history := n.firstStatus().Node.History; *history != (History{RetainBytes: first.RetainBytes, Bucket: true}) {
+	if history := n.firstStatus().Node.History; *history != (History{}) {
 		t.Errorf("with all of the feed in its bucket, it says that it keeps %+v", history)
 	}
 	c := n.via(first.ClientListen)
