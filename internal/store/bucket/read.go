@@ -60,8 +60,7 @@ func (b *Bucket) blame(ctx context.Context, v volume, fault error) error {
 	} else if listed {
 		b.foundFalse(v, fault)
 	} else {
-		b.index.changed(v)
-		b.chunks.forget(b.index.nameOf(v))
+		b.changed(v)
 	}
 	return errUnreadable
 }

@@ -69,9 +69,32 @@ func (b *Bucket) upload(ctx context.Context, positions, blocks run, hurry bool) 
 	return b.put(ctx, v, func(w io.Writer) error { return catchup.WriteVolume(w, b.feed, v.positions, b.reports, v.blocks) })
 }
 
-// put seals and stores a volume. It reads only the seal back, which shows at once a place that keeps nothing.
-// The caller holds uploading.
+// put stores a volume, unless the place has it sound already: a copy of this folder has the
+// same seal and names, and may have pruned what it stored. The caller holds uploading.
 func (b *Bucket) put(ctx context.Context, v volume, write func(io.Writer) error) (volume, error) {
+	there, ok, err := b.index.namesake(ctx, v)
+	if err != nil {
+		return v, fmt.Errorf("list volumes: %w", err)
+	}
+	if ok && b.readBack(ctx, there) == nil {
+		v = there
+		b.changed(v)
+	} else if v, err = b.send(ctx, v, write); err != nil {
+		return v, err
+	}
+	b.index.acquit(v)
+	b.found(v)
+	return v, nil
+}
+
+// changed forgets what is cached of a volume.
+func (b *Bucket) changed(v volume) {
+	b.index.changed(v)
+	b.chunks.forget(b.index.nameOf(v))
+}
+
+// send seals and stores a volume. It reads only the seal back, which shows at once a place that keeps nothing.
+func (b *Bucket) send(ctx context.Context, v volume, write func(io.Writer) error) (volume, error) {
 	name := b.index.nameOf(v)
 	sealer := b.secret.sealer(name)
 	err := b.Place.Put(ctx, name, func(w io.Writer) error {
@@ -83,16 +106,13 @@ func (b *Bucket) put(ctx context.Context, v volume, write func(io.Writer) error)
 		return err
 	})
 	b.sent.Add(uint64(v.bytes))
-	b.index.changed(v)
-	b.chunks.forget(name)
+	b.changed(v)
 	if err == nil {
 		err = b.checkSeal(ctx, v, sealer.Sum(nil))
 	}
 	if err != nil {
 		return v, fmt.Errorf("upload %s: %w", name, err)
 	}
-	b.index.acquit(v)
-	b.found(v)
 	b.Logger.Debug("uploaded a volume", "name", name, "bytes", v.bytes)
 	return v, nil
 }
