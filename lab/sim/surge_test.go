@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/lab/scene"
 )
 
@@ -31,9 +32,23 @@ func TestTrapASurgeFromClientsWithNoWindowCollapsesNothing(t *testing.T) {
 
 func TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem(t *testing.T) {
 	t.Parallel()
+	if err := surgeOnAStream(t, *storySeed); err != nil {
+		t.Error(err)
+	}
+}
+
+// About half of all seeds do this: see journal/overload-that-is-left.md.
+func TestNoDoorRefusesAStreamOnceItsSurgeHasSettled(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, surgeOnAStream(t, 5))
+}
+
+// surgeOnAStream has a Stream send four times its usual rate. It fails if doors still refuse 5 s later, or order too little.
+func surgeOnAStream(t *testing.T, seed uint64) (seen error) {
+	t.Helper()
 	const from, settled, to, usual = 4 * second, 9 * second, 13 * second, 100 // bundles a second
 	s := story(to)
-	s.Slowness, s.Bundles = crowdSlowness, true
+	s.Seed, s.Slowness, s.Bundles = seed, crowdSlowness, true
 	w := newWorld(s, nil)
 	outcome := w.guard(func() {
 		w.shedsNothing, w.startsSafely = true, true
@@ -51,11 +66,12 @@ func TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem(t *testing.T) {
 		trade(from, usual)
 		trade(settled, 4*usual)
 		if ordered, refused := trade(to, 4*usual); refused > 0 || ordered < 4*usual*3/2 {
-			t.Errorf("in 4 s, %d bundles were ordered and %d refused", ordered, refused)
+			seen = fmt.Errorf("in 4 s, %d bundles were ordered and %d refused", ordered, refused)
 		}
 	})
 	if outcome.Violation != nil {
 		t.Fatal(outcome.Violation)
 	}
 	mustSee(t, outcome, "outcomes: held back", 4*usual)
+	return seen
 }

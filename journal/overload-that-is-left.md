@@ -1,0 +1,52 @@
+# What overload still breaks
+
+These are the measurements after [the floor for chains](bug-ignored-advice-holes-every-chain.md), and the attempts that failed.
+
+## In the simulator
+
+Each cell is one run with a fresh seed. The runs stop when the load ends, so they measure how far the feed trails, and do not check that every call has its outcome. 21 operators were not run.
+
+| f dead, a surge, and one operator at | Longest lag among 5, in s | Among 9 |
+|---|---|---|
+| Half its speed | 0.4 | 0.3 |
+| A quarter | 2.2 | 1.8 |
+| A ninth | 3.6 | 3.7 |
+
+In the next table 32 Streams surge for 10 s, on a network whose peak is about 12,500 calls a second. The share leaves out the first 4 s.
+
+| Offered | Advice | Of the peak, among 5 | Among 9 | Longest lag, in s |
+|---|---|---|---|---|
+| Twice the peak | Heeded | 98% | 100% | 1.1 |
+| Twice | Ignored | 69% | 71% | 2.0 |
+| Five times | Heeded | 47% | 74% | 1.7 |
+| Five times | Ignored | 12% | 13% | 2.1 |
+
+## On five real operators
+
+| Trouble | Result |
+|---|---|
+| Nearly three times the peak, advice ignored | 15 to 43% of the peak. **The target of a half is missed.** Three checked runs broke no promise, and every call had its outcome. |
+| One dead at 1.3 times the peak, advice ignored | 13 to 24% of the peak. Three checked runs broke no promise. |
+| One dead, and one at a ninth, in a burst | **Promise 4 broke in all 11 runs before the floor, and in all 11 with it.** Five or six networks ran side by side, some on a disturbed host. |
+
+## One dead and one at a ninth
+
+About 20,000 in cost is listed before [the window](one-limit-on-the-backlog.md) closes, and the slow operator clears about 4,500 a second. Of that, 6,000 is the usual backlog. About 12,000 more arrive in the 0.3 s that acknowledgements take to show the slowdown. So a limit that reacts has little left to gain, and the slow operator must do less for each call. Nobody else has checked this argument.
+
+| Trial | Runs of six that held | Mean of late bundles |
+|---|---|---|
+| None | 0 | 4,100 |
+| Beside a straggler, the limit is only twice the usual wait, and nothing once that has passed | 1 | 2,100 |
+| An operator whose window is full wishes for no more than it admits itself | 0 | 6,800 |
+| Both | 1 | 2,800 |
+
+The second came from a trace. While all doors were shut the level opened, and the slow operator checked 8,000 calls that nobody admitted. It gained nothing, and a build with it failed the model's tests of fair shedding. Neither is used. A profile of the slow operator was flat, with a quarter in the checkers and a quarter in the replica.
+
+## Two stories that pass by their seeds
+
+`TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem` passed at four seeds of ten before the floor, and at three with it. Traces showed two causes.
+
+- A queue that stands while the feed's rate wavers by a tenth is excused, as if load did not cause it. The capacity is then steered to over twice what the feed carries. Demanding a fall of 40% passed six seeds of ten. It is not used, since slow disks need that excuse and were not run with it.
+- If doors refuse at the onset, the Stream sends its chain again from the hole. That burst overruns the doors, and they refuse again.
+
+`TestTrapASurgeFromClientsWithNoWindowCollapsesNothing` missed its 1,200 a second at one seed of twelve, with 1,151. That was not traced.
