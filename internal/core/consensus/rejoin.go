@@ -100,6 +100,9 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 // of their authors may vote in this view. If not, a renewal interrupts nothing and
 // is not rationed.
 func (m *Machine) canOrder() bool {
+	if m.barrenLeaders() > m.genesis.F() {
+		return false // one of them was honest, so liars may be withholding their votes
+	}
 	heard, able := 0, 0
 	for operator := range m.peers {
 		if m.silence(operator) > m.resendInterval() {

@@ -131,24 +131,47 @@ func TestAProcessThatWakesVotesInNoViewThatAStandInCanHaveUsed(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
-// restartBesideLiars has f liars say that they have timed out a whole round ahead. They sign nothing, but their lanes are heard.
+// lieToStarts has f liars say that they have timed out a whole round ahead. They sign nothing, but their lanes are heard.
+// It returns an honest operator. Nobody gets the answers of the unheard.
+func (w *network) lieToStarts(unheard ...int) (starter *node) {
+	starter = w.nodes[w.genesis.N()-w.genesis.F()-1]
+	for _, liar := range w.nodes[starter.operator+1:] {
+		w.judge.liars[liar.operator] = true
+	}
+	w.drop = func(from, to *node, m Message) bool {
+		answer, answers := m.(*Answer)
+		if answers && w.judge.liars[from.operator] {
+			lie := *answer
+			lie.TimedOut = from.machine.renewal()
+			to.after(ms, func() { to.machine.Step(w.now, from.operator, &lie) })
+		}
+		return w.judge.liars[from.operator] || answers && slices.Contains(unheard, from.operator)
+	}
+	return starter
+}
+
+// With an honest peer unheard too, the start must believe the liars.
+func TestARenewalIsNotRationedOnceAnHonestLeaderHasFailed(t *testing.T) {
+	for _, n := range []int{5, 9} {
+		w := running(t, 1, n)
+		starter := w.lieToStarts(1)
+		for range 4 {
+			before := w.nodes[0].machine.Status().ViewChanges
+			starter.crash()
+			starter.start()
+			w.run(100 * ms)
+			w.settle(time.Minute)
+			w.wantViewChanges(before + 2*uint64(w.genesis.F()) + 2) // f+1 leaders, the renewal, and the liars' own turns
+			w.run(time.Second)
+		}
+	}
+}
+
 func restartBesideLiars(t *testing.T) (deposedAt []uint64) {
 	t.Helper()
 	for _, n := range []int{5, 9} {
 		w := running(t, 1, n)
-		starter := w.nodes[n-w.genesis.F()-1]
-		for _, liar := range w.nodes[starter.operator+1:] {
-			w.judge.liars[liar.operator] = true
-		}
-		w.drop = func(from, to *node, m Message) bool {
-			answer, answers := m.(*Answer)
-			if answers && w.judge.liars[from.operator] {
-				lie := *answer
-				lie.TimedOut = from.machine.renewal()
-				to.after(ms, func() { to.machine.Step(w.now, from.operator, &lie) })
-			}
-			return w.judge.liars[from.operator]
-		}
+		starter := w.lieToStarts()
 		for start := range uint64(4) {
 			starter.crash()
 			starter.start()
@@ -175,5 +198,25 @@ func TestAThirdStartBesideLiarsDeposesNobody(t *testing.T) {
 	if deposedAt := restartBesideLiars(t); len(deposedAt) > 0 {
 		seen = fmt.Errorf("the leader is gone after start %d", deposedAt[0])
 	}
+	knownbug.Always(t, seen)
+}
+
+// The liar's lane is heard, so the halt passes for slow leaders, and patience doubles all through it.
+func TestALiarThatLeadsAfterAHaltIsDeposedWithinFiveSeconds(t *testing.T) {
+	w := running(t, 1, 5)
+	w.judge.liars[4] = true
+	w.drop = func(from, _ *node, m Message) bool {
+		return from.operator == 4 && slices.Contains([]kind{kindProposal, kindPrepare, kindPrepared, kindCommit, kindFinalized}, m.kind())
+	}
+	w.nodes[3].crash()
+	for w.run(time.Minute); w.leader().operator != 4 && w.now < 5*time.Minute; {
+		w.run(100 * ms)
+	}
+	w.nodes[3].start()
+	var seen error
+	if w.run(5 * time.Second); !w.current(5 * time.Second) {
+		seen = fmt.Errorf("its allowance is %v", w.nodes[0].machine.Status().Allowance)
+	}
+	w.settle(time.Minute)
 	knownbug.Always(t, seen)
 }

@@ -64,7 +64,7 @@ func (m *Machine) enter(number uint64) {
 	// Liars' timeouts can open a view on the way to a renewal, though too few can vote in it.
 	stays := Leader(m.genesis, number) == m.leader()
 	if stays || m.renewers() > m.genesis.F() {
-		m.pace.renewedAt = m.host.Supported()
+		m.pace.renewedAt, m.pace.barren = m.host.Supported(), 0
 	}
 	if !stays {
 		m.depose()
