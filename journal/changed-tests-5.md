@@ -50,4 +50,4 @@ The changes that came with `EndOnRefusal` went when [that fix was undone](bug-fo
 
 ## A false alarm in `streams-under-faults`
 
-Four runs, mostly on few cores, each called one proof of never forged. Two readings blamed [a new rule for retired keys](bug-retired-keys-forge.md), and were wrong: the alarm outlived that rule. A saved record showed two Sends that the Stream had gathered into one bundle. The proof verified and named that bundle, as `NeverError` says. The check demands that it name each Send's own first call. No copy of the check has been adapted.
+Four runs, mostly on few cores, each called one proof of never forged. Two readings blamed [a new rule for retired keys](bug-retired-keys-forge.md), and were wrong: the alarm outlived that rule. A saved record showed two Sends that the Stream had gathered into one bundle. The proof verified and named that bundle, as `NeverError` says. The check demands that it name each Send's own first call. [An adapted copy](changed-tests-6.md) accepts a proof that names the call's bundle.
