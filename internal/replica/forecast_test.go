@@ -89,3 +89,24 @@ func TestJunkThatIsLoggedAheadIsAtMostTwiceWhatLanesList(t *testing.T) {
 		t.Errorf("one listed unit of %d bytes let %d be logged", unit, c.Log.End()-end)
 	}
 }
+
+func TestAStalledDiskIsGivenNoMoreUntilItHasSynced(t *testing.T) {
+	c, items := forecasting(t, 300)
+	c.sync()
+	c.UnsyncedBytes = 4 << 10
+	for _, item := range items[1:] {
+		c.noteClogged()
+		c.unheard(item)
+	}
+	if waiting := int(c.Log.End() - c.Log.Synced()); waiting > 3*c.UnsyncedBytes {
+		t.Errorf("%d bytes wait for the disk", waiting)
+	}
+	if _, err := c.Log.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	c.noteClogged()
+	end := c.Log.End()
+	if c.unheard(items[0]); c.Log.End() == end {
+		t.Error("it takes no segment after the sync")
+	}
+}
