@@ -76,7 +76,7 @@ export async function verifyStatement(genesis: Genesis, { epoch, operator, signa
  * so its statement counts in a saved proof, but not if a node gives it now.
  */
 export function retired(genesis: Genesis, { epoch, operator }: NeverStatement): boolean {
-  return committeeOf(genesis, epoch).operators[operator]?.key !== genesis.latest.operators[operator]?.key;
+  return epoch < genesis.latest.epoch && committeeOf(genesis, epoch).operators[operator]?.key !== genesis.latest.operators[operator]?.key;
 }
 
 /** @internal Returns why these verified statements are not enough for a proof, or undefined if they are. */
