@@ -12,4 +12,4 @@
 
 **A wrong first try.** `Steady` first held on to the client's clock. One false jump ahead would then have kept the gateway behind for fifty times as long, so it holds on only to certified times.
 
-**Tests.** `TestAWalletPastTheLimitIsRefusedUntilAnotherLeaves`, `TestOnlyAGatewayThatIsCurrentAndCanLookSaysNoOrLatest`, `TestAnOldCertificateMakesNoGatewayReady` and `TestAGrowingDelayDoesNotSlowTheClock`. Only the tester's script covers the filter.
+**Tests.** `TestAWalletPastTheLimitIsRefusedUntilAnotherLeaves`, `TestOnlyAGatewayThatIsCurrentAndCanLookSaysNoOrLatest`, `TestAnOldCertificateMakesNoGatewayReady` and `TestOnlyAReceiptSetsTheClockBack`. Only the tester's script covers the filter.

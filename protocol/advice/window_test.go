@@ -200,3 +200,18 @@ func TestCutback(t *testing.T) {
 		}
 	}
 }
+
+func TestAMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
+	const every, wait, began = 5 * ms, 20 * ms, 5 * time.Second
+	const stall = 1500 * ms // leaving takes just over a second
+	w := NewWindow(0, 20*ms)
+	for now := every; now <= began; now += every {
+		w.Admit(now, 1, int(wait/every), wait)
+		w.Receipts(now, 1, wait)
+	}
+	for hung := every; hung < stall; hung += every {
+		if oldest := wait + hung; !w.Admit(began+hung, 1, int(oldest/every), oldest) {
+			t.Fatalf("a call is held back after %v", hung)
+		}
+	}
+}
