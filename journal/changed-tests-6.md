@@ -1,11 +1,12 @@
 # Are the tests changed since b7f22e93 as strict as before?
 
-A model that had written none of the changes read each one, up to a059e54a. A verdict rests on reading unless it names a run.
+A model that had written none of the changes read each one, up to f9e485ff. A verdict rests on reading unless it names a run.
 Tests that only gained cases or followed a new name are left out. The changes for `EndOnRefusal` are back, and [their verdicts](changed-tests-5.md) stand.
 
 | Test, judge or check | Change | Verdict | Does the reason hold? |
 |---|---|---|---|
-| `TestAStalledDiskIsGivenNoMoreUntilItHasSynced` | Deleted in ed8ff84d. | Looser | **No reason was given.** It was the only test of its fix. A copy ran, and still passes. |
+| `TestAStalledDiskIsGivenNoMoreUntilItHasSynced` | Deleted in ed8ff84d, and restored unchanged in ae27a70b. | As strict again | No reason was given. It was the only test of its fix. It ran, and passes. |
+| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` and its TypeScript twin | Traders ignore advice, so they have no window. A new test gives Go's window alone a stall of 1.5 s in virtual time. | **Looser** | **Only partly.** Receipts and order are still demanded, but not of a default client. The new test assumes how long leaving takes, which the window used to bound. TypeScript got no replacement. The failure's cause is inferred, not traced. |
 | `TestTheExitStatusShowsThatAnAuditSkippedChecks` | This expected failure is deleted. A table demands that `--skip-signatures` pass, and that every other skip fail. | Looser for that flag, else stricter | Yes, as the witness needs status 0. But that case was decided, not fixed. |
 | `TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds` | Edition 7 may meet 300 entries an output. Edition 6 keeps 60. | Looser | Yes, as the cost of the capped floor. Its author measured 87 and 245. |
 | `TestJunkThatIsLoggedAheadIsAtMostTwiceWhatLanesList` | Allows twice the listed bytes. As an expected failure it allowed them once. | Looser | Partly. Junk fell from seven times, but the limit moved to meet the fix. |
