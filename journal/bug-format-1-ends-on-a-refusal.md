@@ -33,7 +33,20 @@ The first fix, a492b5d4, was undone. With it, a restart of all operators under l
 
 That first sequel also kept its whole frame in memory, outside the limit of 1 GiB. It now keeps only IDs.
 
-In those runs 700 to 9,000 calls end as unknown, since five outages in a row leave no time for a proof within 10 s of the expiry.
+In those runs 700 to 9,000 calls ended as unknown. I blamed the five outages in a row, but a model tester found a hole. Go never sought the proof for a call that a later one had overtaken, unless f+1 operators had refused it. Such a call now gets its sequel at its expiry.
+The tester also saw TypeScript reject calls that it had never written as `behind`, without `notSent`. It now sets that.
+
+## In an overload
+
+Five operators had a core each, on a host so busy that equal runs differ by a factor of two. These are the collapse workloads in format 1, at 0.4 of their rates, with the load generator changed to wait for true outcomes. Each figure is one run's receipts, in thousands.
+
+| Workload | Before | After |
+|---|---|---|
+| Surge | 413; 340 | 314; 338 |
+| One dies | 570 | 330 |
+| Liars | 566 | 533 |
+
+Every promise held, and every call that was sent got a receipt or a proof. No run with the fix did better than its pair, so a cost is likely. It was not measured on a quiet machine.
 
 ## Tests
 

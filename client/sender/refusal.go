@@ -261,7 +261,7 @@ func (s *Sender) refusal(it *item, code protocol.Code) error {
 // noReceipt says why it ends with neither a receipt nor a refusal.
 func (it *item) noReceipt() error {
 	switch {
-	case it.overtaken():
+	case it.overtaken() && it.flight.wrote != nil:
 		return ErrOvertaken
 	case it.unsure != 0:
 		return fmt.Errorf("%w (a node that could not tell said %v)", ErrNoReceipt, it.unsure)

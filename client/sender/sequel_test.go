@@ -102,3 +102,20 @@ func TestARefusedCallCountsAsPendingButKeepsNoBody(t *testing.T) {
 	outcomes()
 	s.start(s.calls(1, 1)...)
 }
+
+func TestAnOvertakenCallThatNobodyRefusedGetsItsProof(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	calls := s.calls(2, 1)
+	s.start(calls...)
+	s.pass(stageLifetime + SweepEvery)
+	frame := new(protocol.Receipts)
+	frame.Entries = []protocol.Entry{{ID: calls[1].IDs[0], Time: s.Clock(s.now)}}
+	s.Hear(0, frame, s.now)
+	s.pass(2 * time.Second)
+	for node := range 2 {
+		s.Hear(node, s.statement(node, calls[0].IDs[0]), s.now)
+	}
+	if ended := s.Ended().outcomes; len(ended) != 2 || !errors.Is(ended[1].Err, ErrNever) {
+		t.Errorf("%d calls have ended, and %d are pending", len(ended), s.Pending())
+	}
+}

@@ -130,7 +130,9 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 	expired := f.firstExpiry < cutoff && waited > s.config.Patience
 	refused := f.refusals != nil && now.Sub(f.sent) > refusalGrace
 	sought := s.inquiring(f) && now.Sub(f.inquired) > blindWait
-	if !expired && !refused && !sought {
+	// No copy asks what became of an item that is not sent again, so its sequel must.
+	provable := f.call <= s.lastOrdered && f.wrote != nil && !s.config.EndOnRefusal && f.firstExpiry < s.Clock(now)
+	if !expired && !refused && !sought && !provable {
 		return
 	}
 	for i := range f.items {
@@ -146,7 +148,8 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 			s.fail(it, it.noReceipt())
 		// If few nodes refused the item, it was probably admitted, and its receipt
 		// is only late.
-		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f):
+		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f),
+			provable && it.overtaken() && it.id.Expiry() < s.Clock(now):
 			it.withdraw()
 			s.fail(it, ErrOvertaken)
 		}

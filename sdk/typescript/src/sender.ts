@@ -111,7 +111,7 @@ export class Sender implements Listener, Swept {
   judge(pending: Pending, behind: Link[], late: boolean): boolean {
     const refusal = verdict(this.nodes, pending, behind, late);
     if (!refusal) return false;
-    this.stopSending(pending, new TidewaterError(refusal.code, refusal.message, { hearsay: true }));
+    this.stopSending(pending, new TidewaterError(refusal.code, refusal.message, { hearsay: true, notSent: pending.flight.wrote.size === 0 }));
     return true;
   }
 

@@ -137,7 +137,7 @@ test("what was lost in a blackout goes first when the operators are ready again"
     proxy.cut();
   }
   await eventually("all are back", () => client.status().every(({ connected, problem }) => connected && problem));
-  await assert.rejects(client.submit(await client.sign(key, "too soon")), { code: "behind", retry: true, final: false });
+  await assert.rejects(client.submit(await client.sign(key, "too soon")), { code: "behind", retry: true, final: false, notSent: true });
   for (const proxy of proxies) proxy.toNode = proxy.toClient = (frame) => [frame];
   await eventually("all are ready", () => client.status().every(({ ready }) => ready));
   await assertInOrder([first, client.submit(cancel)]);
