@@ -1,6 +1,6 @@
 # Tests failed by chance
 
-**Found by** CI, and by running the tests on starved processors. In each, the product kept its promises.
+**Found by** CI, and by running the tests on starved processors.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -9,6 +9,6 @@
 | `TestAChainOfFreshKeysThatHasWonGainsNothing` | Lots go by IDs, IDs hold the time, and the rig's clock began at the real time. So every test on that rig drew new lots in each run. | The rig's clock begins at a fixed time. |
 | `TestNoBundleIsTakenBeforeTheSeam` | Its operators fell behind, so `rules submit` gave that as its reason. The package ran 23 networks at once. | It runs one network for each four cores, and the test asks again while operators are behind. |
 | `TestAnOperatorWhoseFolderIsDeletedStops` | Only a sync named the cause. If retention noticed first, the operator stopped with a bare "no such file". | An operator that stops for a missing file says that it was deleted, replaced or unmounted. |
-| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` | Leaving a hung door takes 1.05 s, and on loopback the format 1 window closes after 1.66 s, as designed. On starved processors a call ended as not sent in one run of twelve. That the window did it is inferred. | It and its TypeScript twin trade with no window. `TestAMakerLosesNothingWhileItLeavesHungDoors` makes that demand in virtual time. |
+| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` | Leaving a hung door takes 1.05 s. On loopback the format 1 window closes after 1.1 to 1.66 s, and soonest for a new client. On starved processors a call ended as not sent in one run of twelve. | It trades with no window, which is **looser**. Two tests of the window keep that demand in virtual time, and the one with a new client is expected to fail. |
 
-**What failed.** The first and third could not be made to fail again. A second network beside the shared one starved both on few cores.
+**What failed.** The first and third could not be made to fail again. A second network beside the shared one starved both on few cores. Two cures for the window each broke its tests of stalls: not counting the wait while the source is silent, and closing a horizon later.

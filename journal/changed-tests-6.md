@@ -6,7 +6,7 @@ Tests that only gained cases or followed a new name are left out. The changes fo
 | Test, judge or check | Change | Verdict | Does the reason hold? |
 |---|---|---|---|
 | `TestAStalledDiskIsGivenNoMoreUntilItHasSynced` | Deleted in ed8ff84d, and restored unchanged in ae27a70b. | As strict again | No reason was given. It was the only test of its fix. It ran, and passes. |
-| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` and its TypeScript twin | Traders ignore advice, so they have no window. A new test gives Go's window alone a stall of 1.5 s in virtual time. | **Looser** | **Only partly.** Receipts and order are still demanded, but not of a default client. The new test assumes how long leaving takes, which the window used to bound. TypeScript got no replacement. The failure's cause is inferred, not traced. |
+| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` and its TypeScript twin | Traders ignore advice, so they have no window. A new test gives Go's window alone a stall of 1.5 s in virtual time. | **Looser** | **Only partly.** Receipts and order are still demanded, but not of a default client. The new test assumes how long leaving takes, which the window used to bound. TypeScript got no replacement. The failure's cause is inferred, not traced. The TypeScript test has since been restored. |
 | `TestTheExitStatusShowsThatAnAuditSkippedChecks` | This expected failure is deleted. A table demands that `--skip-signatures` pass, and that every other skip fail. | Looser for that flag, else stricter | Yes, as the witness needs status 0. But that case was decided, not fixed. |
 | `TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds` | Edition 7 may meet 300 entries an output. Edition 6 keeps 60. | Looser | Yes, as the cost of the capped floor. Its author measured 87 and 245. |
 | `TestJunkThatIsLoggedAheadIsAtMostTwiceWhatLanesList` | Allows twice the listed bytes. As an expected failure it allowed them once. | Looser | Partly. Junk fell from seven times, but the limit moved to meet the fix. |

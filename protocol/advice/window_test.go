@@ -2,11 +2,13 @@ package advice
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -201,17 +203,29 @@ func TestCutback(t *testing.T) {
 	}
 }
 
-func TestAMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
-	const every, wait, began = 5 * ms, 20 * ms, 5 * time.Second
+// leaveHungDoors plays a maker whose doors hang once it has traded for so long, and says when a call was held back.
+func leaveHungDoors(traded time.Duration) error {
+	const every, wait = 5 * ms, 20 * ms
 	const stall = 1500 * ms // leaving takes just over a second
 	w := NewWindow(0, 20*ms)
-	for now := every; now <= began; now += every {
+	for now := every; now <= traded; now += every {
 		w.Admit(now, 1, int(wait/every), wait)
 		w.Receipts(now, 1, wait)
 	}
 	for hung := every; hung < stall; hung += every {
-		if oldest := wait + hung; !w.Admit(began+hung, 1, int(oldest/every), oldest) {
-			t.Fatalf("a call is held back after %v", hung)
+		if oldest := wait + hung; !w.Admit(traded+hung, 1, int(oldest/every), oldest) {
+			return fmt.Errorf("a call is held back after %v", hung)
 		}
 	}
+	return nil
+}
+
+func TestAMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
+	if err := leaveHungDoors(5 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
+	knownbug.Always(t, leaveHungDoors(time.Second))
 }

@@ -35,8 +35,7 @@ for (const runtime of ["Node", "Chromium"]) {
       // The genesis leads to the doors that will fail, so a client has only the list to go by.
       const operators = await Promise.all(network.file.operators.map(async (operator) => ({ ...operator, client_url: await otherDoor(operator.client_url) })));
       await Promise.all(operators.map(({ client_url }) => otherDoor(client_url)));
-      // Whether the window holds a call back depends on the machine's speed.
-      await call(connect, { file: { ...network.file, operators }, connectTimeoutMs: HANG_MS, ignoreAdvice: signal === "SIGSTOP" });
+      await call(connect, { file: { ...network.file, operators }, connectTimeoutMs: HANG_MS });
       const spread = await call(atHome);
       assert.ok(spread.includes(true) && spread.includes(false));
       await call(start);
@@ -105,13 +104,13 @@ test("a node cannot send its clients where they would not go", () => {
 // These run in either runtime.
 
 /** A client rightly stays at the first door if the one that it drew is slow. It counts that time in beats, so these stop, and the lot alone decides. */
-async function connect({ file, ...options }) {
+async function connect({ file, connectTimeoutMs }) {
   const { Client, Genesis } = globalThis.app, { setInterval } = globalThis;
   globalThis.setInterval = (beat, ms) => setInterval(() => globalThis.setInterval === setInterval && beat(), ms);
   try {
     // Makers, and clients that send too seldom to get Heads.
     globalThis.traders = await Promise.all([10, 100, 400, 400, 700, 700].map(async (everyMs) =>
-      ({ everyMs, client: await Client.connect(Genesis.parse(file), options), ids: [], receipts: [], longestMs: 0 })));
+      ({ everyMs, client: await Client.connect(Genesis.parse(file), { connectTimeoutMs }), ids: [], receipts: [], longestMs: 0 })));
     while (!globalThis.traders.every(({ client }) => client.status().every(({ ready }) => ready))) await new Promise((resolve) => setTimeout(resolve, 20));
   } finally {
     globalThis.setInterval = setInterval;

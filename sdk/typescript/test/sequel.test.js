@@ -33,7 +33,7 @@ test("a refused call that is ordered after all gets its receipt, with marks", { 
 });
 
 test("any other ends with a proof", { timeout: HANG_MS }, async (t) => {
-  const { client, refused, outcome } = await refuseOne(t, 2000);
+  const { client, refused, outcome } = await refuseOne(t, 8000);
   await verifyNever(client.genesis, (await outcome).proof, refused.id);
   await assert.rejects(client.outcome("7f".repeat(32)), /expiry_too_far/);
 });
