@@ -11,3 +11,5 @@
 | Left | Peers count on the votes of liars that withhold them, so a rationed start still costs one leader: `TestAThirdStartBesideLiarsDeposesNobody`. It costs f+1 leaders, which passed 5 s among nine, if an honest peer is silent too, or if the start has [timed out for older peers](bug-mixed-restarts-depose-leaders.md), which it does only before edition 7. |
 
 The one wait of over 5 s that was traced has another cause. Patience had doubled to 4 s during the 25 s without a quorum, and a liar led as the honest operators returned. That rule is unchanged since 5e0f9c8c, and allows 16 s after a longer halt. `TestALiarThatLeadsAfterAHaltIsDeposedWithinFiveSeconds` is expected to fail.
+
+Beside three operators of 5e0f9c8c and a liar, another model tester then saw 8.4 s in 2 of 43 restarts. Leaders were deposed one by one, perhaps because of the timeout for older peers. With no upgraded operator, the worst of 15 was 3.4 s.

@@ -12,3 +12,5 @@
 | `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` | Leaving a hung door takes 1.05 s. On loopback the format 1 window closes after 1.1 to 1.66 s, and soonest for a new client. On starved processors a call ended as not sent in one run of twelve. | It trades with no window, which is **looser**. Two tests of the window keep that demand in virtual time, and the one with a new client is expected to fail. |
 
 **What failed.** The first and third could not be made to fail again. A second network beside the shared one starved both on few cores. Two cures for the window each broke its tests of stalls: not counting the wait while the source is silent, and closing a horizon later.
+
+**Not traced.** `tidewater localnet` once ended before it was ready in a Python test, which kept none of its output. Outside checks were running, and they take ports without claiming them. It did not recur in 483 starts, and the test now prints that output.

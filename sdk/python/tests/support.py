@@ -72,7 +72,11 @@ def localnet(*flags: str) -> Iterator[Localnet]:
         command = [network.program, "localnet", "--operators", "5", "--dir", f"{folder}/net", "--port", "0", *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
             try:
-                assert process.stdout and any("Ready:" in line for line in process.stdout), "tidewater localnet ended"
+                output = ""
+                while "Ready:" not in output:
+                    line = process.stdout and process.stdout.readline()
+                    assert line, f"tidewater localnet ended: {output}"
+                    output += line
                 yield network
             finally:
                 process.send_signal(signal.SIGINT)
