@@ -30,6 +30,8 @@ type reportKeeper struct {
 	*follower
 	first  uint64         // the block of config.From, once that is known
 	absent catchup.Ranges // what no upstream node gave, lately
+	// heard is when reports last came, or their lack was last logged.
+	heard time.Duration
 }
 
 func (f *follower) openReports() {
@@ -44,7 +46,7 @@ func (f *follower) openReports() {
 
 // keepReports fails only if the disk does.
 func (f *follower) keepReports(ctx context.Context) error {
-	k := reportKeeper{follower: f}
+	k := reportKeeper{follower: f, heard: f.now()}
 	for sealed, asked := f.now(), f.now(); ; {
 		head := f.archive.Head()
 		if !wait.Sleep(ctx, reportsLag) {
@@ -86,8 +88,9 @@ func (k *reportKeeper) findFirst() bool {
 
 // round fills holes, the newest first, and reports whether none is left to ask for. It ends in time for the next blocks.
 func (k *reportKeeper) round(ctx context.Context, blocks archive.Range) (done bool) {
+	var early catchup.Ranges // Upstream nodes may have yet to get the newest blocks, so those wait only for the next round.
 	for began := k.now(); k.now()-began < reportsInterval && ctx.Err() == nil; {
-		holes := catchup.Ranges(k.reports.Want(blocks)).Without(k.absent)
+		holes := catchup.Ranges(k.reports.Want(blocks)).Without(k.absent).Without(early)
 		if len(holes) == 0 {
 			return true
 		}
@@ -96,11 +99,19 @@ func (k *reportKeeper) round(ctx context.Context, blocks archive.Range) (done bo
 		if k.config.RetainBytes > 0 {
 			asked.From = hole.To - min(hole.To-hole.From, stepBlocks)
 		}
-		if stored, err := k.ask(ctx, asked); !stored && ctx.Err() == nil {
-			k.absent = k.absent.With(hole)
-			k.unoffered.Store(new(k.unoffered.Load().With(hole).Within(k.reports.Mending())))
-			k.config.Logger.Warn("no upstream node gives some reports; asking again in a minute", "first_block", asked.From, "last_block", asked.To-1, "error", err)
+		stored, err := k.ask(ctx, asked)
+		if stored || ctx.Err() != nil {
+			k.heard = k.now()
+			continue
 		}
+		k.unoffered.Store(new(k.unoffered.Load().With(hole).Within(k.reports.Mending())))
+		if hole.To != blocks.To {
+			k.absent = k.absent.With(hole)
+		} else if early = early.With(hole); k.now()-k.heard < holePatience {
+			continue
+		}
+		k.heard = k.now()
+		k.config.Logger.Warn("no upstream node gives some reports; asking again within a minute", "first_block", asked.From, "last_block", asked.To-1, "error", err)
 	}
 	return false
 }
