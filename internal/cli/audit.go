@@ -153,7 +153,7 @@ func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uin
 	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
 	starts := rotation{run: r, sources: sources, at: -1}
 	var failure error
-	for starts.next(err) {
+	for starts.next(ctx, err) {
 		if failure != nil {
 			fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, starts.source())
 		}

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/audit"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -49,14 +50,13 @@ func (t *rotation) source() string { return t.sources[t.at] }
 
 // next moves on from a source that ended with failure, and reports whether any
 // source is left.
-func (t *rotation) next(failure error) bool {
+func (t *rotation) next(ctx context.Context, failure error) bool {
 	t.early = t.early || errors.Is(failure, audit.ErrEnded)
 	if t.hurried = t.hurried || errors.Is(failure, errStintOver); t.asked == len(t.sources) {
 		switch {
 		case t.hurried && t.run.doublings < maxStintDoublings:
 			t.run.doublings++
-		case t.early && time.Since(t.run.began) < reportsLag:
-			time.Sleep(time.Second)
+		case t.early && time.Since(t.run.began) < reportsLag && wait.Sleep(ctx, time.Second):
 		default:
 			return false
 		}
@@ -82,7 +82,7 @@ func (t *resumer) resume(ctx context.Context, height, lacking uint64, cause erro
 	if height != t.height { // the last source made progress, so start a new round
 		t.height, t.asked, t.hurried, failure = height, 0, false, nil
 	}
-	for failed := t.source(); ctx.Err() == nil && t.next(failure); failed, failure = t.source(), cause {
+	for failed := t.source(); ctx.Err() == nil && t.next(ctx, failure); failed, failure = t.source(), cause {
 		fmt.Fprintf(t.run.console.err, "%s: %v; going on from block %d at %s\n", failed, cause, height, t.source())
 		if t.reports, cause = t.run.open(ctx, t.source(), height); cause == nil {
 			return t.reports, nil
@@ -152,7 +152,8 @@ func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.Rea
 	}
 	if download.body = response.Body; response.StatusCode != http.StatusOK {
 		response.Body = io.NopCloser(download)
-		if err = refusal(response); strings.HasPrefix(err.Error(), protocol.CodeNotFound.String()) {
+		err = refusal(response)
+		if refused, _ := errors.AsType[nodeError](err); refused.Code == protocol.CodeNotFound.String() {
 			err = fmt.Errorf("%w: %w", audit.ErrEnded, err)
 		}
 		return nil, errors.Join(err, download.Close())

@@ -278,7 +278,7 @@ func TestAnAuditWaitsAWhileForAFollowersReports(t *testing.T) {
 	for failure, want := range map[error]time.Duration{audit.ErrEnded: reportsLag, io.ErrUnexpectedEOF: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			sources := rotation{run: &auditRun{began: time.Now()}, sources: []string{"follower"}}
-			for sources.next(failure) {
+			for sources.next(t.Context(), failure) {
 				continue
 			}
 			if waited := time.Since(sources.run.began); waited != want {

@@ -21,11 +21,14 @@ func refusal(response *http.Response) error {
 		return errors.New(printable(response.Status))
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // the status alone says something
-	var answer struct {
-		Error struct{ Code, Message string }
-	}
+	var answer struct{ Error nodeError }
 	if json.Unmarshal(text, &answer) == nil && answer.Error.Code != "" {
-		return fmt.Errorf("%s: %s", printable(answer.Error.Code), printable(answer.Error.Message))
+		return answer.Error
 	}
 	return fmt.Errorf("%s: %s", printable(response.Status), printable(strings.Join(strings.Fields(string(text)), " ")))
 }
+
+// nodeError is a node's refusal. Its code may be one that this release does not know.
+type nodeError struct{ Code, Message string }
+
+func (e nodeError) Error() string { return printable(e.Code) + ": " + printable(e.Message) }
