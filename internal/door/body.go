@@ -28,6 +28,7 @@ var (
 // error is final only if the content is at fault, and not if the transfer
 // failed.
 func (d *Door) readUnit(r *http.Request, field string, most int, tooLarge error) ([]byte, error) {
+	defer func() { r.Trailer = nil }() // Nobody reads them, and they would stay while the call waits.
 	limit := 2*most + jsonRoom + 1
 	short := min(2*(protocol.TxOverhead+d.config.Genesis.Params.MaxPayload)+jsonRoom+1, limit)
 	text, err := io.ReadAll(io.LimitReader(r.Body, int64(short)))

@@ -37,8 +37,6 @@ func (d *Door) routes() http.Handler {
 		}
 		defer d.calls.RUnlock()
 		switch badQuery := checkQuery(r); {
-		case countHeaders(r) > maxHeaders:
-			answer.Error(w, protocol.Errorf(protocol.CodeLimit, "a request may have at most %d headers", maxHeaders))
 		case isPreflight(r):
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
 			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
@@ -52,13 +50,6 @@ func (d *Door) routes() http.Handler {
 			mux.ServeHTTP(w, r)
 		}
 	})
-}
-
-func countHeaders(r *http.Request) (count int) {
-	for _, values := range r.Header {
-		count += len(values)
-	}
-	return count
 }
 
 // isPreflight reports whether a request only asks which calls are allowed. Balancers probe with

@@ -142,8 +142,6 @@ const (
 	confirmWait = 3 * time.Second
 	// deskPatience is how long a new stream waits for a desk that has fallen silent.
 	deskPatience = 2 * time.Second
-	// maxHeaders bounds a request's headers. Each takes about 100 bytes while the call waits, however short it is.
-	maxHeaders = 100
 	// jsonRoom is what a submission's body may have besides the longest transaction.
 	jsonRoom = 1 << 10
 	// maxLongBodies bounds the bundles being read over HTTP that are longer than any transaction, and so keeps them to about 64 MiB.

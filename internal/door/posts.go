@@ -32,7 +32,7 @@ func newPosts(memory int64, secret uint64) *posts {
 		repeats:     newMeters(secret),
 		longTexts:   newMeters(secret),
 		unparsed:    semaphore.NewWeighted(maxUnparsed),
-		parsers:     make(chan struct{}, max(tune.Cores()/4, 1)),
+		parsers:     make(chan struct{}, tune.PartOfCores(4)),
 	}
 }
 

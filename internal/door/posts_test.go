@@ -115,18 +115,3 @@ func TestAnAddressPaysForLongBodiesBeforeTheyAreParsed(t *testing.T) {
 		t.Errorf("a short body from that address got %v", code)
 	}
 }
-
-func TestARequestWithVeryManyHeadersIsRefused(t *testing.T) {
-	network := doortest.Start(t, nil)
-	for count, want := range map[int]int{90: http.StatusOK, 1500: http.StatusServiceUnavailable} {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, network.URL()+"/health/live", nil)
-		request.Header["A"], request.Close = make([]string, count), true
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if response.Body.Close(); response.StatusCode != want {
-			t.Errorf("%d headers got %s", count, response.Status)
-		}
-	}
-}

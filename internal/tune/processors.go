@@ -52,3 +52,6 @@ func Cores() int {
 	}
 	return runtime.GOMAXPROCS(0)
 }
+
+// PartOfCores returns one in so many of Cores, rounded up.
+func PartOfCores(oneIn int) int { return (Cores() + oneIn - 1) / oneIn }

@@ -29,6 +29,8 @@ const (
 	// callersShare is the part of MaxConns that streams leave free, so that a full
 	// server can still say so and answer a health check.
 	callersShare = 16
+	// maxHeaders bounds a request's headers. Each takes about 100 bytes while the call waits, however short it is.
+	maxHeaders = 100
 	// maxHandshakeBytes bounds what a client sends in a TLS handshake.
 	maxHandshakeBytes = 16 << 10
 	// coresPerHandshake keeps most processors for the clients that are already in.
@@ -90,8 +92,6 @@ var defaultPatience = patience{handshake: 10 * time.Second, message: 10 * time.S
 // stopGrace is how long a stopping server waits for streams to answer its goodbye.
 const stopGrace = 250 * time.Millisecond
 
-func partOfCores(oneIn int) int { return (tune.Cores() + oneIn - 1) / oneIn }
-
 // clientsFiles leaves the process what it needs, since a node that cannot open its next log file stops.
 func (c *Config) clientsFiles(files int) int { return min(max(files-c.OwnFiles, files/4), files*3/4) }
 
@@ -107,7 +107,7 @@ func (c *Config) fill() {
 	c.MaxBacklogTotal = cmp.Or(c.MaxBacklogTotal, defaultMaxBacklogTotal)
 	c.MaxUnfinishedTotal = cmp.Or(c.MaxUnfinishedTotal, defaultMaxUnfinishedTotal)
 	c.MaxUnreadTotal = cmp.Or(c.MaxUnreadTotal, defaultMaxUnreadTotal)
-	c.Loops = cmp.Or(c.Loops, partOfCores(coresPerLoop))
+	c.Loops = cmp.Or(c.Loops, tune.PartOfCores(coresPerLoop))
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.TLS != nil {
 		c.TLS = c.TLS.Clone()

@@ -111,7 +111,7 @@ func New(config Config) *Server {
 	config.fill()
 	s := &Server{config: config, patience: defaultPatience, overdrawn: make(chan struct{}, 1)}
 	s.table.maxConns, s.table.maxStreams, s.table.room = config.MaxConns, config.MaxStreams, config.Room
-	s.permits = newPermits(partOfCores(coresPerHandshake))
+	s.permits = newPermits(tune.PartOfCores(coresPerHandshake))
 	s.proxies = newProxies(config.TrustedProxies, config.Log)
 	s.backlog.limit, s.backlog.overdrawn, s.backlog.process = int64(config.MaxBacklogTotal), s.overdrawn, &tune.Unread
 	s.unfinished.limit, s.unfinished.overdrawn = int64(config.MaxUnfinishedTotal), s.overdrawn
@@ -136,8 +136,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Ser
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, callerKey{}, transportOf(conn))
 	}
-	web.ConnState = func(conn net.Conn, _ http.ConnState) { s.table.touch(transportOf(conn)) }
-	web.Handler = s.counted(s.byOrigin(web.Handler))
+	web.ConnState = func(conn net.Conn, state http.ConnState) {
+		s.table.touch(transportOf(conn))
+		if h, ok := conn.(interface{ enter(http.ConnState) }); ok {
+			h.enter(state)
+		}
+	}
+	web.Handler = s.counted(fewHeaders(s.byOrigin(web.Handler)))
 
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -206,8 +211,8 @@ func (s *Server) Upgrade(w http.ResponseWriter, r *http.Request, open func(*Conn
 		return fmt.Errorf("open a stream: %w", err)
 	}
 	c := &Conn{server: s, address: t.address, loop: s.loops[s.nextLoop.Add(1)%uint32(len(s.loops))], quantum: firstQuantum, writing: true}
-	if c.tls, _ = conn.(*tls.Conn); c.tls != nil {
-		c.transport = t
+	if secure, ok := conn.(secureHeads); ok {
+		c.tls, c.transport = secure.tls, t
 	}
 	socket := s.table.release(t)
 	if socket == nil {

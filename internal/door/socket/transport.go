@@ -54,8 +54,13 @@ func (c *caller) read(p []byte) (int, error) {
 }
 
 func transportOf(conn net.Conn) *transport {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	switch outer := conn.(type) {
+	case *heads:
+		conn = outer.halfCloser
+	case secureHeads:
+		conn = outer.tls.NetConn()
+	case *tls.Conn:
+		conn = outer.NetConn()
 	}
 	return conn.(*transport)
 }

@@ -1,0 +1,10 @@
+# Headers that were still arriving, and trailers, were not counted
+
+| | |
+|---|---|
+| Found by | A model developer, reading the limit of 100 headers. |
+| How it showed | A request that never finished its head could hold thousands of short headers for 10 s, at about 100 bytes each. One `Trailer` header could declare as many names. Shown in a test, and not measured on a door. |
+| Cause | The count ran in the handler, over `Header` alone. net/http bounds only a head's bytes. |
+| Fix | The socket server owns the limit. It counts lines as net/http reads a head, above TLS, and counts declared trailers. A post drops the trailers that it has read. The answer is HTTP's 431, as for too many bytes: `limit` had invited a retry that could never work. |
+| Test | `TestARequestWithVeryManyHeadersIsRefused`, `TestHeadersCannotWaitBehindAnotherRequest` |
+| Cost | A connection is closed after its answer if the request's last read had over 102 lines, since those may be the next request's. |
