@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
+	"tidewater/protocol"
 )
 
 // A run that is logged and held before any segment names it is routine in every
@@ -22,6 +25,8 @@ const (
 	refusedShare      = 2
 	creditPerUnit     = 4 << 10
 	maxForecastCredit = 64 << 20
+	// The size of a lane's entries is averaged over about meanSamples segments.
+	meanSamples = 8
 )
 
 // forecast logs drafts ahead of their segments. It is safe from any goroutine.
@@ -30,6 +35,8 @@ type forecast struct {
 	// spare is not in a sync.Pool, which would keep a finished simulation's replica alive.
 	spare                 atomic.Pointer[history.Recorder]
 	credit, refusedCredit atomic.Int64
+	// entryBytes is the mean size of each lane's entries. It belongs to the replica's goroutine.
+	entryBytes [protocol.MaxOperators]int64
 	// behind says that the network goes on, and this operator refuses clients.
 	behind atomic.Bool
 	// clogged says that too much waits for the disk. The node then takes no segment, and catches up or joins afterwards.
@@ -49,12 +56,21 @@ func (f *forecast) earn(units, n int) {
 	f.credit.Add(min(int64(units*creditPerUnit/n), maxForecastCredit-f.credit.Load()))
 }
 
-// earnBytes takes a stored segment, in one of n lanes. One entry stands for all, since loading each would undo the gain.
+// earnBytes takes a stored segment, in one of n lanes. It samples one entry, since loading each would undo the gain.
 func (f *forecast) earnBytes(s *lane.Segment, n int) {
 	if room := maxForecastCredit - f.refusedCredit.Load(); room > 0 && len(s.Entries) > 0 {
-		sample := s.Entries[s.Height%uint64(len(s.Entries))].Run
-		f.refusedCredit.Add(min(refusedShare*loggedBytes(sample)*int64(len(s.Entries))/int64(n), room))
+		sample, mean := loggedBytes(s.Entries[s.Height%uint64(len(s.Entries))].Run), &f.entryBytes[s.Lane]
+		*mean = (cmp.Or(*mean, sample)*(meanSamples-1) + sample) / meanSamples
+		f.refusedCredit.Add(min(refusedShare*f.usualEntry(n)*int64(len(s.Entries))/int64(n), room))
 	}
+}
+
+// usualEntry returns the size of an entry in the median lane, since a liar can choose what is sampled of its own.
+func (f *forecast) usualEntry(n int) int64 {
+	all := f.entryBytes
+	sampled := slices.DeleteFunc(all[:n], func(size int64) bool { return size == 0 })
+	slices.Sort(sampled)
+	return sampled[(len(sampled)-1)/2]
 }
 
 func loggedBytes(run *pool.Run) int64 { return int64(run.BodyBytes() + pool.RecordBytes) }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -108,5 +110,21 @@ func TestAStalledDiskIsGivenNoMoreUntilItHasSynced(t *testing.T) {
 	end := c.Log.End()
 	if c.unheard(items[0]); c.Log.End() == end {
 		t.Error("it takes no segment after the sync")
+	}
+}
+
+func TestALiarCannotChooseWhatItsEntriesEarn(t *testing.T) {
+	c, items := forecasting(t, 1)
+	small, large := pool.Draft(items[0]), pool.Draft(c.bundle("", protocol.ID{}, 10*time.Second, 500))
+	earned := func(author int, sampled *pool.Run) int64 {
+		s := &lane.Segment{Header: lane.Header{Lane: author}, Entries: slices.Repeat([]lane.Entry{{Run: small}}, 100)}
+		s.Entries[0].Run = sampled
+		c.forecast.refusedCredit.Store(0)
+		c.forecast.earnBytes(s, c.Genesis.N())
+		return c.forecast.refusedCredit.Load()
+	}
+	earned(1, small)
+	if honest, liar := earned(2, small), earned(3, large); liar > honest {
+		t.Errorf("one large entry earned a liar %d bytes, and an honest lane earned %d", liar, honest)
 	}
 }
