@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -80,15 +81,18 @@ type submission struct {
 	done chan struct{}
 	err  error // set before done closes
 
-	resendUntil time.Time // under the user's lock
+	// These are under the user's lock.
+	resendUntil time.Time
+	copies      int // in its last Send
 }
 
 // failure is why a transaction was not executed.
 type failure struct {
-	Status   string  `json:"status"`
-	Reason   string  `json:"reason"`
-	Position *uint64 `json:"position,omitempty"`
-	ours     bool    // this gateway's own copy failed. Another copy's failure proves nothing, since anybody can send one out of turn.
+	Status    string  `json:"status"`
+	Reason    string  `json:"reason"`
+	Position  *uint64 `json:"position,omitempty"`
+	unchecked bool
+	ours      bool // this gateway's own copy failed. Another copy's failure proves nothing, since anybody can send one out of turn.
 }
 
 func (f *failure) Error() string { return f.Status + ": " + f.Reason }
@@ -229,6 +233,8 @@ func (g *Gateway) send(s *submission) error {
 		}
 		u.stream, u.key = stream, protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(g.secret), s.from[:]))
 	}
+	copies := s.nextCopies(len(payloads))
+	payloads = slices.Repeat(payloads, copies)
 	calls := make([]client.Call, len(payloads))
 	for i, payload := range payloads {
 		calls[i] = client.Call{Key: u.key, Payload: payload}
@@ -240,7 +246,7 @@ func (g *Gateway) send(s *submission) error {
 	}, calls...); err != nil {
 		return err
 	}
-	u.sent[s.tx.Nonce()] = s
+	u.sent[s.tx.Nonce()], s.copies = s, copies
 	delete(u.lost, s.tx.Nonce())
 	u.wake(s.tx.Nonce())
 	return nil
@@ -363,10 +369,13 @@ func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
 	for _, outcome := range outcomes {
 		var why *failure
 		if outcome.Skipped != nil {
-			why = &failure{Status: "skipped", Reason: outcome.Skipped.Error(), Position: new(outcome.Position)}
+			why = &failure{Status: "skipped", Reason: outcome.Skipped.Error(), Position: new(outcome.Position), unchecked: errors.Is(outcome.Skipped, rollup.ErrUnchecked)}
 		}
 		s := g.find(outcome.Hash)
 		switch decides := s != nil && (why == nil || s.carriedBy(outcome.Account)); {
+		case decides && why != nil && why.unchecked:
+			s.user.adoptAll()
+			g.lose(s, why)
 		case decides && errors.Is(outcome.Skipped, core.ErrNonceTooHigh): // a lower nonce was lost
 			g.lose(s, why)
 		case decides:

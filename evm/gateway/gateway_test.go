@@ -41,13 +41,14 @@ type sent struct {
 	account protocol.PublicKey
 	tx      *types.Transaction
 	done    func([]client.Outcome)
+	calls   int
 }
 
 type stream struct{ *rig }
 
 func (s *stream) Send(done func([]client.Outcome), calls ...client.Call) (*client.Ticket, error) {
 	if s.refusal == nil {
-		s.sent <- sent{s, calls[0].Key.Public(), must(rollup.Decode(calls[0].Payload)), done}
+		s.sent <- sent{s, calls[0].Key.Public(), must(rollup.Decode(calls[0].Payload)), done, len(calls)}
 	}
 	return nil, s.refusal
 }

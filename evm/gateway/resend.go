@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"tidewater/protocol"
 )
 
 // A wallet that has been given a hash only polls for the receipt, and can be told of no failure. So
@@ -18,6 +21,26 @@ func (s *submission) adopt() error {
 	defer s.user.mu.Unlock()
 	s.resendUntil = time.Now().Add(resendFor)
 	return s.err
+}
+
+// adoptAll makes the gateway resend all that a user has on its way. It extends the time of none.
+func (u *user) adoptAll() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, s := range u.sent {
+		s.resendUntil = cmp.Or(s.resendUntil, time.Now().Add(resendFor))
+	}
+}
+
+// Amid junk, each copy of a user's first transaction has one draw: see rollup.ErrUnchecked.
+const moreCopies, maxCopiesBytes = 8, 64 << 10
+
+// nextCopies returns how many copies of s to send now. The caller holds the user's lock.
+func (s *submission) nextCopies(parts int) int {
+	if why := s.user.lost[s.tx.Nonce()]; why == nil || !why.unchecked {
+		return 1
+	}
+	return max(1, min(moreCopies*s.copies, maxCopiesBytes/int(s.tx.Size()), protocol.MaxBundleCalls/parts))
 }
 
 // lose is told that a copy of s came to nothing, although another may succeed.

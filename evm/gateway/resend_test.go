@@ -70,3 +70,24 @@ func TestResendingEndsInTime(t *testing.T) {
 		r.wantNonce(alice, 0)
 	})
 }
+
+func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		answers := []<-chan error{r.call(r.transfer(alice, 0)), r.call(r.transfer(alice, 1))}
+		for _, copies := range []int{1, 8, 64} {
+			first, second := <-r.sent, <-r.sent
+			if first.calls != copies || second.calls != 1 {
+				t.Fatalf("%d and %d copies were sent, and not %d and 1", first.calls, second.calls, copies)
+			}
+			outcomes := []rollup.Outcome{{Hash: first.tx.Hash(), Account: first.account, Skipped: rollup.ErrUnchecked},
+				{Hash: second.tx.Hash(), Account: second.account, Skipped: core.ErrNonceTooHigh}}
+			if copies == 64 {
+				outcomes = append(outcomes[:1], rollup.Outcome{Hash: first.tx.Hash()}, rollup.Outcome{Hash: second.tx.Hash()})
+			}
+			r.Saved(1, outcomes)
+		}
+		if time.Sleep(2 * resendEvery); errors.Join(<-answers[0], <-answers[1]) != nil || len(r.sent) > 0 {
+			t.Fatal("what was executed failed, or was sent again")
+		}
+	})
+}

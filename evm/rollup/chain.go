@@ -29,6 +29,8 @@ type Chain struct {
 	states  state.Database
 	cursor  atomic.Uint64
 	time    atomic.Int64
+
+	rationFrom uint64
 }
 
 // Close closes the database. All later reads fail.

@@ -23,6 +23,17 @@
 //
 // A header's timestamp is its entries' time in whole seconds. Its extraData is the position after its last entry,
 // in 8 bytes, big-endian. PREVRANDAO is zero, and no system contract is called.
+//
+// # The ration
+//
+// Junk costs its sender nothing, and an executor a signature check. So from the position RationFrom, each Tidewater account
+// has credit. It gains a check for each 3,000 gas of a transaction that it carries, which is the price of ECRECOVER,
+// up to 1,024 checks. A transaction that is checked and skipped takes one, or else counts as unpaid.
+// A repeat of a transaction of the same block needs no check.
+//
+// Let n be a block's unpaid checks so far, divided by 32 and rounded down. If a transaction's account has no credit, it is
+// checked only if Keccak-256 of its last entry's position and time, in 8 bytes each, big-endian, begins with n zero bits.
+// Otherwise it is skipped with [ErrUnchecked].
 package rollup
 
 import (
@@ -45,13 +56,16 @@ import (
 // new block follows a full block at once.
 const GasLimit = 100_000_000
 
-// Config defines a rollup. All of it counts in the hash of block 0.
+// Config defines a rollup. All of it but RationFrom counts in the hash of block 0.
 type Config struct {
 	// ChainID tells apart the rollups that share a network.
 	ChainID uint64 `json:"chainId"`
 	// From is the first position of the feed that is executed. The rollup ignores
 	// earlier positions.
 	From uint64 `json:"from"`
+	// RationFrom is the position from which junk is rationed, or nil for never. A running
+	// chain adopts it by naming a position that no executor has reached.
+	RationFrom *uint64 `json:"rationFrom,omitempty"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`
 	FeeRecipient common.Address     `json:"feeRecipient"`

@@ -3,6 +3,7 @@ package rollup
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +19,9 @@ import (
 
 // slotLength is the span of entries' times that share a block.
 const slotLength = 100 * protocol.Millisecond
+
+// checksAhead is how far ahead of the executor other cores check the signatures that it is likely to need.
+const checksAhead = 64
 
 // executor cuts the feed into blocks. The entries alone decide where a block
 // ends. A certificate only lets the executor end it sooner.
@@ -43,10 +47,14 @@ type draft struct {
 	gas      *core.GasPool
 	txs      types.Transactions
 	receipts types.Receipts
+	executed map[common.Hash]bool
+	ration   ration
 }
 
 func (e *executor) apply(items []item) error {
-	for _, it := range items {
+	ahead := 0
+	for i := range items {
+		it := &items[i]
 		if err := e.settle(it.entry.Time); err != nil {
 			return err
 		}
@@ -60,10 +68,12 @@ func (e *executor) apply(items []item) error {
 				return err
 			}
 		}
-		if it.err == nil {
-			it.err = e.draft.execute(it.tx, e.chain.Signer)
+		for ahead = max(ahead, i+1); ahead < min(i+checksAhead, len(items)); ahead++ {
+			if next := &items[ahead]; next.tx != nil && e.draft.screen(next) == nil {
+				go next.check() //nolint:errcheck // execute gets the same error
+			}
 		}
-		e.outcomes = append(e.outcomes, Outcome{it.tx.Hash(), it.entry.Position, it.account, it.err})
+		e.outcomes = append(e.outcomes, Outcome{it.tx.Hash(), it.entry.Position, it.account, e.draft.take(it, e.chain.Signer)})
 		if e.draft.gas.Used() > GasLimit-params.MaxTxGas { // the next one might not fit
 			if err := e.cut(); err != nil {
 				return err
@@ -100,15 +110,43 @@ func (e *executor) begin(time protocol.Stamp) error {
 	header := types.CopyHeader(parent)
 	header.ParentHash, header.Number, header.Time = parent.Hash(), new(big.Int).Add(parent.Number, common.Big1), uint64(time.Time().Unix())
 	evm := vm.NewEVM(core.NewEVMBlockContext(header, e.chain.Ancestors(), nil), db, e.chain.Config(), vm.Config{})
-	e.draft = &draft{header: header, state: db, evm: evm, gas: core.NewGasPool(GasLimit)}
+	e.draft = &draft{header: header, state: db, evm: evm, gas: core.NewGasPool(GasLimit),
+		executed: map[common.Hash]bool{}, ration: ration{chain: e.chain, changed: map[protocol.PublicKey]uint64{}}}
 	return nil
 }
 
-// execute adds a transaction, or says why it is invalid and leaves no trace. One that reverts is valid.
-func (d *draft) execute(tx *types.Transaction, signer types.Signer) error {
+var errRepeat = fmt.Errorf("%w: it is in this block already", core.ErrNonceTooLow)
+
+// screen says why an item is skipped with no check of its signature, if it is.
+func (d *draft) screen(it *item) error {
+	switch {
+	case d.executed[it.tx.Hash()]:
+		return errRepeat
+	case !d.ration.admits(it):
+		return ErrUnchecked
+	}
+	return nil
+}
+
+// take adds an item's transaction, or says why it is skipped.
+func (d *draft) take(it *item, signer types.Signer) error {
+	if err := d.screen(it); err != nil {
+		return err
+	}
+	gas, err := d.execute(it, signer)
+	d.ration.charge(it, gas)
+	return err
+}
+
+// execute returns the gas that a transaction paid for, or says why it is invalid and leaves no trace. One that reverts is valid.
+func (d *draft) execute(it *item, signer types.Signer) (uint64, error) {
+	if err := it.check(); err != nil {
+		return 0, err
+	}
+	tx := it.tx
 	message, err := core.TransactionToMessage(tx, signer, d.header.BaseFee)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	before, gas := d.state.Snapshot(), d.gas.Snapshot()
 	d.state.SetTxContext(tx.Hash(), len(d.txs), uint32(len(d.txs)+1))
@@ -116,18 +154,20 @@ func (d *draft) execute(tx *types.Transaction, signer types.Signer) error {
 	if err != nil {
 		d.state.RevertToSnapshot(before)
 		d.gas.Set(gas)
-		return err
+		return 0, err
 	}
-	d.txs, d.receipts = append(d.txs, tx), append(d.receipts, receipt)
-	return nil
+	d.txs, d.receipts, d.executed[tx.Hash()] = append(d.txs, tx), append(d.receipts, receipt), true
+	return receipt.GasUsed, nil
 }
 
 // cut writes the cursor, with a block if anything was executed, and reports that.
 func (e *executor) cut() (err error) {
 	var block *types.Block
 	var receipts types.Receipts
+	var credit map[protocol.PublicKey]uint64
 	if d := e.draft; d != nil {
 		defer d.evm.Release()
+		credit = d.ration.changed
 		if err := e.chain.store.check(d.state.Error()); err != nil { // a failed read must not pass for an empty account
 			return err
 		}
@@ -140,7 +180,7 @@ func (e *executor) cut() (err error) {
 			e.head = block.Header()
 		}
 	}
-	if err := e.chain.write(e.next, block, receipts); err != nil {
+	if err := e.chain.write(e.next, credit, block, receipts); err != nil {
 		return err
 	}
 	e.cursor = e.next

@@ -1,9 +1,9 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"iter"
-	"runtime"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -87,12 +87,12 @@ func put[T any](ctx context.Context, queue chan<- T, value T) error {
 type item struct {
 	entry   protocol.Entry
 	account protocol.PublicKey
-	raw     []byte
 	tx      *types.Transaction
-	err     error // of the signature
+	// check recovers the sender once, which tx then caches. That is most of a transfer's cost.
+	check func() error
 }
 
-// decoder does the work that needs no state, on every core. Recovering senders is most of a transfer's cost.
+// decoder finds this chain's transactions in the feed.
 type decoder struct {
 	signer   types.Signer
 	observer Observer
@@ -101,29 +101,15 @@ type decoder struct {
 
 func (d *decoder) decode(page iter.Seq2[protocol.Entry, protocol.Call]) (items []item) {
 	for entry, call := range page {
-		items = append(items, item{entry: entry, account: call.Account, raw: d.parts.add(entry, call)})
+		it := item{entry: entry, account: call.Account}
+		if tx, err := Decode(d.parts.add(entry, call)); err == nil && tx.ChainId().Cmp(d.signer.ChainID()) == 0 {
+			tx = cmp.Or(d.observer.Known(tx.Hash()), tx)
+			it.tx, it.check = tx, sync.OnceValue(func() error {
+				_, err := types.Sender(d.signer, tx)
+				return err
+			})
+		}
+		items = append(items, it)
 	}
-	var group sync.WaitGroup
-	workers := min(runtime.GOMAXPROCS(0), len(items))
-	for worker := range workers {
-		group.Go(func() {
-			for i := worker; i < len(items); i += workers {
-				d.recover(&items[i])
-			}
-		})
-	}
-	group.Wait()
 	return items
-}
-
-func (d *decoder) recover(it *item) {
-	tx, err := Decode(it.raw)
-	if err != nil || tx.ChainId().Cmp(d.signer.ChainID()) != 0 {
-		return
-	}
-	if known := d.observer.Known(tx.Hash()); known != nil {
-		tx = known
-	}
-	it.tx = tx
-	_, it.err = types.Sender(d.signer, tx) // tx caches the sender
 }

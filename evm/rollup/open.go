@@ -64,7 +64,7 @@ func (f folder) open(config Config, network protocol.Hash) (*Chain, error) {
 		return nil, err
 	}
 	genesis := config.genesis(network)
-	fresh, err := f.inspect(genesis, config.From, shown)
+	fresh, err := f.inspect(genesis, config, shown)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (f folder) open(config Config, network protocol.Hash) (*Chain, error) {
 		_, err = genesis.Commit(c.db, c.states.TrieDB(), nil)
 	}
 	if err == nil {
-		err = c.load(genesis, config.From, shown)
+		err = c.load(genesis, config, shown)
 	}
 	if err == nil { // a kill may have left blocks that were never synced
 		err = c.sync(c.CurrentHeader())
@@ -89,7 +89,7 @@ func (f folder) open(config Config, network protocol.Hash) (*Chain, error) {
 
 // inspect checks the chain, or reports that there is none yet. It only reads, because
 // opening Pebble for writing deletes the tables that a damaged manifest does not name.
-func (f folder) inspect(genesis *core.Genesis, from uint64, shown *mark) (fresh bool, err error) {
+func (f folder) inspect(genesis *core.Genesis, config Config, shown *mark) (fresh bool, err error) {
 	c, err := f.connect(genesis, true)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		names, err := f.files.List(f.dir)
@@ -104,7 +104,7 @@ func (f folder) inspect(genesis *core.Genesis, from uint64, shown *mark) (fresh 
 	if begun, _ := c.db.Has(cursorKey); !begun && shown == nil && rawdb.ReadHeadBlockHash(c.db) == (common.Hash{}) {
 		return true, c.store.err()
 	}
-	return false, c.load(genesis, from, shown)
+	return false, c.load(genesis, config, shown)
 }
 
 // connect opens the database. The Chain needs load before it is used.
@@ -121,7 +121,7 @@ func (f folder) connect(genesis *core.Genesis, readOnly bool) (*Chain, error) {
 }
 
 // load reads the head and the cursor, and checks that they agree with each other and with the mark.
-func (c *Chain) load(genesis *core.Genesis, from uint64, shown *mark) (err error) {
+func (c *Chain) load(genesis *core.Genesis, config Config, shown *mark) (err error) {
 	defer func() { err = cmp.Or(c.store.err(), err) }()
 	first, err := c.hashOf(0)
 	if err != nil {
@@ -149,14 +149,12 @@ func (c *Chain) load(genesis *core.Genesis, from uint64, shown *mark) (err error
 			return err
 		}
 	}
-	cursor := from
-	if saved, _ := c.db.Get(cursorKey); len(saved) == 8 {
-		cursor = binary.BigEndian.Uint64(saved)
-	}
+	cursor := c.number(cursorKey, config.From)
 	if number > 0 && cursor < binary.BigEndian.Uint64(head.Extra) {
 		return fmt.Errorf("its position, %d, is before its last block: %w", cursor, errDamaged)
 	}
 	c.cursor.Store(cursor)
+	c.rationFrom = *cmp.Or(config.RationFrom, new(uint64(never)))
 	_, err = c.state(head)
-	return err
+	return cmp.Or(err, c.checkRation(config.From))
 }

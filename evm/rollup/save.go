@@ -2,9 +2,11 @@ package rollup
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethdb"
 
 	"tidewater/protocol"
 )
@@ -19,9 +21,21 @@ type progress struct {
 	outcomes []Outcome
 }
 
-// write stores the cursor, and a block unless it is nil, in one batch. That follows the block's state in
+func putNumber(batch ethdb.Batch, key []byte, number uint64) error {
+	return batch.Put(key, binary.BigEndian.AppendUint64(nil, number))
+}
+
+// number returns what putNumber stored, or else absent. The store remembers a failed read.
+func (c *Chain) number(key []byte, absent uint64) uint64 {
+	if saved, _ := c.db.Get(key); len(saved) == 8 {
+		return binary.BigEndian.Uint64(saved)
+	}
+	return absent
+}
+
+// write stores the cursor, changed credit, and a block unless it is nil, in one batch. That follows the block's state in
 // the database's log, so a crash can only lose whole blocks from the end, which nobody has been shown.
-func (c *Chain) write(cursor uint64, block *types.Block, receipts types.Receipts) error {
+func (c *Chain) write(cursor uint64, credit map[protocol.PublicKey]uint64, block *types.Block, receipts types.Receipts) error {
 	if err := c.store.err(); err != nil {
 		return err
 	}
@@ -38,7 +52,7 @@ func (c *Chain) write(cursor uint64, block *types.Block, receipts types.Receipts
 		rawdb.WriteHeadHeaderHash(batch, block.Hash())
 		rawdb.WriteHeadBlockHash(batch, block.Hash())
 	}
-	if err := batch.Put(cursorKey, binary.BigEndian.AppendUint64(nil, cursor)); err != nil {
+	if err := errors.Join(putNumber(batch, cursorKey, cursor), putNumber(batch, rationKey, c.rationFrom), writeCredit(batch, credit)); err != nil {
 		return err
 	}
 	return c.store.check(batch.Write())
