@@ -15,6 +15,8 @@ import (
 	"tidewater/client"
 	"tidewater/evm/gateway"
 	"tidewater/evm/rollup"
+	settings "tidewater/internal/config"
+	"tidewater/internal/door/socket"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/recency"
 	"tidewater/internal/wait"
@@ -24,11 +26,16 @@ import (
 // requestTimeout bounds reading a request, and writing its answer.
 const requestTimeout = 30 * time.Second
 
+// ownFiles are for the store and the links to operators. An executor that cannot open a file stops.
+const ownFiles = 768
+
 type runCommand struct {
 	Genesis string `required:"" env:"TIDEWATER_GENESIS" placeholder:"FILE" help:"The network's genesis file."`
 	Rollup  string `required:"" placeholder:"FILE" help:"The rollup's file, the same for every executor."`
 	DataDir string `required:"" placeholder:"DIR" help:"Where blocks and state are kept."`
 	Listen  string `default:"127.0.0.1:8545" help:"Where wallets connect, by HTTP or WebSocket."`
+
+	TrustedProxies string `placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 }
 
 func load[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
@@ -51,14 +58,15 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	proxies, err := settings.ParseProxies(c.TrustedProxies)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	defer listener.Close()
-	if listener, err = limitWallets(listener); err != nil {
-		return err
-	}
 	chain, err := rollup.Open(c.DataDir, config, genesis.Network())
 	if err != nil {
 		return err
@@ -87,8 +95,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 	server := &http.Server{Handler: node, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
 	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() { server.Close() })
-	group.Go(func() error { return server.Serve(listener) })
+	wallets := socket.New(socket.Config{TrustedProxies: proxies, OwnFiles: ownFiles, Log: slog.Default()})
+	group.Go(func() error { return wallets.Serve(ctx, listener, server) })
 	group.Go(func() error { own.Run(ctx, recency.Prover(network)); return nil })
 	group.Go(func() error {
 		if latest.Result.Size < config.From {

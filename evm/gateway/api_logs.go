@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -31,15 +34,17 @@ type logAPI struct {
 	view
 	// watches have no timeout, since ethers polls only after a block, and an idle chain makes none.
 	watches *lru.Cache[rpc.ID, *watch]
+	adding  *sync.Mutex
 }
 
 func newLogAPI(v view) logAPI {
-	return logAPI{v, lru.NewCache[rpc.ID, *watch](maxWatches)}
+	return logAPI{v, lru.NewCache[rpc.ID, *watch](maxWatches), new(sync.Mutex)}
 }
 
 // watch is an installed filter.
 type watch struct {
 	filter logFilter
+	source netip.Addr
 	// since keeps old logs from a filter for new ones, if it was made while the gateway was behind.
 	since int64
 
@@ -178,19 +183,38 @@ func (a logAPI) GetLogs(filter logFilter) ([]*types.Log, error) {
 }
 
 // NewFilter is what contract.on of ethers needs. Without it, ethers repeats an event for each block of one poll.
-func (a logAPI) NewFilter(filter logFilter) (rpc.ID, error) {
+func (a logAPI) NewFilter(ctx context.Context, filter logFilter) (rpc.ID, error) {
 	if filter.BlockHash != nil {
 		return "", errors.New("only eth_getLogs takes a blockHash")
 	}
 	if err := filter.check(); err != nil {
 		return "", err
 	}
-	id, w := rpc.NewID(), &watch{filter: filter, next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)}
+	id, w := rpc.NewID(), &watch{filter: filter, source: sourceOf(ctx), next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)}
 	if (filter.FromBlock == nil || isLatest(*filter.FromBlock)) && a.Behind() != nil {
 		w.since = a.clock().Time().Add(-MaxLag).Unix()
 	}
-	a.watches.Add(id, w)
+	a.add(id, w)
 	return id, nil
+}
+
+// add installs a watch. If there is no room, the address that has most gives up the one that it has left for longest.
+func (a logAPI) add(id rpc.ID, w *watch) {
+	a.adding.Lock()
+	defer a.adding.Unlock()
+	if a.watches.Len() >= maxWatches {
+		counts, oldest, heaviest := map[netip.Addr]int{}, map[netip.Addr]rpc.ID{}, w.source
+		for _, other := range a.watches.Keys() { // oldest first
+			if known, ok := a.watches.Peek(other); ok {
+				oldest[known.source] = cmp.Or(oldest[known.source], other)
+				if counts[known.source]++; counts[known.source] > counts[heaviest] {
+					heaviest = known.source
+				}
+			}
+		}
+		a.watches.Remove(oldest[heaviest])
+	}
+	a.watches.Add(id, w)
 }
 
 // GetFilterChanges gives each log once. What exceeds the limits of eth_getLogs is left for the next call.

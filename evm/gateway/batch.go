@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"io"
-	"net/http"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,25 +12,11 @@ import (
 // batch runs the sends of one JSON-RPC batch side by side. go-ethereum makes a batch's
 // calls in turn, and each send waits for its block, so the first send starts them all.
 type batch struct {
-	body  []byte
+	*request
 	sends map[string]func() (common.Hash, error) // by the transaction's bytes; nil until the first send
 }
 
 type batchKey struct{}
-
-// withBatch gives the calls of an HTTP request their batch. It leaves every check of the request to next.
-func withBatch(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(io.LimitReader(r.Body, maxRequestBytes+1))
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		r = r.WithContext(context.WithValue(r.Context(), batchKey{}, &batch{body: body}))
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		next.ServeHTTP(w, r)
-	})
-}
 
 // sendsIn returns the transactions that a batch sends.
 func sendsIn(body []byte) (sends [][]byte) {
@@ -54,6 +37,9 @@ func sendsIn(body []byte) (sends [][]byte) {
 // inBatch returns what send gives for raw, and starts the other sends of the caller's batch.
 func inBatch(ctx context.Context, raw []byte, send func(context.Context, []byte) (common.Hash, error)) (common.Hash, error) {
 	b, ok := ctx.Value(batchKey{}).(*batch)
+	if ok {
+		defer b.rest()()
+	}
 	if ok && b.sends == nil {
 		b.sends = map[string]func() (common.Hash, error){}
 		for _, other := range sendsIn(b.body) {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,7 +27,6 @@ import (
 )
 
 const (
-	maxOpen, maxOpenBytes             = 65536, 256 << 20
 	maxOpenOfUser, maxOpenBytesOfUser = 1024, 512 << 10
 	maxFailures                       = 65536 // remembered, at about 400 bytes each
 
@@ -53,11 +53,11 @@ type Gateway struct {
 	// simulating does the same for eth_call and eth_estimateGas. It is separate,
 	// so that sends never wait behind those calls.
 	simulating *semaphore.Weighted
+	callers    callers
 
-	mu        sync.Mutex // taken after a user's
-	users     map[common.Address]*user
-	open      map[common.Hash]*submission
-	openBytes uint64
+	mu    sync.Mutex // taken after a user's
+	users map[common.Address]*user
+	open  map[common.Hash]*submission
 }
 
 // user is an Ethereum account with open submissions.
@@ -78,6 +78,7 @@ type submission struct {
 	tx   *types.Transaction
 	from common.Address
 	user *user
+	held *claim
 	done chan struct{}
 	err  error // set before done closes
 
@@ -104,6 +105,7 @@ func New(chain *rollup.Chain, clock func() protocol.Stamp, maxPayload int, newSt
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		callers:    callers{bySource: map[netip.Addr]*caller{}},
 		users:      map[common.Address]*user{}, open: map[common.Hash]*submission{},
 	}
 }
@@ -114,24 +116,36 @@ func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submissio
 	if s := g.find(tx.Hash()); s != nil { // before any check, whose "not sent" would be false
 		return s, nil
 	}
-	if err := g.checking.Acquire(ctx, 1); err != nil {
-		return nil, errors.New("not sent: the gateway is too busy; try again later")
-	}
-	from, err := types.Sender(g.chain.Signer, tx)
-	if err == nil {
-		err = g.check(tx, from)
-	}
-	g.checking.Release(1)
+	held, err := g.callers.claim(ctx, baseBytes+copiesKept*int(tx.Size()))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("not sent: %w", err)
 	}
-	s, fresh, err := g.admit(tx, from)
-	if fresh {
-		if err := g.sendInTurn(s); err != nil {
-			g.end(s, &failure{Status: "not sent", Reason: err.Error()})
+	var from common.Address
+	var s *submission
+	var fresh bool
+	err = held.inTurn(ctx, func() (err error) {
+		if g.checking.Acquire(ctx, 1) != nil {
+			return errBusy
 		}
+		defer g.checking.Release(1)
+		if from, err = types.Sender(g.chain.Signer, tx); err != nil {
+			return err
+		}
+		return g.check(tx, from)
+	})
+	if errors.Is(err, errBusy) {
+		err = fmt.Errorf("not sent: %w", err)
+	} else if err == nil {
+		s, fresh, err = g.admit(tx, from, held)
 	}
-	return s, err
+	if !fresh {
+		held.release()
+		return s, err
+	}
+	if err := g.sendInTurn(s); err != nil {
+		g.end(s, &failure{Status: "not sent", Reason: err.Error()})
+	}
+	return s, nil
 }
 
 // check refuses what the latest state would skip, so that those who cannot pay take no room and no position.
@@ -157,15 +171,12 @@ func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
 	})
 }
 
-func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submission, fresh bool, err error) {
+func (g *Gateway) admit(tx *types.Transaction, from common.Address, held *claim) (s *submission, fresh bool, err error) {
 	hash, size := tx.Hash(), tx.Size()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s := g.open[hash]; s != nil {
 		return s, false, nil
-	}
-	if len(g.open) >= maxOpen || g.openBytes+size > maxOpenBytes {
-		return nil, false, errors.New("not sent: the gateway is full; try again later")
 	}
 	u := g.users[from]
 	if u == nil {
@@ -175,9 +186,9 @@ func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submissi
 	if u.open >= maxOpenOfUser || u.openBytes+size > maxOpenBytesOfUser {
 		return nil, false, fmt.Errorf("not sent: an account may have %d transactions pending, in %d bytes", maxOpenOfUser, maxOpenBytesOfUser)
 	}
-	s = &submission{tx: tx, from: from, user: u, done: make(chan struct{})}
+	s = &submission{tx: tx, from: from, user: u, held: held, done: make(chan struct{})}
 	g.open[hash] = s
-	g.openBytes, u.openBytes, u.open = g.openBytes+size, u.openBytes+size, u.open+1
+	u.openBytes, u.open = u.openBytes+size, u.open+1
 	return s, true, nil
 }
 
@@ -327,7 +338,8 @@ func (g *Gateway) endLocked(s *submission, why *failure) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.open, hash)
-	g.openBytes, u.openBytes, u.open = g.openBytes-s.tx.Size(), u.openBytes-s.tx.Size(), u.open-1
+	s.held.release()
+	u.openBytes, u.open = u.openBytes-s.tx.Size(), u.open-1
 	if u.open == 0 {
 		delete(g.users, s.from)
 	}

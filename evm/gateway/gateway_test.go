@@ -102,7 +102,7 @@ func TestAUsersTransactionsLeaveOnOneStreamInTheOrderOfTheirNonces(t *testing.T)
 	r := newRig(t)
 	var group sync.WaitGroup
 	for nonce := 4; nonce >= 0; nonce-- {
-		s, _, err := r.admit(r.transfer(alice, uint64(nonce)), address(alice))
+		s, _, err := r.admit(r.transfer(alice, uint64(nonce)), address(alice), must(r.callers.claim(t.Context(), 1)))
 		group.Go(func() {
 			if err := errors.Join(err, r.sendInTurn(s)); err != nil {
 				t.Error(err)
@@ -153,7 +153,7 @@ func TestOnlyTheSkipOfItsOwnCopyEndsASubmission(t *testing.T) {
 	if why := must(statusAPI{r.Gateway}.GetTransactionStatus(own.tx.Hash())).(*failure); why.Status != "skipped" || *why.Position != 1 {
 		t.Fatalf("its status is %+v", why)
 	}
-	if len(r.users)+len(r.open) != 0 || r.openBytes != 0 {
+	if len(r.users)+len(r.open) != 0 || r.callers.bytes != 0 {
 		t.Fatal("the gateway still holds it")
 	}
 }
@@ -276,11 +276,11 @@ func TestFiltersHaveLimits(t *testing.T) {
 	api, wide := newLogAPI(r.view), logFilter{Address: make([]common.Address, maxValues+1)}
 	_, err := api.GetLogs(wide)
 	r.wantError(err, "1000 values")
-	_, err = api.NewFilter(wide)
+	_, err = api.NewFilter(t.Context(), wide)
 	r.wantError(err, "1000 values")
-	polled, idle := must(api.NewFilter(logFilter{})), must(api.NewFilter(logFilter{}))
+	polled, idle := must(api.NewFilter(t.Context(), logFilter{})), must(api.NewFilter(t.Context(), logFilter{}))
 	for range maxWatches {
-		must(api.NewFilter(logFilter{}))
+		must(api.NewFilter(t.Context(), logFilter{}))
 		must(api.GetFilterChanges(polled))
 	}
 	_, err = api.GetFilterChanges(idle)

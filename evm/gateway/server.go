@@ -1,14 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/rs/cors"
 
 	"tidewater/evm/rollup"
+	"tidewater/internal/net/budget"
 )
 
 const (
@@ -26,10 +29,12 @@ func (g *Gateway) Handler() (http.Handler, error) {
 		server.RegisterName("eth", transactionAPI{g}), server.RegisterName("eth", stateAPI{g}), server.RegisterName("eth", blockAPI{g.view}),
 		server.RegisterName("eth", newLogAPI(g.view)), server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}),
 		server.RegisterName("web3", web3API{}))
-	plain, sockets := cors.AllowAll().Handler(withBatch(server)), server.WebsocketHandler([]string{"*"})
+	plain := cors.AllowAll().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.servePost(server, w, r) }))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // all that have none count as one
+		r = r.WithContext(context.WithValue(r.Context(), sourceKey{}, budget.Source(remote.Addr())))
 		if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
-			sockets.ServeHTTP(w, r)
+			g.serveSocket(server, w, r)
 		} else {
 			plain.ServeHTTP(w, r)
 		}
