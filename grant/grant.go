@@ -62,7 +62,7 @@ type Venue struct {
 	Name string
 	// Origins are the sites on which passkeys may sign, such as "https://trade.example".
 	Origins []string
-	// MaxKeys is how many grants and revocations a Table takes from owners that are not opened. Zero means a million.
+	// MaxKeys is how many grants and revocations a Table with no Shelf takes from owners that are not opened. Zero means a million.
 	MaxKeys int
 }
 
@@ -74,7 +74,8 @@ type Message struct {
 	// Expiry is the first time at which Key may no longer trade, or zero in a revocation.
 	Expiry protocol.Stamp
 
-	proof interface{ verify(Venue, *Message) error }
+	payload []byte
+	proof   interface{ verify(Venue, *Message) error }
 }
 
 // Parse reads a payload, and keeps its memory. It checks no signature, so that a venue can
@@ -89,7 +90,7 @@ func Parse(payload []byte) (*Message, error) {
 	if expiry >= 1<<47 {
 		r.Fail(errors.New("its expiry is out of range"))
 	}
-	m := &Message{Key: protocol.PublicKey(key), Expiry: protocol.Stamp(expiry) * protocol.Millisecond}
+	m := &Message{Key: protocol.PublicKey(key), Expiry: protocol.Stamp(expiry) * protocol.Millisecond, payload: payload}
 	switch scheme := r.Uint8(); scheme {
 	case schemeWallet:
 		m.Owner, m.proof = readWallet(r)

@@ -27,12 +27,13 @@ var (
 )
 
 // Table says whom each key trades for. It depends only on its Venue and the feed, so all copies agree.
-// Save its JSON with your cursor, and set Venue again on loading. It is not safe for concurrent use.
+// Save its JSON with your cursor, and set Venue and Shelf again on loading. It is not safe for concurrent use.
 //
 // It forgets nothing, so no replay can undo a revocation. Owners cost nothing to make,
-// so strangers can use up the room that they share. Open each owner who pays, which gives it room of its own.
+// so strangers can use up the room that they share. So give it a Shelf, or else Open each owner who pays.
 type Table struct {
 	Venue  Venue                        `json:"-"`
+	Shelf  Shelf                        `json:"-"`
 	Grants map[protocol.PublicKey]Terms `json:"grants,omitempty"`
 	// Revoked holds "OWNER/KEY", in hex.
 	Revoked map[string]bool `json:"revoked,omitempty"`
@@ -40,6 +41,8 @@ type Table struct {
 	Opened map[protocol.PublicKey]int `json:"opened,omitempty"`
 	// Unshared counts the grants and revocations of opened owners.
 	Unshared int `json:"unshared,omitempty"`
+
+	verdicts map[string]*error // by payload
 }
 
 // Open gives an owner room for KeysOfOwner keys, which nobody else can use up. Every copy must call it at the same
@@ -51,8 +54,8 @@ func (t *Table) size() int { return len(t.Grants) + len(t.Revoked) }
 
 // names reports whether the table has a grant or a revocation of m's key by m's owner.
 func (t *Table) names(m *Message) bool {
-	terms, known := t.Grants[m.Key]
-	return known && terms.Owner == m.Owner || t.Revoked[pair(m.Owner, m.Key)]
+	terms, known := t.terms(m.Key)
+	return known && terms.Owner == m.Owner || t.revoked(m.Owner, m.Key)
 }
 
 // Terms are a key's owner, and the latest expiry that it was given.
@@ -72,7 +75,7 @@ func (t *Table) Apply(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 	if err := t.admit(entry, sender, m); err != nil {
 		return err
 	}
-	if err := m.Verify(t.Venue); err != nil {
+	if err := t.verify(m); err != nil {
 		return err
 	}
 	_, opened := t.Opened[m.Owner]
@@ -85,9 +88,10 @@ func (t *Table) Apply(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 	case m.Revokes():
 		put(&t.Revoked, pair(m.Owner, m.Key), true)
 	default:
-		put(&t.Grants, m.Key, Terms{m.Owner, max(m.Expiry, t.Grants[m.Key].Expiry)})
+		earlier, _ := t.terms(m.Key)
+		put(&t.Grants, m.Key, Terms{m.Owner, max(m.Expiry, earlier.Expiry)})
 	}
-	if opened {
+	if opened && t.Shelf == nil {
 		t.Unshared += t.size() - before
 	}
 	return nil
@@ -102,10 +106,10 @@ func put[K comparable, V any](table *map[K]V, key K, value V) {
 
 // admit makes the checks that cost less than a signature.
 func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Message) error {
-	terms, known := t.Grants[m.Key]
+	terms, known := t.terms(m.Key)
 	owned := known && terms.Owner == m.Owner
 	switch named, opened := t.Opened[m.Owner]; {
-	case !opened && !owned && t.size()-t.Unshared >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
+	case t.Shelf == nil && !opened && !owned && t.size()-t.Unshared >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
 		return errFull
 	case m.Revokes():
 		return nil
@@ -122,7 +126,7 @@ func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 // Owner returns the account that key trades for at an entry, or ErrNoGrant, ErrExpired or ErrRevoked.
 // Call it in the feed's order, between the calls of Apply.
 func (t *Table) Owner(entry protocol.Entry, key protocol.PublicKey) (protocol.PublicKey, error) {
-	terms, known := t.Grants[key]
+	terms, known := t.terms(key)
 	if !known {
 		return protocol.PublicKey{}, ErrNoGrant
 	}
@@ -134,7 +138,7 @@ func (t *Table) Owner(entry protocol.Entry, key protocol.PublicKey) (protocol.Pu
 
 func (t *Table) inForce(entry protocol.Entry, key protocol.PublicKey, terms Terms) error {
 	switch {
-	case t.Revoked[pair(terms.Owner, key)] || t.Opened[terms.Owner] > KeysOfOwner:
+	case t.revoked(terms.Owner, key) || t.Opened[terms.Owner] > KeysOfOwner:
 		return ErrRevoked
 	case entry.Time >= terms.Expiry:
 		return ErrExpired

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
@@ -30,6 +31,10 @@ func sends(sender, signer, owner, key byte, expiry protocol.Stamp, want error) s
 		m := &Message{Owner: walletAccount(wallet(owner).PubKey()), Key: protocol.PublicKey{key}, Expiry: expiry * protocol.Second}
 		signature := ecdsa.SignCompact(wallet(signer), typedDataHash(table.Venue, m), false)
 		m = must(Parse(slices.Concat(head(m, schemeWallet), m.Owner[:addressSize], signature[1:], signature[:1])))
+		if table.Shelf != nil {
+			table.VerifyAhead(maps.All(map[protocol.Entry]protocol.Call{{}: {Payload: m.payload}, at(1): {Payload: m.payload[1:]}}))
+			m.proof = nil // so that Apply cannot check it again
+		}
 		if err := table.Apply(at(1), protocol.PublicKey{sender}, m); !errors.Is(err, want) {
 			t.Fatalf("%c for %c until %d: got %v, want %v", key, owner, expiry, err, want)
 		}
@@ -67,6 +72,10 @@ func opensA(room int) step {
 	}
 }
 
+type memoryShelf map[string][]byte
+
+func (s memoryShelf) Get(name string) []byte { return s[name] }
+
 func TestTable(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"a grant ends at its expiry":       {fails('k', 1, ErrNoGrant), grants('A', 'k', 5, nil), trades('k', 4, 'A'), fails('k', 5, ErrExpired)},
@@ -96,6 +105,18 @@ func TestTable(t *testing.T) {
 				table := &Table{Venue: Venue{Name: "venue", MaxKeys: 3}}
 				step(t, must(table, json.Unmarshal(saved, table)))
 				saved = must(json.Marshal(table))
+			}
+		})
+		if name == "filling the table saves no thief" {
+			continue
+		}
+		t.Run(name+", with a shelf", func(t *testing.T) {
+			shelf := memoryShelf{}
+			table := &Table{Venue: Venue{Name: "venue", MaxKeys: 1}, Shelf: shelf}
+			for _, step := range steps {
+				step(t, table)
+				maps.Copy(shelf, table.Records())
+				table.Shelved()
 			}
 		})
 	}

@@ -12,8 +12,10 @@
 - **Orders.** A full side drops its worst order, and not the newest.
 - **Grants.** `Table.Open` gives an owner room of its own. An owner with none left can still revoke, at the price of all its keys. Tables that open nobody give the same results as before.
 
-## What is open
+- **The book's grants.** Each revocation must be kept for as long as a withheld grant may come, and a grant names no time of signing. Short-lived grants for strangers fail for that reason: a long one can be replayed near its end. So a table can now have a `Shelf`, and the book keeps one in a bbolt file. Its event log already took a line for each call, so the disk was never bounded. The state is saved first, with its new records and the shelf's checksum, and each start reads the whole shelf.
 
-Free owners, bounded memory and permanent revocations cannot all hold. Each revocation must be kept for as long as a withheld grant may come, and a grant names no time of signing. Short-lived grants for strangers fail for that reason: a long one can be replayed near its end. So only a venue with deposits can be safe. The example has none, and `TestFreeOwnersFillTheBooksGrantsForGood` is expected to fail.
+## Bad signatures have no full cure
 
-**Tests.** `examples/orderbook/accounts_test.go`, and the last three cases of `TestTable`.
+Anybody may send a revocation, and it must always work. A forged one can name a true owner and key, so only a check tells it from the real one. [The rollup's draw](bug-unpaid-junk-stalls-the-rollup.md) would bound the work, but a thief could then flood the venue and trade past its own revocation. A delay is the smaller harm. `VerifyAhead` uses every core, where one did about 5,000 checks a second.
+
+**Tests.** `accounts_test.go` and `shelf_test.go` in `examples/orderbook`, and `TestTable`.

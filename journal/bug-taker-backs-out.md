@@ -22,4 +22,10 @@ The trader can rest its own offer first, and cancel it when it wants the maker b
 
 Holding every order that crosses a held taker fails too. One absurd taker then makes each new quote wait, and with it that quote's cancel.
 
+## Why no rule of the book cures it
+
+Take a feed in which k offers from k keys rest ahead of a maker's. A taker crosses them all, and each is cancelled at the last moment at which that still counts. Two stories give this same feed. In one, the taker's owner holds the offers and steers. In the other, a rival holds them and stalls the taker.
+
+After each cancel, the book must give the next offer a full delay to withdraw, or never match it. Otherwise the first story beats that offer's cancel. But then the second story holds the taker for k delays, or kills it, at no cost. Refusing the cancels would refuse honest makers' too. Skipping a taker's own offers helps nothing, since keys are free. Only a price on self-trades or on cancels separates the stories, and the example has no money.
+
 **Tests.** `TestNoLaterOrderKeepsAHeldTakerFromItsMaker` fails on both earlier designs. `TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt` is expected to fail.

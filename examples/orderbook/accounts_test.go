@@ -1,14 +1,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
 
-	"tidewater/grant"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -62,16 +59,4 @@ func TestAFullSideGivesUpItsWorstOrder(t *testing.T) {
 	}
 	play(t, &b, 0, step{maker, 1, "sell 1 at 999", "dropped maker/1: the book is full"},
 		step{maker, 2, "sell 1 at 9", "resting maker/2: sell 1 at 9|dropped taker/9999: the book is full"})
-}
-
-// The book takes no deposits, so it has no ground on which to open an owner.
-func TestFreeOwnersFillTheBooksGrantsForGood(t *testing.T) {
-	venue, key, granted, _ := grantVectors()
-	venue.MaxKeys = 1
-	b, events := book{Keys: grant.Table{Venue: venue, Revoked: map[string]bool{"a stranger's": true}}}, new(strings.Builder)
-	var seen error
-	if b.apply(protocol.Entry{}, protocol.Call{Account: key, Payload: granted}, events); strings.Contains(events.String(), "no more keys") {
-		seen = errors.New(events.String())
-	}
-	knownbug.Always(t, seen)
 }

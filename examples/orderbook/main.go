@@ -58,7 +58,7 @@ func run(ctx context.Context, genesisPath, dir, origin string, keepResults bool,
 	if err := store.commit(nil); err != nil { // so that the choice is made only once
 		return err
 	}
-	store.Book.Keys.Venue = grant.Venue{Network: genesis.Network(), Name: "orderbook", Origins: []string{origin}, MaxKeys: maxAccounts}
+	store.Book.Keys.Venue = grant.Venue{Network: genesis.Network(), Name: "orderbook", Origins: []string{origin}}
 	network, err := client.Dial(ctx, client.Config{Genesis: genesis, Relays: relays})
 	if err != nil {
 		return err
@@ -75,6 +75,7 @@ func run(ctx context.Context, genesisPath, dir, origin string, keepResults bool,
 		return err
 	}
 	return network.FollowSettled(ctx, store.Next, func(page *protocol.Proven) error {
+		store.Book.Keys.VerifyAhead(page.All())
 		for entry, call := range page.All() {
 			store.Book.apply(entry, call, &events)
 		}

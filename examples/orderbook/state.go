@@ -13,6 +13,8 @@ import (
 // stateVersion rises with every change of the book's rules, as well as of the file.
 const stateVersion = 3
 
+var errDamaged = errors.New("the file is damaged: restore the folder, or empty it to replay the feed")
+
 // state is saved as one file, so the cursor can never be ahead of the book or
 // behind it.
 type state struct {
@@ -22,7 +24,9 @@ type state struct {
 	Next uint64 `json:"next"`
 	// Logged is the size that the event log had at that point.
 	Logged int64 `json:"logged"`
-	Book   book  `json:"book"`
+	// Shelved is the sum of the shelf, once it has the grants that are still in Book.
+	Shelved uint32 `json:"shelved,omitempty"`
+	Book    book   `json:"book"`
 	// earlierRules is true of a state that an earlier program saved. A replay would not reach it.
 	earlierRules bool
 }
@@ -50,7 +54,7 @@ func decodeState(text []byte) (state, error) {
 	}
 	if file.State != nil {
 		if text = file.State; crc32.ChecksumIEEE(text) != file.CRC32 {
-			return s, errors.New("it is damaged: restore the folder, or empty it to replay the feed")
+			return s, errDamaged
 		}
 	}
 	if err := json.Unmarshal(text, &s); err != nil {

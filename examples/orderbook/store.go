@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+	"go.etcd.io/bbolt"
 
 	"tidewater/protocol"
 )
@@ -16,9 +18,10 @@ import (
 // again, so each event stands in it exactly once.
 type store struct {
 	state
-	dir  string
-	lock *flock.Flock
-	log  *os.File
+	dir   string
+	lock  *flock.Flock
+	log   *os.File
+	shelf shelf
 }
 
 func openStore(dir string, network protocol.Hash) (_ *store, err error) {
@@ -55,14 +58,43 @@ func openStore(dir string, network protocol.Hash) (_ *store, err error) {
 	} else if fresh && info.Size() > 0 {
 		return nil, fmt.Errorf("%s has an event log but has lost its state: restore the folder, or empty it to replay the feed", dir)
 	}
+	if err := s.openShelf(); err != nil {
+		return nil, fmt.Errorf("the grants in %s: %w", dir, err)
+	}
 	if fresh { // a state before the first event, so that a log without one means damage
 		return s, errors.Join(s.commit(nil), syncDir(filepath.Join(dir, "..")))
 	}
 	return s, s.log.Truncate(s.Logged)
 }
 
-// commit makes events durable, and then the state that they led to.
+func (s *store) openShelf() (err error) {
+	if s.shelf.db, err = bbolt.Open(filepath.Join(s.dir, "grants.db"), 0o644, nil); err != nil {
+		return err
+	}
+	s.Book.Keys.Shelf = &s.shelf
+	if err := s.shelve(s.Book.Keys.Records()); err != nil { // a crash may have come first
+		return err
+	}
+	if s.shelf.sum() != s.Shelved {
+		return cmp.Or(s.shelf.err, errDamaged)
+	}
+	return nil
+}
+
+func (s *store) shelve(records map[string][]byte) error {
+	if err := s.shelf.put(records); err != nil {
+		return err
+	}
+	s.Book.Keys.Shelved()
+	return nil
+}
+
+// commit makes events durable, then the state that they led to, and then moves its grants to the shelf.
 func (s *store) commit(events []byte) error {
+	records := s.Book.Keys.Records()
+	if s.Shelved += s.shelf.change(records); s.shelf.err != nil {
+		return s.shelf.err
+	}
 	if err := writeDurably(s.log, events); err != nil {
 		return err
 	}
@@ -81,7 +113,10 @@ func (s *store) commit(events []byte) error {
 	if err := os.Rename(file.Name(), filepath.Join(s.dir, "state.json")); err != nil {
 		return err
 	}
-	return syncDir(s.dir)
+	if err := syncDir(s.dir); err != nil {
+		return err
+	}
+	return s.shelve(records)
 }
 
 func syncDir(path string) error {
@@ -101,5 +136,8 @@ func writeDurably(file *os.File, data []byte) error {
 
 func (s *store) close() {
 	_ = s.log.Close() // all that counts is synced
+	if s.Book.Keys.Shelf = nil; s.shelf.db != nil {
+		_ = s.shelf.db.Close()
+	}
 	_ = s.lock.Unlock()
 }
