@@ -349,7 +349,11 @@ func TestAKillAtAnyPointOfAMigrationKeepsBothWindows(t *testing.T) {
 }
 
 // Starts free parts of the oldest files, which hold both windows.
-func TestAFullDiskWithoutAReserveKeepsBothWindows(t *testing.T) { migrateWithKills(t, 0, 10) }
+func TestAFullDiskWithoutAReserveKeepsBothWindows(t *testing.T) {
+	t.Parallel()
+	t.Run("10 blocks", func(t *testing.T) { migrateWithKills(t, 0, 10) })
+	t.Run("20 blocks", func(t *testing.T) { migrateWithKills(t, 0, 20) })
+}
 
 // migrateWithKills cuts starts short, each a step later, until one gets through. So many blocks follow the old files.
 func migrateWithKills(t *testing.T, room int64, blocks int) {
