@@ -127,7 +127,8 @@ func (a *Archive) excess() int64 {
 
 // pruneOne deletes the oldest file if it may, and returns about how much it had to write first.
 func (a *Archive) pruneOne() (deleted bool, written int64, err error) {
-	file, free, keep := a.firstFile()
+	file, spent, keep := a.firstFile()
+	free := spent
 	fits := func(file wal.Span) bool { return int64(file.To-file.From) <= a.excess() }
 	var oldest *victim
 	if file.To > a.hollowed.Below {
@@ -141,7 +142,8 @@ func (a *Archive) pruneOne() (deleted bool, written int64, err error) {
 	v, dependent := a.logVictim(file)
 	switch {
 	case v == nil:
-	case oldest != nil && oldest.age <= v.age:
+	// An idle follower's log does not move on, so a file that is in use holds back no volume of mere reports.
+	case oldest != nil && (oldest.age <= v.age || !spent && oldest.position <= a.Floor().Position && a.reports.Reach(file.To, 0) == 0):
 		v, free = oldest, fits(oldest.file)
 		v.height = max(v.height, a.reports.Reach(0, v.position))
 	case free:

@@ -27,11 +27,14 @@ type past struct {
 }
 
 // newPast has blocks a second apart. Lane 4 also lists the very first unit in each, and one that is never ordered.
-func newPast(blocks, positions int) *past {
+func newPast(blocks, positions int) *past { return pastOf(slices.Repeat([]int{positions}, blocks)) }
+
+// pastOf is newPast with a size for each block.
+func pastOf(sizes []int) *past {
 	p, parent := &past{Feed: feedtest.New(5, 1)}, consensus.GenesisBlock(5)
 	p.Step, p.BundleCalls = protocol.Second, 3
 	var first *pool.Run
-	for range blocks {
+	for _, positions := range sizes {
 		page := p.Next(positions)
 		var runs []*pool.Run
 		for i, bodies := 0, page.Proven().Bodies(); i < positions; i++ {
@@ -47,7 +50,7 @@ func newPast(blocks, positions int) *past {
 		result := page.Certificate.Result
 		b := history.Block{Parent: parent, Block: &consensus.Block{Height: result.Height, Parent: parent.Hash()}}
 		for l := range 5 {
-			if l == 4 {
+			if l == 4 && positions > 0 {
 				runs = append(runs, first, pool.Draft(pool.Stub(page.Entries[0].ID, protocol.Signature{1})))
 			}
 			var entries []lane.Entry
@@ -315,9 +318,14 @@ func TestAFollowerTakesWhatACopyWithGapsProves(t *testing.T) {
 	h.holds(slices.Concat(blocks[4:12], blocks[20:30]))
 }
 
-func TestAFollowersReportsArePrunedWithItsFeed(t *testing.T) {
+func TestAFollowersReportsArePrunedWithItsFeed(t *testing.T) { newPast(60, 60).followAndPrune(t) }
+
+func TestAFollowersReportsArePrunedOnAnIdleNetwork(t *testing.T) {
+	pastOf(append([]int{3}, make([]int, 400)...)).followAndPrune(t)
+}
+
+func (p *past) followAndPrune(t *testing.T) {
 	const retain = 256 << 10
-	p := newPast(60, 60)
 	log, err := wal.Open(disk.NewMemory(1), "log", wal.Options{FileBytes: 16 << 10})
 	check(t, err)
 	feed, err := archive.Open(log, p.Genesis, archive.Options{RetainBytes: retain, RecentBytes: 1})
@@ -325,7 +333,10 @@ func TestAFollowersReportsArePrunedWithItsFeed(t *testing.T) {
 	f := OpenFollowed(log, feed, p.Genesis, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
 	bundler := history.Bundler{Store: f.store}
 	for i, b := range p.blocks {
-		check(t, errors.Join(feed.ImportVerified(p.pages[i].Proven()), bundler.Write(b), bundler.Flush()))
+		if len(p.pages[i].Entries) > 0 {
+			check(t, feed.ImportVerified(p.pages[i].Proven()))
+		}
+		check(t, errors.Join(bundler.Write(b), bundler.Flush()))
 		_, err := log.Sync()
 		check(t, errors.Join(err, feed.Maintain(), f.SurveyAll()))
 		if lacking := f.Want(span{From: 1, To: b.Block.Height + 1}); len(lacking) > 0 || log.Size() > retain*5/4 {
