@@ -174,6 +174,9 @@ func TestADoorIsAddedReservedAndRevokedWithNoRestart(t *testing.T) {
 	appendLine(t, keys, key)
 	eventually(t, "the door is ready", func() bool { status, _ := fetch(url + "/health/ready"); return status == http.StatusOK })
 	awaitDoors(t, own, own, other.URL)
+	if open := network.scrape(t, 0)["tidewater_doors"].GetMetric()[0].GetGauge().GetValue(); open > 2 {
+		t.Errorf("the alert of having no door counts %v of them, though strangers can use only two", open)
+	}
 	post := func(keyFile string) (int, string) {
 		trader, err := config.ReadKey(filepath.Join(home, keyFile))
 		must(t, err)

@@ -230,7 +230,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "No client can reach this operator: its own door is off, and no other is live."
+          summary: "The public cannot reach this operator: its own door is off, and every other is down or reserved."
           description: "Read the doors' logs, or /status on their admin ports. They say why they have no link."
 
       - alert: TidewaterDoorUnlinked

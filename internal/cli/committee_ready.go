@@ -78,6 +78,9 @@ func checkMove(ctx context.Context, g *protocol.Genesis, seat int, now protocol.
 		if row := askStatus(ctx, web, g, seat, now); row.Status == nil {
 			return errors.New(printable(row.Error))
 		}
+		if err := checkStream(ctx, g, now.ClientURL); err != nil {
+			return errors.New(printable(err.Error()))
+		}
 	}
 	if now.PeerAddress == was.PeerAddress {
 		return nil

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,17 +44,30 @@ func TestAChangeIsCheckedForSeatsThatMoveAndHistoryThatLeaves(t *testing.T) {
 				next[seat].PeerAddress, next[seat].ClientURL = strings.TrimPrefix(o.ClientURL, "http://"), o.ClientURL+"/"
 			}
 		}, ""},
+		"two move behind proxies that pass no WebSocket": {ready, ready, func(next []protocol.Operator, g *protocol.Genesis) {
+			next[0].ClientURL, next[1].ClientURL = g.Operators[0].ClientURL+"/plain", g.Operators[1].ClientURL+"/plain"
+		}, "opens no WebSocket"},
 		"one leaves":                       {ready, ready, replace, ""},
 		"one leaves, and all prune":        {pruning, pruning, replace, ""},
-		"the others still fetch":           {fetching, ready, replace, "operator-04 may hold history"},
-		"the one that keeps it all leaves": {pruning, ready, replace, "operator-04 may hold history"},
+		"the others still fetch":           {fetching, ready, replace, "operator-4 may hold history"},
+		"the one that keeps it all leaves": {pruning, ready, replace, "operator-4 may hold history"},
 		"one that is down leaves":          {ready, down, replace, ""},
-		"one that is down may keep it all": {pruning, down, replace, "operator-04 may hold history that those who stay lack; start it"},
+		"one that is down may keep it all": {pruning, down, replace, "operator-4 may hold history that those who stay lack; start it"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			draft := enterNetwork(t).Genesis
+			enterNetwork(t)
+			network := doortest.Start(t, nil)
+			streams := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+				r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(network.URL(), "://")
+			}}
+			draft := new(*network.Genesis)
+			draft.Operators = slices.Clone(draft.Operators)
 			for seat, state := range []string{test.stayers, test.stayers, test.stayers, test.stayers, test.last} {
-				server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == protocol.StreamPath {
+						streams.ServeHTTP(w, r)
+						return
+					}
 					fmt.Fprintf(w, `{"network":"%s","serving":true,%s,"node":{"operator":%d}}`, draft.Network(), state, seat)
 				}))
 				defer server.Close()

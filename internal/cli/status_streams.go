@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tidewater/client"
@@ -25,13 +26,30 @@ func checkStreams(ctx context.Context, g *protocol.Genesis, rows []operatorStatu
 		if row.State == "down" || row.State == "behind" {
 			continue
 		}
-		node := session.Status()[i]
-		for ; node.Connecting() && ctx.Err() == nil; node = session.Status()[i] {
-			time.Sleep(2 * time.Millisecond)
+		if err := awaitStream(ctx, session, i); err != nil {
+			row.State, row.Error = noStream, err.Error()
 		}
-		if node.Err != nil {
-			row.State, row.Error = noStream, "it answers plain calls, but opens no WebSocket, which clients need: "+node.Err.Error()
-		}
+	}
+	return nil
+}
+
+// checkStream is checkStreams for one address.
+func checkStream(ctx context.Context, g *protocol.Genesis, url string) error {
+	session, err := client.New(client.Config{Genesis: g, Relays: []string{url}})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return awaitStream(ctx, session, 0)
+}
+
+func awaitStream(ctx context.Context, session *client.Client, number int) error {
+	node := session.Status()[number]
+	for ; node.Connecting() && ctx.Err() == nil; node = session.Status()[number] {
+		time.Sleep(2 * time.Millisecond)
+	}
+	if node.Err != nil {
+		return fmt.Errorf("it answers plain calls, but opens no WebSocket, which clients need: %w", node.Err)
 	}
 	return nil
 }

@@ -34,8 +34,8 @@ func (n *node) openDoorLinks() (err error) {
 			return value
 		})
 	}
-	gauge("doors", "Live doors, this process's own included.",
-		func(d doorlink.DoorStatus, sum float64) float64 { return sum + monitor.One(d.Live) }, monitor.One(n.ClientListen != ""))
+	gauge("doors", "Live doors that are open to all accounts, this process's own included.",
+		func(d doorlink.DoorStatus, sum float64) float64 { return sum + monitor.One(d.Live && !d.Reserved) }, monitor.One(n.ClientListen != ""))
 	gauge("door_link_rtt_seconds", "The shortest recent round trip to the farthest door.",
 		func(d doorlink.DoorStatus, most float64) float64 { return max(most, d.RoundTripMs/1000) }, 0)
 	gauge("door_link_backlog_bytes", "What waits to be written to doors.",
