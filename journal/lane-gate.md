@@ -5,7 +5,7 @@
 The ledger skips a lane's report of a bundle that comes before its report of the predecessor. A skipped honest report would count against the fairness promises, as if that operator had never received the bundle.
 So an honest lane must never make one. It has five ways to list: doors, relays, the sweep, a restart of the lane, and finishing such a restart after a crash.
 
-All five now pass `listing.list`, which refuses a bundle that is out of turn. The fifth used to write to the lane directly.
+The first three pass `listing.list`, which refuses a bundle that is out of turn. The last two did as well, [which reordered reports](bug-restart-before-a-join-reorders-reports.md).
 
 ## Where a bundle waits
 

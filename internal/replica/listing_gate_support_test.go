@@ -176,14 +176,18 @@ func (c *chainBench) stampOf(item pool.Item) protocol.Stamp {
 	return entries[slices.IndexFunc(entries, func(e lane.Entry) bool { return e.Run.Txs[0].ID == item.ID })].Stamp
 }
 
+// lane returns the names of its bundles.
+func (c *chainBench) lane() (names string) {
+	for _, e := range c.entries() {
+		names += c.names[e.Run.Txs[0].ID]
+	}
+	return names
+}
+
 // expectLane demands that it lists the bundles of these names.
 func (c *chainBench) expectLane(want string) {
 	c.t.Helper()
-	got := ""
-	for _, e := range c.entries() {
-		got += c.names[e.Run.Txs[0].ID]
-	}
-	if got != want {
+	if got := c.lane(); got != want {
 		c.t.Fatalf("the own lane lists %q, want %q", got, want)
 	}
 }

@@ -46,16 +46,20 @@ func (ls *listing) maySign() bool {
 func (ls *listing) crowded() bool { return ls.own.lonely > ledger.MaxLonely(ls.Genesis)/2 }
 
 // list adds a run's unlisted transactions to the own lane, except those that
-// skip picks, and returns their number.
-//
-// Every operator knows the run by one name, so it is listed whole even with a
-// few repeats, which do not count. Otherwise each transaction is listed alone.
-// Every entry of the lane passes through here, so this is where bundles that
-// are out of turn are stopped.
+// skip picks, and returns their number. Every new report passes through here,
+// so this is where bundles that are out of turn are stopped.
 func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	if ls.noteDeath(run); ls.outOfTurn(run) {
 		return 0
 	}
+	return ls.listBehind(&ls.turns, run, stamp, form, skip)
+}
+
+// listBehind is list for a run that is in turn. Each transaction goes behind those that wait ahead of it.
+//
+// Every operator knows the run by one name, so it is listed whole even with a
+// few repeats, which do not count. Otherwise each transaction is listed alone.
+func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	var room [32]*pool.Tx
 	fresh, count, skipped, reserve := room[:0], 0, false, ls.reserve()
 	for i, tx := range run.Txs {
@@ -65,7 +69,7 @@ func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, ski
 			skipped = true
 		default:
 			tx.Listed = true // at once, since the run may have it again
-			for _, ahead := range ls.turns.ahead(tx, ls.own.room-reserve-len(fresh)) {
+			for _, ahead := range waiting.ahead(tx, ls.own.room-reserve-len(fresh)) {
 				ls.enterPart(run, fresh, stamp, form)
 				ls.enterPart(ls.pool.Revive(ahead.run), ahead.txs, stamp, ls.formAhead(ahead.run, form))
 				fresh, count = fresh[:0], count+len(fresh)+len(ahead.txs)

@@ -66,13 +66,11 @@ func (ls *listing) restartLane(omit func(protocol.ID) bool) {
 	ls.Logger.Info("restarting the lane", "relisted", ls.own.writer.Unsealed())
 }
 
-// relist lists an entry of an old chain with the stamp that it had. A bundle's predecessor may
-// be in a chain before that, and goes first unless it is known to count.
+// relist lists an entry of an old chain with the stamp that it had, and with nothing new ahead of it. The old
+// chain found it in turn. A ledger that has just started may not know why, and so is not asked again.
 func (ls *listing) relist(e lane.Entry, skip func(int) bool) {
-	if e.Run.IsBundle() && !skip(0) {
-		ls.makeWay(e.Run, e.Stamp, ls.Self)
-	}
-	ls.list(e.Run, e.Stamp, pool.Named, skip)
+	ls.noteDeath(e.Run)
+	ls.listBehind(new(turns), e.Run, e.Stamp, pool.Named, skip)
 }
 
 func markListed(run *pool.Run, listed bool) {

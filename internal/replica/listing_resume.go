@@ -33,15 +33,7 @@ func (ls *listing) replayOwn(s *lane.Segment) {
 // and finishes a restart of the lane that a crash cut short. It takes the restored checkpoint's block, and what was pending then.
 func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 	own := ls.lanes.From(ls.Self, base.Cut[ls.Self].Height+1)
-	ls.trustOwnLane() // only for what goes on from it
-	ls.own.writer.Recover(own, func(e lane.Entry) {
-		if !e.Run.IsBundle() {
-			ls.own.writer.List(e.Run, e.Stamp)
-		} else {
-			ls.relist(e, func(int) bool { return false })
-		}
-	})
-	ls.distrustOwnLane()
+	ls.own.writer.Recover(own)
 	ls.relay.resumeUntil = ls.machine.Status().Certified.Height + uint64(maxLag/ls.seat.committee.Params.Tick)
 	pending := map[protocol.Ref]bool{}
 	for _, tx := range wasPending {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -108,6 +109,35 @@ func (j *judge) checkPositions(final []stamps) {
 	j.eachPair(func(low, high protocol.Entry) {
 		if !slices.ContainsFunc(final, func(lane stamps) bool { return before(lane, low.ID, high.ID) }) {
 			j.violate(RulePosition, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.ID, final), high.Position, j.describe(high.ID, final))
+		}
+	})
+}
+
+// placed notes which final block gave each unit its position.
+func (j *judge) placed(o *ledger.Ordered) {
+	for _, tx := range o.Txs {
+		j.placedBy[tx.ID] = o.Block
+	}
+}
+
+// checkRelisting demands that no restart has made an honest lane count for an order that it did not see.
+func (j *judge) checkRelisting(final []stamps) {
+	var honest []int
+	for lane := range j.Operators {
+		if !j.everFaulty(lane) && !maps.Equal(final[lane], j.reports[lane]) {
+			honest = append(honest, lane)
+		}
+	}
+	j.eachPair(func(low, high protocol.Entry) {
+		for _, lane := range honest {
+			if !before(j.reports[lane], high.ID, low.ID) || !before(final[lane], low.ID, high.ID) {
+				continue
+			}
+			// A report of what is already ordered does not count.
+			if block := j.placedBy[low.ID]; block != nil && final[lane][low.ID] <= block.Cut[lane].Frontier {
+				j.violate(RuleRelisted, "lane %d listed %v\nbefore %v\nbut counts for %v\nafter %v", lane,
+					j.describe(high.ID, j.reports), j.describe(low.ID, j.reports), j.describe(high.ID, final), j.describe(low.ID, final))
+			}
 		}
 	})
 }

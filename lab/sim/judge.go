@@ -30,6 +30,7 @@ const (
 	RuleHorizon  = "the horizon rises"
 	RuleStored   = "an operator stores true bodies, before it commits"
 	RuleStamps   = "frames are listed as they were read"
+	RuleRelisted = "the reports that count keep an honest lane's order"
 	RuleCounted  = "what an honest operator lists, the ledger counts"
 	RuleContent  = "only valid transactions, once each"
 	RuleConflict = "no conflicting signatures"
@@ -74,6 +75,7 @@ type judge struct {
 	head      *protocol.Certificate // the highest published
 	sequence  map[uint64]protocol.Entry
 	positions map[protocol.ID]uint64
+	placedBy  map[protocol.ID]*consensus.Block
 }
 
 type transaction struct {
@@ -85,7 +87,7 @@ func (w *world) openJudge() {
 	w.judge = judge{world: w, txs: map[protocol.Ref]*transaction{}, runs: pool.New(), unaware: map[int]bool{},
 		skips: skips{counts: map[report]int{}}, segments: map[protocol.Hash]*lane.Segment{}, blocks: map[protocol.Hash]*consensus.Block{}, commits: map[protocol.Commit]*set.Set{},
 		chain: []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
-		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{},
+		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}, placedBy: map[protocol.ID]*consensus.Block{},
 		outputs: map[protocol.Hash][]protocol.ID{}, commitments: map[protocol.Hash][]commitment{},
 		horizons: horizons{horizon: map[uint64]protocol.Stamp{}, outputAt: map[protocol.ID]uint64{}, claims: map[uint64]protocol.Stamp{}, deniers: map[protocol.ID]*set.Set{}}}
 	for range w.Operators {
@@ -259,6 +261,7 @@ func (j *judge) conclude() {
 	if reports, whole := j.readReports(); whole {
 		j.see("histories read whole")
 		j.checkPositions(reports)
+		j.checkRelisting(reports)
 		j.checkTakers(reports)
 	}
 }

@@ -128,6 +128,7 @@ func (p *process) open() (err error) {
 	config.Published = func(o *ledger.Ordered) {
 		if !p.lost {
 			p.judge.ordered(o)
+			p.judge.placed(o)
 		}
 	}
 	config.RoundTrip = p.clock.RoundTrip

@@ -107,22 +107,52 @@ func (w *Writer) Chain(own []*Segment) []Entry {
 	return entries
 }
 
-// Recover hands list the entries of own segments that lie beyond the last one's frontier. They
-// are the rest of a Relist, of which a crash has left only the first segments.
-func (w *Writer) Recover(own []*Segment, list func(Entry)) {
+// Recover lists the rest of a Relist or Rekey of which a crash has left only the first segments. That is
+// what follows their last report in the chain before, which an earlier crash may have cut short too.
+func (w *Writer) Recover(own []*Segment) {
 	if len(own) == 0 || own[len(own)-1].Hash != w.last.Hash {
 		return
 	}
 	promised := w.stamp
 	w.stamp = own[len(own)-1].Frontier
-	for _, s := range own {
+	var last *pool.Tx
+	for end, cut := len(own), own[len(own)-1].full(); end > 0 && cut; {
+		start := end - 1
+		for start > 0 && !own[start].Restarts() {
+			start--
+		}
+		if tip := own[end-1]; last == nil || w.listAfter(last, own[start:end]) {
+			if cut = tip.full(); cut {
+				txs := tip.Entries[len(tip.Entries)-1].Run.Txs
+				last = txs[len(txs)-1]
+			}
+		}
+		end = start
+	}
+	w.stamp = max(w.stamp, promised)
+}
+
+// full reports whether a run may have been left for the next segment.
+func (s *Segment) full() bool {
+	return s.Calls+max(pool.MaxRun, protocol.MaxBundleCalls) > MaxSegmentTxs
+}
+
+// listAfter lists what follows a transaction in a chain, and reports whether the chain has that.
+func (w *Writer) listAfter(last *pool.Tx, chain []*Segment) (found bool) {
+	for _, s := range chain {
 		for _, e := range s.Entries {
-			if e.Stamp+protocol.Stamp(len(e.Run.Txs)) > w.stamp+1 && e.Run.Whole() {
-				list(e)
+			if !found {
+				at := slices.IndexFunc(e.Run.Txs, func(tx *pool.Tx) bool { return tx.Ref == last.Ref })
+				if found = at >= 0; !found || at == len(e.Run.Txs)-1 {
+					continue
+				}
+			}
+			if e.Run.Whole() {
+				w.List(e.Run, e.Stamp)
 			}
 		}
 	}
-	w.stamp = max(w.stamp, promised)
+	return found
 }
 
 // Forgot reports whether h, signed with this operator's key, is something that
