@@ -122,6 +122,7 @@ func New(p Params) *Order {
 	o.index.init(o.n)
 	o.searcher, o.root = newSearcher(o), keyed{Missing, noEntry}
 	o.trust.init(o.n)
+	o.valve.cappedDebt = debtUnder(mostHidden / Stamp(o.Weight(o.f)))
 	o.SetUncapped(false)
 	return o
 }

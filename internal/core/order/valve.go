@@ -32,9 +32,10 @@ const (
 // So the floor settles at the least value at which the steps fit the budget, or else at its cap.
 // Stronger cycles cost what they cost, and admission refuses load. See journal/bug-slow-relays-lift-the-floor.md.
 type valve struct {
-	debt     Stamp
-	floor    Stamp
-	mostDebt Stamp // or zero, if the floor has no cap
+	debt       Stamp
+	floor      Stamp
+	mostDebt   Stamp // or zero, if the floor has no cap
+	cappedDebt Stamp // mostDebt under the cap
 }
 
 // debtUnder returns the most debt whose floor is no higher than this.
@@ -69,7 +70,7 @@ func (v *valve) set(debt Stamp) {
 // SetUncapped says whether, in the next blocks, the floor may rise above every lead, as it could up to edition 6.
 func (o *Order) SetUncapped(uncapped bool) {
 	if o.valve.mostDebt = 0; !uncapped {
-		o.valve.mostDebt = debtUnder(mostHidden / Stamp(o.Weight(o.f)))
+		o.valve.mostDebt = o.valve.cappedDebt
 	}
 }
 
