@@ -28,4 +28,6 @@ It then took 464 MiB, in one run.
 
 **Test.** `TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll`.
 
-**Single calls.** They and format 1 still cost 88 bytes each, so 30 s of 150,000 a second took 400 MB. Past 11 MiB the window now waits in scratch files with no name (`spill.go`), under a checksum. On a disk that is nearly full or fails, it stays in memory. That costs one write and one read of the window. The test is `TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls`.
+**Single calls.** They and format 1 still cost 88 bytes each, so 30 s of 150,000 a second took 400 MB. Past 11 MiB the window now waits in scratch files with no name (`spill.go`), under a checksum. That costs one write and one read of the window. The test is `TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls`.
+
+**A disk that cannot take it.** At first the window then stayed in memory, with no bound, as a model reviewer saw. Now the operator stops and says why, as for any other write that fails. Waiting for room would have hidden the fault in a join that never ends. The cost is that so long a window needs 256 MiB free. The test is `TestAJoinWhoseWindowTheDiskCannotTakeStopsTheNode`.

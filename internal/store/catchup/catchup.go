@@ -34,7 +34,7 @@ type Config struct {
 	// or call the Service, and it may lose the message. It is called from any
 	// goroutine that calls the Service.
 	Send func(to int, message []byte)
-	// Fail, if set, is told of a certified checkpoint that cannot be read. It is called as Send is.
+	// Fail is told of a certified checkpoint that cannot be read, or whose window the disk cannot take. It is called as Send is.
 	Fail func(error)
 
 	// ServeRate caps the bytes a second served to all peers, who get equal

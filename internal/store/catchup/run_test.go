@@ -37,9 +37,11 @@ func TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll(t *testing.T) {
 	}
 }
 
-func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
-	const answers = 32
-	log, err := wal.Open(disk.NewMemory(1), "data", wal.Options{})
+// fetchSingleCalls gives a window twice what it may keep in memory, on a disk that then has some trouble.
+func fetchSingleCalls(t *testing.T, trouble func(*disk.Memory)) (w *window, lists [][]protocol.Entry, failure error) {
+	t.Helper()
+	fsys := disk.NewMemory(1)
+	log, err := wal.Open(fsys, "data", wal.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,22 +49,42 @@ func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, kept := newWindow(Config{Archive: feed}), 0
-	var lists [][]protocol.Entry
+	trouble(fsys)
+	w = newWindow(Config{Archive: feed, Fail: func(err error) { failure = err }})
+	const answers = 32
 	for answer := range answers {
 		list := make([]protocol.Entry, windowEntries)
 		for i := range list {
 			list[i] = protocol.Entry{Position: uint64(answer*windowEntries + i), Ref: protocol.Ref{1, byte(i)}}
 		}
-		m := &entries{pages: []*protocol.Proven{{Entries: list}}}
-		w.accept(0, m)
+		w.accept(0, &entries{pages: []*protocol.Proven{{Entries: list}}})
 		lists = append(lists, list)
 	}
+	kept := 0
 	for _, r := range w.runs {
 		kept += len(r.heads)
 	}
 	if kept > answers*windowEntries/2 {
 		t.Errorf("%d entries are in memory", kept)
+	}
+	return w, lists, failure
+}
+
+func TestAJoinWhoseWindowTheDiskCannotTakeStopsTheNode(t *testing.T) {
+	if _, _, err := fetchSingleCalls(t, func(d *disk.Memory) { d.SetCapacity(d.Used() + 1<<20) }); !disk.IsFull(err) {
+		t.Errorf("on a full disk: %v", err)
+	}
+	for step := 1; step <= 4; step++ {
+		if _, _, err := fetchSingleCalls(t, func(d *disk.Memory) { d.FailAt(step) }); err == nil {
+			t.Errorf("it goes on after a failure at step %d", step)
+		}
+	}
+}
+
+func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
+	w, lists, err := fetchSingleCalls(t, func(*disk.Memory) {})
+	if err != nil {
+		t.Fatal(err)
 	}
 	for _, list := range lists {
 		from := list[1].Position

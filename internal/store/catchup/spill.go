@@ -30,12 +30,12 @@ type spilt struct {
 	sum    uint32
 }
 
-// take moves a run's heads to disk. If the disk fails or is full they stay in memory, and the join goes on.
-func (s *spill) take(r *run) {
+// take moves a run's heads to disk.
+func (s *spill) take(r *run) error {
 	if s.file == nil || s.size >= spillFileBytes {
 		file, err := s.create()
 		if err != nil {
-			return
+			return err
 		}
 		s.file, s.size = file, 0
 	}
@@ -43,10 +43,12 @@ func (s *spill) take(r *run) {
 	for _, e := range r.heads {
 		data = e.Append(data)
 	}
-	if _, err := s.file.WriteAt(data, s.size); err == nil {
-		r.heads, r.spilt = nil, &spilt{s.file, s.size, len(r.heads), crc32.ChecksumIEEE(data)}
-		s.size += int64(len(data))
+	if _, err := s.file.WriteAt(data, s.size); err != nil {
+		return err
 	}
+	r.heads, r.spilt = nil, &spilt{s.file, s.size, len(r.heads), crc32.ChecksumIEEE(data)}
+	s.size += int64(len(data))
+	return nil
 }
 
 // inMemory returns the run with its heads.

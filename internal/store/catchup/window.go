@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -22,6 +23,7 @@ type window struct {
 	bounds   span
 	runs     []run // Sorted and disjoint.
 	spill    spill
+	fail     func(error)
 	inMemory int // The heads of the runs.
 	// unfetched is all positions less the runs, so it has few spans.
 	unfetched []span
@@ -30,7 +32,8 @@ type window struct {
 }
 
 func newWindow(config Config) *window {
-	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, unfetched: []span{{To: 1 << 63}}}
+	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, fail: config.Fail,
+		unfetched: []span{{To: 1 << 63}}}
 }
 
 func (w *window) wanted() (spans []span) {
@@ -65,7 +68,10 @@ func (w *window) accept(now time.Duration, answer message) {
 		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
 			r := runOf(list[from-got.From : to-got.From])
 			if w.inMemory+len(r.heads) > maxHeadsInMemory {
-				w.spill.take(&r)
+				if err := w.spill.take(&r); err != nil {
+					w.fail(fmt.Errorf("cannot catch up without a scratch file in the data folder: %w", err))
+					return
+				}
 			}
 			w.inMemory += len(r.heads)
 			w.runs, w.progress = slices.Insert(w.runs, after(w.runs, from), r), now
