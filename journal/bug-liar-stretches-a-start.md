@@ -7,9 +7,19 @@
 | Cause | A start [votes only after the last view that it can have entered](bug-an-honest-operator-signs-twice.md), and took that from the highest of its first answers. A liar claimed a whole round of views. If the peers rationed the renewal, they crossed that round one leader at a time. |
 | Fix | The start goes on asking. Any answers that complete a quorum are safe, so it takes the lowest. The model already lets any one peer go unheard. Peers also grant one renewal freely once f+1 leaders in a row have failed with nothing final, since one of those was honest. |
 | Not built | Granting renewals freely while nothing is certified. A lying leader could then renew its view before its lag ever counted. |
-| Test | `TestALiarStretchesNoStart`, `TestARenewalIsNotRationedOnceAnHonestLeaderHasFailed`. On real processes, 17 restarts among five then took at most 3.8 s. Among nine, four took under 3 s, and three took 5.3 to 5.9 s. |
-| Left | Peers count on the votes of liars that withhold them, so a rationed start still costs one leader: `TestAThirdStartBesideLiarsDeposesNobody`. It costs f+1 leaders, which passed 5 s among nine, if an honest peer is silent too, or if the start has [timed out for older peers](bug-mixed-restarts-depose-leaders.md), which it does only before edition 7. |
+| Test | `TestARenewalIsNotRationedOnceAnHonestLeaderHasFailed`, and those below |
 
-The one wait of over 5 s that was traced has another cause. Patience had doubled to 4 s during the 25 s without a quorum, and a liar led as the honest operators returned. That rule is unchanged since 5e0f9c8c, and allows 16 s after a longer halt. `TestALiarThatLeadsAfterAHaltIsDeposedWithinFiveSeconds` is expected to fail.
+That left waits of up to 5.9 s among nine. Beside three operators of 5e0f9c8c and a liar, another model tester saw 8.4 s in 2 of 43 restarts. There were four more causes.
 
-Beside three operators of 5e0f9c8c and a liar, another model tester then saw 8.4 s in 2 of 43 restarts. Leaders were deposed one by one, perhaps because of the timeout for older peers. With no upgraded operator, the worst of 15 was 3.4 s.
+| Cause | Fix | Test |
+|---|---|---|
+| Patience doubled while the operator was away. | [Its return ends that patience](bug-patience-outlasts-a-halt.md). | See that entry. |
+| Peers counted on the votes of any operator whose lane they heard. So they rationed a third start in a minute, and then blamed the leader. | They keep the request. If their own votes bring nothing final for half an allowance, they grant it outside the asker's ration. | `TestStartsBesideLiarsAreQuickAndDeposeNobody` |
+| [For older peers](bug-mixed-restarts-depose-leaders.md), a start timed out a whole round ahead. If they heard a liar that it did not, they refused the renewal, and crossed the round leader by leader. | It times out of the present view only, in which it could not vote anyway. | `TestALiarThatTakesTheRenewalFirstCostsAStartOneLeader` |
+| An operator that asked for a renewal passed for one that was still working on its vote. Liars that withheld only commits thus got the limit of 4 s. | Whoever asks counts as wanting to leave the view. | The same |
+
+**Cost.** Liars that can stop finality for 250 ms can have a renewal each time. That takes a lying leader, or an honest operator that is away. They get no second one until all that the first held up is final.
+
+**Left.** A liar can take that one renewal first, and the start then costs one leader. So does any absence of over half a second beside f liars that withhold their votes, as in 5e0f9c8c: more than f are then faulty, and nothing shows that the leader is not one of them.
+
+**Not built.** A free renewal for each asker. Every operator keeps its own count and liars need only one to grant, so they would get f times n-f of them in a row.

@@ -123,7 +123,7 @@ func (m *Machine) lateFinality() Blame {
 func (m *Machine) stillWorking(e *entry, voted func(*peerState, Rank) bool) bool {
 	count := 0
 	for operator := range m.peers {
-		if !voted(&m.peers[operator], e.Rank()) && m.wants(operator) <= m.view.number {
+		if !voted(&m.peers[operator], e.Rank()) && !m.wantsOut(operator) {
 			count++
 		}
 	}

@@ -81,12 +81,15 @@ type peerState struct {
 	renewals budget
 	// renewing is one more than the view that it was granted a renewal of.
 	renewing uint64
-	// asked is one more than the last view that it asked to have renewed.
-	asked uint64
+	// asked is one more than the last view that it asked to have renewed, at askedAt.
+	asked   uint64
+	askedAt time.Duration
 	// progress is the last that it sent, at progressAt.
 	progress   Progress
 	progressAt time.Duration
-	word       word
+	// abreastAt is when it last said that it was in this node's view.
+	abreastAt time.Duration
+	word      word
 
 	// hungUpAt is the time of the peer's last Disconnected, or zero while the
 	// peer is connected.
@@ -235,6 +238,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.advance()
 	m.ask()
 	m.judge()
+	m.grantRenewals()
 	m.timeOutIfWanted()
 	m.advance()
 	m.requestRenewal()

@@ -28,7 +28,7 @@ func (m *Machine) requestRenewal() {
 		return
 	}
 	if m.askedInVain() {
-		m.signTimeout(m.renewal())
+		m.signTimeout(m.view.number + 1) // and no further, or only a renewal could give it a vote
 	} else if m.now < m.view.rejoinDue {
 		return
 	}
@@ -72,35 +72,60 @@ func (m *Machine) heardLeaving() (count int) {
 	return count
 }
 
-// onRejoin makes this node wish for a renewal while the requests keep coming. The
-// leader stays, so a liar gains no seat by asking.
 func (m *Machine) onRejoin(from int, request *Rejoin) {
-	peer := &m.peers[from]
-	if request.View != m.view.number || m.pace.blame != blameNone {
-		return
+	if request.View == m.view.number {
+		m.peers[from].asked, m.peers[from].askedAt = m.view.number+1, m.now
+		m.grantRenewals()
 	}
-	peer.asked = m.view.number + 1
-	if peer.renewing != m.view.number+1 && m.canOrder() {
+}
+
+// asks reports whether a peer keeps saying that it may not vote in this view.
+func (m *Machine) asks(operator int) bool {
+	peer := &m.peers[operator]
+	return operator != m.self && peer.asked > m.view.number && m.now-peer.askedAt < 2*m.resendInterval()
+}
+
+// grantRenewals makes this node wish for a renewal while the requests keep coming. The
+// leader stays, so a liar gains no seat by asking.
+func (m *Machine) grantRenewals() {
+	for operator := range m.peers {
+		if peer := &m.peers[operator]; m.asks(operator) && m.pace.blame == blameNone && m.grants(peer) {
+			m.view.renewUntil = max(m.view.renewUntil, peer.askedAt+2*m.resendInterval())
+		}
+	}
+}
+
+// grants reports whether a peer may have this view renewed, and charges it for that.
+func (m *Machine) grants(peer *peerState) bool {
+	switch {
+	case peer.renewing == m.view.number+1 || !m.canOrder():
+		return true
+	case m.chain.final().Watermark() < m.pace.renewedAt:
 		// Liars need only one operator to grant a renewal, and each has its own ration.
 		// So whatever the last renewal held up must be final first.
-		if m.chain.final().Watermark() < m.pace.renewedAt {
-			return
-		}
-		if peer.renewals.allows(m.now, renewalCost) {
-			peer.renewals.spend(m.now, renewalCost)
-		} else if m.now-m.view.enteredAt < renewableAge {
-			return
-		}
-		peer.renewing = m.view.number + 1
+		return false
+	case m.lacksVotes():
+		return true
+	case peer.renewals.allows(m.now, renewalCost):
+		peer.renewals.spend(m.now, renewalCost)
+	case m.now-m.view.enteredAt < renewableAge:
+		return false
 	}
-	m.view.renewUntil = m.now + 2*m.resendInterval()
+	peer.renewing = m.view.number + 1
+	return true
+}
+
+// lacksVotes reports whether finality has stopped short of what this node voted for.
+// Operators that are heard, and seem able to vote, may be liars that do not.
+func (m *Machine) lacksVotes() bool {
+	return m.promises.prepared.Above(m.chain.final().Rank()) && m.now-m.repair.finalAt > m.patience(m.leastAllowance()/2, 0)
 }
 
 // canOrder reports whether enough lanes are heard for the watermark, and a quorum
 // of their authors may vote in this view. If not, a renewal interrupts nothing and
 // is not rationed.
 func (m *Machine) canOrder() bool {
-	if m.barrenLeaders() > m.genesis.F() {
+	if m.pace.barren-m.pace.renewedAfter > m.genesis.F() {
 		return false // one of them was honest, so liars may be withholding their votes
 	}
 	heard, able := 0, 0

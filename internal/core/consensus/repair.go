@@ -231,6 +231,9 @@ func (m *Machine) resend(send func(Message)) {
 
 func (m *Machine) onProgress(from int, p *Progress) {
 	m.peers[from].progress, m.peers[from].progressAt = *p, m.now
+	if p.View >= m.view.number {
+		m.peers[from].abreastAt = m.now
+	}
 	var replies []Message
 	if m.high.Above(p.High) {
 		replies = append(replies, m.high)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/knownbug"
+	"tidewater/protocol"
 )
 
 // wantOneRenewal demands that the first view has been renewed, as a start requires, and nothing more.
@@ -109,7 +110,7 @@ func TestAStartThatTheQuorumNeedsTimesOutBeforeTheLeaderCanBeBlamed(t *testing.T
 		w.nodes[3].start()
 		w.nodes[3].machine.firstEdition++ // it is ahead of the network's rules
 		w.run(w.nodes[1].machine.leastAllowance() / 2)
-		if pledge := w.nodes[1].machine.peers[3].pledge; needed != (pledge != nil && pledge.Next == 5) {
+		if pledge := w.nodes[1].machine.peers[3].pledge; needed != (pledge != nil && pledge.Next == 1) {
 			t.Fatalf("needed: %t, and its timeout: %+v", needed, pledge)
 		}
 		w.drop = nil
@@ -167,56 +168,116 @@ func TestARenewalIsNotRationedOnceAnHonestLeaderHasFailed(t *testing.T) {
 	}
 }
 
-func restartBesideLiars(t *testing.T) (deposedAt []uint64) {
-	t.Helper()
+func TestStartsBesideLiarsAreQuickAndDeposeNobody(t *testing.T) {
 	for _, n := range []int{5, 9} {
 		w := running(t, 1, n)
 		starter := w.lieToStarts()
-		for start := range uint64(4) {
+		for start := range uint64(6) {
 			starter.crash()
 			starter.start()
 			w.run(100 * ms)
-			w.settle(3 * time.Second)
+			w.settle(time.Second)
 			w.run(time.Second)
 			if w.wantViewChanges(start + 1); w.leader().operator != 0 {
-				deposedAt = append(deposedAt, start+1)
+				t.Fatalf("%d operators: the leader is gone after start %d", n, start+1)
 			}
 		}
 	}
-	return deposedAt
 }
 
-func TestALiarStretchesNoStart(t *testing.T) {
-	if deposedAt := restartBesideLiars(t); slices.Contains(deposedAt, 2) {
-		t.Errorf("the leader is gone after starts %v", deposedAt)
+var (
+	everyVote   = []kind{kindProposal, kindPrepare, kindPrepared, kindCommit, kindFinalized}
+	onlyCommits = []kind{kindCommit, kindFinalized}
+)
+
+// withhold has the last f operators send no message of some kinds. It returns an honest operator.
+func (w *network) withhold(kinds []kind) *node {
+	honest := w.genesis.N() - w.genesis.F()
+	for _, liar := range w.nodes[honest:] {
+		w.judge.liars[liar.operator] = true
 	}
-}
-
-// Peers count on the liars' votes, and so ration the renewal.
-func TestAThirdStartBesideLiarsDeposesNobody(t *testing.T) {
-	var seen error
-	if deposedAt := restartBesideLiars(t); len(deposedAt) > 0 {
-		seen = fmt.Errorf("the leader is gone after start %d", deposedAt[0])
-	}
-	knownbug.Always(t, seen)
-}
-
-// The liar's lane is heard, so the halt passes for slow leaders, and patience doubles all through it.
-func TestALiarThatLeadsAfterAHaltIsDeposedWithinFiveSeconds(t *testing.T) {
-	w := running(t, 1, 5)
-	w.judge.liars[4] = true
 	w.drop = func(from, _ *node, m Message) bool {
-		return from.operator == 4 && slices.Contains([]kind{kindProposal, kindPrepare, kindPrepared, kindCommit, kindFinalized}, m.kind())
+		return w.judge.liars[from.operator] && slices.Contains(kinds, m.kind())
 	}
-	w.nodes[3].crash()
-	for w.run(time.Minute); w.leader().operator != 4 && w.now < 5*time.Minute; {
-		w.run(100 * ms)
+	return w.nodes[honest-1]
+}
+
+// takeRenewal has the last operator ask for a renewal, which leaves none for the next to ask.
+func (w *network) takeRenewal() {
+	liar := w.nodes[len(w.nodes)-1]
+	request := &Rejoin{View: liar.machine.view.number}
+	request.Signature = w.genesis.Sign(w.keys[liar.operator], protocol.PurposeRejoin, request.Message())
+	liar.Broadcast(request)
+}
+
+func TestALiarThatTakesTheRenewalFirstCostsAStartOneLeader(t *testing.T) {
+	for _, kinds := range [][]kind{everyVote, onlyCommits} {
+		for _, olderPeers := range []bool{false, true} {
+			w := running(t, 1, 5)
+			starter := w.withhold(append(slices.Clip(kinds), kindProgress)) // so the start takes the liar for dead
+			starter.crash()
+			w.takeRenewal()
+			w.run(200 * ms)
+			if starter.start(); olderPeers {
+				starter.machine.firstEdition++
+			}
+			w.settle(1500 * ms)
+			w.wantViewChanges(2)
+		}
 	}
-	w.nodes[3].start()
-	var seen error
-	if w.run(5 * time.Second); !w.current(5 * time.Second) {
-		seen = fmt.Errorf("its allowance is %v", w.nodes[0].machine.Status().Allowance)
+}
+
+// The liars' lanes are heard, so the halt passes for slow leaders, and patience doubles all through it.
+func TestLiarsThatLeadAfterAHaltGetNoneOfItsPatience(t *testing.T) {
+	for name, away := range map[string]func(*node) (back func()){
+		"down": func(n *node) func() { n.crash(); return n.start },
+		"cut off": func(n *node) func() {
+			n.partition(n)
+			return func() { n.partition() }
+		},
+		"deaf to votes": func(n *node) func() {
+			drop := n.drop
+			n.drop = func(from, to *node, m Message) bool { return to == n || drop(from, to, m) }
+			return func() { n.drop = drop }
+		},
+	} {
+		for _, n := range []int{5, 9} {
+			t.Run(fmt.Sprint(name, " among ", n), func(t *testing.T) {
+				t.Parallel()
+				w := newNetwork(t, 1, n, 50*ms).startAll()
+				w.run(2500 * ms)
+				back := away(w.withhold(everyVote))
+				for w.nodes[0].machine.doublings() < 3 || !w.judge.liars[w.leader().operator] {
+					if w.run(100 * ms); w.now > 5*time.Minute {
+						t.Fatal("no liar came to lead with much patience")
+					}
+				}
+				back()
+				w.settle(3 * time.Second)
+			})
+		}
 	}
-	w.settle(time.Minute)
-	knownbug.Always(t, seen)
+}
+
+func TestALiarThatComesAndGoesCannotKeepPatienceDown(t *testing.T) {
+	w := newNetwork(t, 1, 5, 50*ms).startAll()
+	w.run(3 * time.Second)
+	w.judge.liars[4] = true
+	w.drop = func(from, to *node, m Message) bool {
+		if from.operator != 4 {
+			to.after(1500*ms, func() { to.machine.Step(w.now, from.operator, m) })
+		}
+		return true
+	}
+	w.run(5 * time.Second)
+	for final := len(w.judge.chain); len(w.judge.chain) == final; w.run(50 * ms) {
+		for _, node := range w.live() {
+			if m := node.machine; m.pace.halt.missed.Has(4) {
+				m.Step(w.now, 4, &Progress{View: m.view.number})
+			}
+		}
+		if w.now > 90*time.Second {
+			t.Fatal("nothing became final")
+		}
+	}
 }

@@ -64,7 +64,7 @@ func (m *Machine) enter(number uint64) {
 	// Liars' timeouts can open a view on the way to a renewal, though too few can vote in it.
 	stays := Leader(m.genesis, number) == m.leader()
 	if stays || m.renewers() > m.genesis.F() {
-		m.pace.renewedAt, m.pace.barren = m.host.Supported(), 0
+		m.pace.renewedAt, m.pace.renewedAfter = m.host.Supported(), m.pace.barren
 	}
 	if !stays {
 		m.depose()
@@ -122,11 +122,16 @@ func (m *Machine) wantedBy(count int) uint64 {
 	return views[len(views)-count]
 }
 
+// wantsOut reports whether an operator blames the leader, or may not vote in this view.
+func (m *Machine) wantsOut(operator int) bool {
+	return m.wants(operator) > m.view.number || m.asks(operator)
+}
+
 // othersWantOut reports whether a live peer wants a later view. It ignores
 // silent peers, because their timeouts never lapse.
 func (m *Machine) othersWantOut() bool {
 	for operator := range m.peers {
-		if operator != m.self && m.wants(operator) > m.view.number && m.silence(operator) <= m.silenceLimit() {
+		if operator != m.self && m.wantsOut(operator) && m.silence(operator) <= m.silenceLimit() {
 			return true
 		}
 	}
