@@ -217,7 +217,8 @@ func (a logAPI) add(id rpc.ID, w *watch) {
 	a.watches.Add(id, w)
 }
 
-// GetFilterChanges gives each log once. What exceeds the limits of eth_getLogs is left for the next call.
+// GetFilterChanges gives each log once. What exceeds the limits of eth_getLogs is left for the next call,
+// and so is what a gateway that is behind lacks. After an error, viem would begin again from the latest block.
 func (a logAPI) GetFilterChanges(id rpc.ID) (logs []*types.Log, err error) {
 	w, ok := a.watches.Get(id)
 	if !ok {
@@ -225,10 +226,7 @@ func (a logAPI) GetFilterChanges(id rpc.ID) (logs []*types.Log, err error) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	head, err := a.head(&w.filter)
-	if err != nil {
-		return nil, err
-	}
+	head := a.chain.CurrentHeader().Number.Uint64()
 	logs, w.next, err = a.scan(&w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, w.next+maxLogBlocks-1))
 	return slices.DeleteFunc(logs, func(log *types.Log) bool { return int64(log.BlockTimestamp) < w.since }), err
 }

@@ -85,10 +85,10 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 // locate returns the header of a transaction's block, or else the transaction if it is pending here, or neither.
 func (g *Gateway) locate(hash common.Hash) (header *types.Header, pending *types.Transaction, err error) {
 	pending = g.Known(hash) // first, as it may be executed meanwhile
-	if header, err = g.byTransaction(hash); header != nil || err != nil {
-		pending = nil
+	if header, err = g.byTransaction(hash); header == nil && pending != nil && (err == nil || errors.Is(err, errBehind)) {
+		return nil, pending, nil // which denies nothing
 	}
-	return header, pending, err
+	return header, nil, err
 }
 
 func (a transactionAPI) GetTransactionByHash(hash common.Hash) (object, error) {
