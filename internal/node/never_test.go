@@ -26,6 +26,26 @@ func TestAClientWhoseOnlyRelayIsAnOperatorGetsAProof(t *testing.T) {
 	}
 }
 
+func TestABusyClientWhoseOnlyRelayIsAnOperatorGetsEveryProof(t *testing.T) {
+	n := newNetwork(t)
+	ids := slices.Repeat([]protocol.ID{n.unsent(0)}, 600)
+	for i := range ids {
+		ids[i][10], ids[i][11] = byte(i), byte(i>>8)
+	}
+	ended := make(chan error, len(ids))
+	_, err := n.via(n.configs[0].ClientListen).Watch(ids, func(outcomes []client.Outcome) {
+		for _, outcome := range outcomes {
+			ended <- outcome.Err
+		}
+	})
+	n.must(err)
+	for i := range ids {
+		if err := <-ended; !errors.Is(err, client.ErrNever) {
+			t.Fatalf("after %d proofs, an outcome is %v", i, err)
+		}
+	}
+}
+
 func TestAPrunedOperatorDeniesWhatExpiredBeforeItsStart(t *testing.T) {
 	n := newNetworkWith(t, protocol.Params{MaxExpiry: 4 * protocol.Second}, func(_ int, c *Config) { c.RetainBytes, c.LogFileBytes = 2<<20, 256<<10 })
 	pruned := n.unsent(0)

@@ -166,6 +166,7 @@ func (d *Desk) runDenials(ctx context.Context) {
 func (d *Desk) deny() {
 	d.wakeDecided()
 	d.signDenials()
+	d.startSearches()
 	d.sendOwedNevers()
 }
 

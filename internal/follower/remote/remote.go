@@ -3,7 +3,6 @@ package remote
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,9 +20,6 @@ import (
 
 // copyTime bounds the download of one copy of reports.
 const copyTime = time.Minute
-
-// statementBytes bounds the JSON of a statement of one ID.
-const statementBytes = 8 << 10
 
 var errNoNode = errors.New("no other node has a door")
 
@@ -72,25 +68,6 @@ func (n *Nodes) Reports(ctx context.Context, from, to uint64, take func(source i
 		}
 	}
 	return stored, err
-}
-
-// Statements asks 2f nodes at once for their statements of never of an ID, and gives found those that are valid.
-func (n *Nodes) Statements(ctx context.Context, id protocol.ID, found func(*protocol.NeverProof)) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	urls := n.inTurn()
-	for _, node := range urls[:min(len(urls), 2*n.genesis.F())] {
-		asking.Go(func() { // Whoever lacks the proof asks again.
-			_, _ = n.download(ctx, strings.TrimSuffix(node, "/")+protocol.NeverPath+"/"+id.String(), func(answer io.Reader) (bool, error) {
-				var part protocol.NeverProof
-				err := json.NewDecoder(io.LimitReader(answer, statementBytes)).Decode(&part)
-				if err == nil && len(part.Statements) == 1 && part.Statements[0] != nil && len(part.Statements[0].IDs) == 1 && part.Statements[0].Verify(n.genesis) == nil {
-					found(&part)
-				}
-				return false, err
-			})
-		})
-	}
 }
 
 // inTurn returns the nodes, beginning with another each time. Those that hung come last.
