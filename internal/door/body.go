@@ -20,6 +20,7 @@ const (
 var (
 	errCutShort   = protocol.Errorf(protocol.CodeTimeout, "the body did not arrive whole within %v; send it again", requestTimeout)
 	errLongBodies = protocol.Errorf(protocol.CodeLimit, "this door reads at most %d long bundles over HTTP at once", maxLongBodies)
+	errUnparsed   = protocol.Errorf(protocol.CodeLimit, "at most %d MiB of long posts may wait at this door; send it again", maxUnparsed>>20)
 
 	hexField = regexp.MustCompile(`"(?:transaction|bundle)"\s*:\s*"([[:xdigit:]]*)`)
 )
@@ -40,8 +41,11 @@ func (d *Door) readUnit(r *http.Request, field string, most int, tooLarge error)
 			return nil, err
 		}
 		// A long text waits for its turn to be parsed, and its address pays first.
-		if !d.posts.longTexts.call(deskapi.AddressOf(r), d.config.Now(), len(text)/parsedBytes) || !d.posts.unparsed.TryAcquire(int64(cap(text))) {
+		if !d.posts.longTexts.call(deskapi.AddressOf(r), d.config.Now(), len(text)/parsedBytes) {
 			return nil, errManyCalls
+		}
+		if !d.posts.unparsed.TryAcquire(int64(cap(text))) {
+			return nil, errUnparsed
 		}
 		defer d.posts.unparsed.Release(int64(cap(text)))
 		d.posts.parsers <- struct{}{}
