@@ -7,4 +7,4 @@
 | Cause | The count ran in the handler, over `Header` alone. net/http bounds only a head's bytes. |
 | Fix | The socket server owns the limit. It counts lines as net/http reads a head, above TLS, and counts declared trailers. A post drops the trailers that it has read. The answer is HTTP's 431, as for too many bytes: `limit` had invited a retry that could never work. |
 | Test | `TestARequestWithVeryManyHeadersIsRefused`, `TestHeadersCannotWaitBehindAnotherRequest` |
-| Cost | A connection is closed after its answer if the request's last read had over 102 lines, since those may be the next request's. |
+| Tried and failed | Counting from each idle moment of the connection, and closing it if the last read had many lines, which might be the next request's. A model tester's indented JSON then lost every second request. The count now runs from a request's first line to the empty one. See `TestABodyOfManyLinesLeavesItsConnectionOpen`. |

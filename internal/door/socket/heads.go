@@ -7,11 +7,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
+	"sync"
 	"time"
 )
 
-var manyHeaders = fmt.Sprintf("a request may have at most %d headers", maxHeaders)
+var (
+	manyHeaders = fmt.Sprintf("a request may have at most %d headers", maxHeaders)
+	httpVersion = regexp.MustCompile(`HTTP/\d\.\d\r?\n`)
+)
 
 // fewHeaders refuses a request that has too many headers, or declares too many trailers.
 func fewHeaders(next http.Handler) http.Handler {
@@ -39,43 +44,46 @@ type halfCloser interface {
 type heads struct {
 	halfCloser
 	patience time.Duration // to take a refusal
+	refusal  sync.Once
 
-	arriving    bool
-	lines, last int // of the head so far, and of the last read
+	lines int    // of the head that is arriving
+	tail  string // of the line that is arriving
 }
 
 func (s *Server) headsOf(conn halfCloser) *heads {
 	return &heads{halfCloser: conn, patience: s.patience.write}
 }
 
-// enter is told each state of the connection, between reads.
-func (h *heads) enter(state http.ConnState) {
-	switch state {
-	case http.StateNew, http.StateIdle:
-		h.arriving, h.lines = true, 0
-	case http.StateActive:
-		h.arriving = false
-	default:
-	}
-}
-
 func (h *heads) Read(p []byte) (int, error) {
-	const maxLines = maxHeaders + 2 // with the first line, and Host
-	switch {
-	case !h.arriving:
-	case h.lines > maxLines:
-		_ = h.SetWriteDeadline(time.Now().Add(h.patience)) // the connection ends in any case
-		_ = (&http.Response{StatusCode: http.StatusRequestHeaderFieldsTooLarge, ProtoMajor: 1, ProtoMinor: 1, Body: io.NopCloser(strings.NewReader(manyHeaders))}).Write(h)
-		return 0, io.EOF
-	case h.last > maxLines: // They came with the last request, and may belong to this one.
+	if h.lines > maxHeaders+2 { // with the first line, and Host
+		h.refusal.Do(func() { // The connection ends, whether or not this arrives.
+			_ = h.SetWriteDeadline(time.Now().Add(h.patience))
+			_, _ = io.WriteString(h, "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n\r\n"+manyHeaders)
+		})
 		return 0, io.EOF
 	}
 	n, err := h.halfCloser.Read(p)
-	if len(p) > 1 { // net/http reads one byte to see whether the caller has hung up.
-		h.last = bytes.Count(p[:n], []byte{'\n'})
-		h.lines += h.last
-	}
+	h.count(p[:n])
 	return n, err
+}
+
+// count takes the next bytes. A head begins with a line that ends in HTTP's version, and ends with an empty one.
+func (h *heads) count(text []byte) {
+	const ending = len("HTTP/1.1\r\n")
+	for part := range bytes.Lines(text) {
+		h.tail += string(part[max(len(part)-ending, 0):])
+		h.tail = h.tail[max(len(h.tail)-ending, 0):]
+		if !strings.HasSuffix(h.tail, "\n") {
+			return
+		}
+		switch {
+		case h.tail == "\n" || h.tail == "\r\n":
+			h.lines = 0
+		case h.lines > 0 || httpVersion.MatchString(h.tail):
+			h.lines++
+		}
+		h.tail = ""
+	}
 }
 
 // secureHeads is heads over TLS.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,8 +55,34 @@ func TestHeadersCannotWaitBehindAnotherRequest(t *testing.T) {
 		f := serve(t, k, Config{}, func(f *fixture) { f.patience.handshake = time.Hour })
 		conn := f.secured(f.connect(1))
 		must(io.WriteString(conn, healthHead+"\r\n"+healthHead+names("a%d:\r\n", 3*maxHeaders)))
-		if answers, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(answers), "HTTP/1.1 200") {
+		if answers, err := io.ReadAll(conn); os.IsTimeout(err) || !strings.Contains(string(answers), manyHeaders) {
 			t.Errorf("the connection gave %q, and then %v", answers, err)
+		}
+	})
+}
+
+func TestABodyOfManyLinesLeavesItsConnectionOpen(t *testing.T) {
+	eachKind(t, func(t *testing.T, k kind) {
+		f := serve(t, k, Config{})
+		conn, body := f.secured(f.connect(1)), names("\"a%d\": \"HTTP/1.1\",\n", maxHeaders+50)
+		for range 3 {
+			if status := request(conn, fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", healthHead, len(body), body)); status != http.StatusOK {
+				t.Fatalf("it got %d", status)
+			}
+		}
+	})
+}
+
+func FuzzHeadsCountAlikeHoweverTheyAreCut(f *testing.F) {
+	f.Add([]byte(healthHead+"\r\nbody\n"+healthHead+"a:\n"), 20)
+	f.Fuzz(func(t *testing.T, text []byte, size int) {
+		var whole, cut heads
+		whole.count(text)
+		for part := range slices.Chunk(text, max(size, 1)) {
+			cut.count(part)
+		}
+		if whole.lines != cut.lines {
+			t.Errorf("it counts %d lines at once, and %d in parts", whole.lines, cut.lines)
 		}
 	})
 }

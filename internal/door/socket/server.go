@@ -136,12 +136,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Ser
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, callerKey{}, transportOf(conn))
 	}
-	web.ConnState = func(conn net.Conn, state http.ConnState) {
-		s.table.touch(transportOf(conn))
-		if h, ok := conn.(interface{ enter(http.ConnState) }); ok {
-			h.enter(state)
-		}
-	}
+	web.ConnState = func(conn net.Conn, _ http.ConnState) { s.table.touch(transportOf(conn)) }
 	web.Handler = s.counted(fewHeaders(s.byOrigin(web.Handler)))
 
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
