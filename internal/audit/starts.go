@@ -13,7 +13,7 @@ const maxLookBack = 600 * protocol.Second
 
 // MostBlocks returns the most blocks that a length of time holds, in any epoch.
 func MostBlocks(g *protocol.Genesis, span protocol.Stamp) uint64 {
-	tick := g.Params.Tick
+	tick := min(g.Params.Tick, rules.LongestTick)
 	for _, handover := range g.Handovers() {
 		tick = min(tick, handover.Committee.Params.Tick)
 	}

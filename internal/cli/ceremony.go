@@ -66,7 +66,7 @@ type assembleCommand struct {
 	Cards      []string      `arg:"" name:"card" help:"One card for each operator, in any order."`
 	Out        string        `short:"o" default:"genesis.json" placeholder:"FILE" help:"Where to write it (default ${default})."`
 	Leaders    []string      `placeholder:"NAME" help:"The first operators to lead, in order. Central ones shorten the wait."`
-	Tick       time.Duration `default:"${tick}" help:"How often operators report."`
+	Tick       time.Duration `default:"${tick}" help:"How often operators report. From edition 7, over 100ms counts as 100ms."`
 	Hold       time.Duration `default:"${hold}" help:"How long the order waits for a late report."`
 	Deadline   time.Duration `default:"${deadline}" help:"How long the order waits at most."`
 	MaxExpiry  time.Duration `default:"${max_expiry}" help:"How far ahead a transaction may expire."`

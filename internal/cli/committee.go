@@ -29,7 +29,7 @@ type proposeCommand struct {
 	Out      string         `short:"o" default:"proposal.json" placeholder:"FILE" help:"Where to write it (default ${default})."`
 	Replace  []string       `placeholder:"NAME" help:"The operators that leave, in the order of the new operators' cards."`
 	Leaders  []string       `placeholder:"NAME" help:"The first operators to lead, in order."`
-	Tick     *time.Duration `placeholder:"TIME" help:"How often operators report."`
+	Tick     *time.Duration `placeholder:"TIME" help:"How often operators report. From edition 7, over 100ms counts as 100ms."`
 	Hold     *time.Duration `placeholder:"TIME" help:"How long the order waits for a late report."`
 	Deadline *time.Duration `placeholder:"TIME" help:"How long the order waits at most."`
 }

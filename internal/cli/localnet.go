@@ -19,7 +19,7 @@ type localnetCommand struct {
 	Operators int           `short:"n" placeholder:"21" help:"How many operators: 5, 9, 13 and so on."`
 	Doors     *int          `placeholder:"0" help:"How many separate door processes each operator has, besides its own door."`
 	Port      *int          `placeholder:"7200" help:"The first of three ports for each operator, and of the doors', or 0 for any free ones."`
-	Tick      time.Duration `placeholder:"TIME" help:"How often operators report (default: 10ms, or longer on a small machine)."`
+	Tick      time.Duration `placeholder:"TIME" help:"How often operators report (default: 20ms, or up to 100ms on a small machine)."`
 }
 
 func (*localnetCommand) Help() string {

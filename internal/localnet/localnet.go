@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater/internal/config"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/door/doorlink"
 	"tidewater/protocol"
 )
@@ -152,7 +153,7 @@ func params(operators, cores int, tick time.Duration) protocol.Params {
 	p := protocol.DefaultParams()
 	if tick == 0 {
 		needed := 2 * pairCost * time.Duration(operators*operators) / time.Duration(cores)
-		tick = min(max(needed.Round(10*time.Millisecond), p.Tick.Duration()), time.Second)
+		tick = min(max(needed.Round(10*time.Millisecond), p.Tick.Duration()), rules.LongestTick.Duration())
 	}
 	p.Tick = protocol.SpanOf(tick)
 	p.Hold, p.Deadline = max(p.Hold, 4*p.Tick), max(p.Deadline, 6*p.Tick)

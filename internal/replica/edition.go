@@ -14,6 +14,8 @@ type editionState struct {
 	marked int
 	// markers have sent a segment of their own with marks.
 	markers set.Set
+	// sawUncapped and sawCapped say which rules for the tick blocks have named. A new network starts on the cap.
+	sawUncapped, sawCapped bool
 }
 
 // requireRules stops the node if it lacks the rules of a block, and reports whether it may go on. The
@@ -27,6 +29,11 @@ func (c *common) requireRules(b *consensus.Block) bool {
 	next := c.Rules.After(b)
 	if next.Marks {
 		c.lanes.TakeMarks()
+	}
+	if next.CapsTick {
+		c.edition.sawCapped = true
+	} else if b.Height > 0 {
+		c.edition.sawUncapped = true
 	}
 	if next.AllDebts {
 		c.lanes.DemandAllDebts()

@@ -26,7 +26,7 @@ func (e Excuse) At(now protocol.Stamp) time.Duration {
 }
 
 func (r *Replica) excusedLag() time.Duration {
-	return 4 * max(r.seat.committee.Params.Tick.Duration()-plainTick, 0)
+	return 4 * max(r.tick().Duration()-plainTick, 0)
 }
 
 func (r *Replica) poll() {

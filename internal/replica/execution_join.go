@@ -124,7 +124,7 @@ func (ex *execution) tickJoining() {
 		kept = retainFor
 	}
 	switch {
-	case status.Certified.Height > status.Executed+uint64(kept/ex.seat.committee.Params.Tick.Duration()):
+	case status.Certified.Height > status.Executed+uint64(kept/ex.tick().Duration()):
 		ex.startJoining("it has missed more blocks than the peers keep the segments of")
 	case waited > lateAfter:
 		ex.startJoining("ordering cannot keep up")

@@ -34,7 +34,7 @@ func (ls *listing) replayOwn(s *lane.Segment) {
 func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 	own := ls.lanes.From(ls.Self, base.Cut[ls.Self].Height+1)
 	ls.own.writer.Recover(own)
-	ls.relay.resumeUntil = ls.machine.Status().Certified.Height + uint64(maxLag/ls.seat.committee.Params.Tick)
+	ls.relay.resumeUntil = ls.machine.Status().Certified.Height + uint64(maxLag/ls.tick())
 	pending := map[protocol.Ref]bool{}
 	for _, tx := range wasPending {
 		if !tx.Listed && !tx.Done {

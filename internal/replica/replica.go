@@ -194,7 +194,7 @@ func (r *Replica) Tick() {
 	if !r.noteClogged() {
 		r.exchange.chaseSegments()
 	}
-	r.machine.SetRest(r.rest())
+	r.machine.SetPace(r.tick().Duration(), r.rest())
 	r.machine.Tick(r.now.Since)
 	r.poll()
 	r.execution.tickJoining()

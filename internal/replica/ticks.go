@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -15,10 +16,14 @@ import (
 // A network that has listed nothing for idleAfter spares disks and processors: see period and Dozing.
 const idleAfter = 2 * time.Second
 
+func (c *common) tick() protocol.Stamp {
+	return rules.Rules{CapsTick: c.edition.sawCapped || !c.edition.sawUncapped}.Tick(c.seat.committee.Params.Tick)
+}
+
 func (c *common) idle() bool { return c.now.Since-c.lastWork > idleAfter }
 
 func (c *common) idlePeriod() protocol.Stamp {
-	return c.finalRules.LongestStep(c.seat.committee.Params.Tick)
+	return c.finalRules.LongestStep(c.tick())
 }
 
 // period returns the time from one segment, or block, to the next.
@@ -26,7 +31,7 @@ func (c *common) period() protocol.Stamp {
 	if c.idle() {
 		return c.idlePeriod()
 	}
-	return c.seat.committee.Params.Tick
+	return c.tick()
 }
 
 // rest returns how much longer than a tick healthy peers may be silent. The news of work takes time to reach them.
@@ -38,7 +43,7 @@ func (r *Replica) rest() time.Duration {
 	if r.now.Since >= r.restUntil {
 		return 0
 	}
-	return (period - r.seat.committee.Params.Tick).Duration()
+	return (period - r.tick()).Duration()
 }
 
 // sameTick reports whether no multiple of the period lies between two times.
@@ -46,7 +51,7 @@ func (c *common) sameTick(a, b protocol.Stamp) bool { return a/c.period() == b/c
 
 // sealTime is the time by which the own lane seals: its frontier, unless a door holds that back by over half a tick.
 func (c *common) sealTime() protocol.Stamp {
-	return max(c.now.Clock, c.now.trueClock()-c.seat.committee.Params.Tick/2)
+	return max(c.now.Clock, c.now.trueClock()-c.tick()/2)
 }
 
 // Dozing reports whether the replica has nothing to do but keep time. Its ticks are then
@@ -57,7 +62,7 @@ func (r *Replica) Dozing() bool {
 
 // NextTick returns when, by the steered clock, Tick is next needed. Any Pass may bring that forward.
 func (r *Replica) NextTick() protocol.Stamp {
-	step := r.seat.committee.Params.Tick / 2
+	step := r.tick() / 2
 	if r.Dozing() {
 		step = r.period() / 2
 	}
@@ -88,7 +93,7 @@ type lead struct {
 func (r *Replica) blockDue(parent, watermark protocol.Stamp) bool {
 	patience := 2 * r.period()
 	if r.lanes.Supported()-parent > patience {
-		patience = r.seat.committee.Params.Tick
+		patience = r.tick()
 	}
 	return watermark > parent && !r.sameTick(parent, watermark) || r.now.Since-r.lead.proposed >= patience.Duration()
 }
@@ -96,7 +101,7 @@ func (r *Replica) blockDue(parent, watermark protocol.Stamp) bool {
 // awaitsLanes reports whether a block that is due should wait for a lane that is about to report the same tick, to judge
 // by when it last did. Otherwise the order would never see over n-f lanes in time. No lane can hold it for over a quarter tick.
 func (r *Replica) awaitsLanes(b *consensus.Block) bool {
-	now, period, grace := r.now.trueClock(), r.period(), r.seat.committee.Params.Tick/4
+	now, period, grace := r.now.trueClock(), r.period(), r.tick()/4
 	r.lead.until = cmp.Or(r.lead.until, now+grace)
 	if now >= r.lead.until {
 		return false

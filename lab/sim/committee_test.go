@@ -291,7 +291,7 @@ func TestAllMayStopAtASeamThatTakesACheckpoint(t *testing.T) {
 func TestAShorterTickDoesNotMakeOperatorsThinkThemselvesFarBehind(t *testing.T) {
 	t.Parallel()
 	s := story(12 * second)
-	s.Tick = 500 * ms
+	s.Tick, s.Upgrade = 500*ms, true // the newest rules would shorten it
 	direct(t, s, func(w *world) {
 		w.Changes = []Change{{}} // for the judge to look out for handovers
 		w.runUntil(4 * second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,11 +9,11 @@ import (
 	"tidewater/internal/replica"
 )
 
-// atTheLongestTick runs a script from the tenth second on.
+// atTheLongestTick runs a script from the tenth second on, under rules that do not shorten the tick.
 func atTheLongestTick(t *testing.T, delay time.Duration, script func(*world)) {
 	t.Helper()
 	s := story(40 * second)
-	s.Tick, s.Delay, s.MaxExpiry = second, delay, 30*second
+	s.Tick, s.Delay, s.MaxExpiry, s.Upgrade = second, delay, 30*second, true
 	w := newWorld(s, nil)
 	outcome := w.guard(func() {
 		w.begin()
@@ -80,6 +81,29 @@ func TestAtTheLongestTickAReadyOperatorHasAllThatWasFinalTwoSecondsBefore(t *tes
 				}
 				if !sawBehind {
 					t.Error("it never fell behind")
+				}
+			})
+		})
+	}
+}
+
+// The calm that follows also demands proofs of never within 3 s.
+func TestLyingLeadersInARowDelayNothingByFiveSecondsAtAnyTick(t *testing.T) {
+	t.Parallel()
+	for _, tick := range []time.Duration{500 * ms, second} {
+		t.Run(fmt.Sprint(tick), func(t *testing.T) {
+			t.Parallel()
+			s := story(12 * second)
+			s.Operators, s.Tick, s.Delay, s.Bundles = 13, tick, 120*ms, true
+			direct(t, s, func(w *world) {
+				w.runUntil(6 * second)
+				for _, liar := range w.genesis.Leaders[:w.genesis.F()] {
+					w.machines[liar].process.replica.Author = staller{}
+				}
+				for ; w.now < w.Storm; w.runUntil(w.now + 50*ms) {
+					if lag := (w.trueTime() - w.judge.head.Result.Time).Duration(); lag > 5*second {
+						t.Fatalf("at %v the feed is %v late", w.now, lag)
+					}
 				}
 			})
 		})

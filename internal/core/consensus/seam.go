@@ -124,8 +124,8 @@ func (m *Machine) Succeed(now time.Duration, committee *protocol.Genesis, key *p
 		}
 		m.askAgain(begins)
 	}
-	m.committee, m.key, m.change, m.tick = committee, key, nil, committee.Params.Tick.Duration()
-	m.chain.setTick(m.tick)
+	m.committee, m.key, m.change = committee, key, nil
+	m.SetPace(committee.Params.Tick.Duration(), m.pace.rest)
 	m.adoptFinal(committee.Seam())
 	m.adoptHigh(&Prepared{Name: start})
 	m.standing.RestoreStints()

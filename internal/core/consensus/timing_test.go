@@ -518,6 +518,13 @@ func TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick(t *testing.
 	}
 }
 
+func TestEightEmptyLeadersInARowStopOutputForUnderFiveSeconds(t *testing.T) {
+	t.Parallel()
+	if pause := newNetwork(t, 1, 33, 100*ms).startAll().pauseUnderEmptyLeaders(); pause > 5*time.Second {
+		t.Errorf("output paused for %v", pause)
+	}
+}
+
 func TestAnHonestSuccessorKeepsItsSeatAtAnyTick(t *testing.T) {
 	t.Parallel()
 	for _, tick := range []time.Duration{50 * ms, 100 * ms, 250 * ms, time.Second} {

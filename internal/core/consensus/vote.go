@@ -195,7 +195,7 @@ func (m *Machine) propose() {
 		e.verdict = Valid
 		m.signPrepare(e)
 		cost := m.tick
-		if tick := m.committee.Params.Tick; b.Watermark()/tick > parent.Watermark()/tick {
+		if tick := protocol.SpanOf(m.tick); b.Watermark()/tick > parent.Watermark()/tick {
 			cost -= cost / 4 // the lanes pace such blocks, and one that is late must not make all the next ones late
 		}
 		m.view.proposing.spend(m.now, cost)

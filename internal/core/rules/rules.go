@@ -34,16 +34,29 @@ type Rules struct {
 	AllDebts bool
 	// CapsFloor keeps the order's valve from hiding any lead of over 100 ms.
 	CapsFloor bool
+	// CapsTick keeps the tick within LongestTick.
+	CapsTick bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
+}
+
+// LongestTick leaves time to replace five lying leaders within the promised 5 s.
+const LongestTick = 100 * protocol.Millisecond
+
+// Tick returns how often operators report, given the tick in their parameters.
+func (r Rules) Tick(named protocol.Stamp) protocol.Stamp {
+	if r.CapsTick {
+		return min(named, LongestTick)
+	}
+	return named
 }
 
 // LongestStep returns the most agreed time that one block counts for, so that no outage uses up the
 // ledger's patience. An idle network makes a block this often, and so loses none of that time.
 func (r Rules) LongestStep(tick protocol.Stamp) protocol.Stamp {
 	if r.LongSteps {
-		return max(tick, 200*protocol.Millisecond)
+		return max(r.Tick(tick), 200*protocol.Millisecond)
 	}
 	return max(tick, 100*protocol.Millisecond)
 }
@@ -59,7 +72,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, DataVersion: 6},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, DataVersion: 6},
 }
 
 func (k Book) rows() Book {
