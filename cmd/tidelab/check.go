@@ -21,8 +21,13 @@ import (
 	"tidewater/lab/workload"
 )
 
+type limitFlags struct {
+	NeverWithin time.Duration `placeholder:"3s" help:"Fail the run if a proof of never comes longer than this after its expiry. Raise it only on a machine that is short of cores."`
+}
+
 type checkCommand struct {
 	Scene   sceneFlags      `embed:""`
+	Limits  limitFlags      `embed:""`
 	Records []record.Source `required:"" placeholder:"DIR|URL" help:"Every generator's record: its folder, or http:// and its --serve address."`
 	Out     string          `required:"" placeholder:"DIR" help:"The folder for the report."`
 	Wait    time.Duration   `default:"0s" help:"How long to wait for generators that have not finished."`
@@ -40,6 +45,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	run.NeverWithin = c.Limits.NeverWithin
 	run.Doors = make([][]record.Source, len(s.Addresses))
 	for operator, address := range s.Addresses {
 		run.Operators = append(run.Operators, record.Source("http://"+address.Record()))

@@ -36,6 +36,10 @@ const smoke = "../../workloads/smoke.json"
 // tidelab starts the program. The returned function waits for it and gives its output.
 func tidelab(t *testing.T, args ...string) (wait func() (string, error)) {
 	t.Helper()
+	if args[0] == "run" || args[0] == "check" {
+		// A proof takes over 2 s at best, which leaves busy cores too little. The simulator's tests demand the 3 s.
+		args = append(slices.Clip(args), "--never-within=1m")
+	}
 	var output bytes.Buffer
 	command := exec.CommandContext(t.Context(), os.Args[0], args...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), asProgram+"=1"), &output, &output

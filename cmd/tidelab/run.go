@@ -34,6 +34,7 @@ type runCommand struct {
 	Workload   workloadFlags  `embed:""`
 	Out        string         `required:"" placeholder:"DIR" help:"The folder for the report, the record and the operators' logs and data. An earlier run in it is replaced."`
 	Generator  generatorFlags `embed:""`
+	Limits     limitFlags     `embed:""`
 	Generators int            `placeholder:"N" help:"Split the load over at least this many processes. By default there are as many as the limit on open files needs."`
 	Cores      int            `placeholder:"N" help:"Hold each operator, with its doors, to this many cores of its own, and the lab to the rest. It needs Linux."`
 	RetainMB   int64          `name:"retain-mb" help:"Prune each operator's log to about this many MiB. By default everything is kept."`
@@ -174,6 +175,7 @@ func (c *runCommand) playAndJudge(ctx context.Context, s *scene.Scene, operators
 	if err != nil {
 		return err
 	}
+	run.NeverWithin = c.Limits.NeverWithin
 	for operator := range s.Addresses {
 		run.Operators = append(run.Operators, record.Source(c.path("record", operator)))
 		run.Doors = append(run.Doors, nil)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/set"
 	"tidewater/lab/record"
 	"tidewater/lab/report"
 	"tidewater/lab/workload"
@@ -151,7 +152,6 @@ func TestATransactionThatWasNotSentHasNoPosition(t *testing.T) {
 func TestAStreamsCallEndsInOneOfThreeWays(t *testing.T) {
 	for _, outcome := range []record.Outcome{record.Refused, record.Unanswered} {
 		s := newStory(t, bundlePlot).unchain()
-		// That would excuse a transaction of format 1.
 		s.run.Faults = []record.Window{{Kind: workload.Kill, Operators: []int{4}, From: 4 * time.Second, To: 5 * time.Second, Faulty: true}}
 		s.silence(lone)
 		s.drop(lone, func(tx *record.Tx) { tx.Outcome = outcome })
@@ -165,13 +165,15 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 		second    time.Duration // after the first, at every operator
 		sameBatch bool
 		skipped   bool // the liar lists the first ahead of its predecessor
+		pending   bool // that predecessor is not yet decided
 		omitted   bool // the liar does not list the second
 		promises  []int
 	}{
-		{"wholly later", 50 * ms, false, false, false, []int{3, 6, 7}},
-		{"later everywhere, in one batch", 3 * ms, true, false, false, []int{6}},
-		{"the same, but the liar's report of the first does not count", 3 * ms, true, true, false, nil},
-		{"the same, and it has none of the second", 3 * ms, true, true, true, []int{6}},
+		{"wholly later", 50 * ms, false, false, true, false, []int{3, 6, 7}},
+		{"later everywhere, in one batch", 3 * ms, true, false, true, false, []int{6}},
+		{"the same, but the liar's report of the first does not count", 3 * ms, true, true, true, false, nil},
+		{"the same, and it has none of the second", 3 * ms, true, true, true, true, []int{6}},
+		{"the liar skipped a predecessor that was decided", 3 * ms, true, true, false, false, []int{6}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newStory(t, bundlePlot).unchain()
@@ -201,9 +203,12 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 			if test.sameBatch {
 				s.batch = func(p int) uint64 { return uint64(p/s.frame - min(max(p-at, 0)/s.frame, 1)) }
 			}
+			if test.pending {
+				s.stall = period{s.callsOf(lone - 20)[0].Sent, s.callsOf(lone)[0].Sent + 200*ms}
+			}
 			s.publish()
-			for i := range s.frame { // or the predecessor was decided, and every report counts
-				s.callsOf(lone - 20)[i].Answered = s.callsOf(lone)[0].Sent + ms
+			for i := range s.frame { // a late receipt excuses nothing
+				s.callsOf(lone - 20)[i].Answered = s.callsOf(lone)[0].Sent + time.Second
 			}
 			r := s.judge()
 			if expect(t, r, test.promises...); r.Inversions.Count != 4 {
@@ -216,7 +221,7 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 // Operator 0 lies early on, and operator 1 around the pair, whose first it alone disputes. Both cannot be left out.
 func TestALaneThatWentOutOfTurnOnAChainIsNotHonestToItsLaterBundles(t *testing.T) {
 	for _, test := range []struct {
-		outOfTurn, pending bool // the second: the chain's last was sent before its predecessor had a receipt
+		outOfTurn, pending bool // the second: the chain's last was listed before its predecessor had a position
 		broken             []int
 	}{{true, true, nil}, {true, false, []int{promiseBatch}}, {false, true, []int{promiseBatch}}, {false, false, []int{promiseBatch}}} {
 		s := newStory(t, plot{operators: 5, seconds: 14, txs: 1400, frame: 1, jitter: 2 * ms, bundles: true}).unchain()
@@ -239,16 +244,16 @@ func TestALaneThatWentOutOfTurnOnAChainIsNotHonestToItsLaterBundles(t *testing.T
 			{Kind: workload.LieFrontrun, Operators: []int{0}, From: time.Second, To: 2500 * ms, Faulty: true, Lying: true},
 			{Kind: workload.LieFrontrun, Operators: []int{1}, From: 5 * time.Second, To: 6 * time.Second, Faulty: true, Lying: true},
 		}
-		if s.publish(); test.pending {
-			s.txs[chain[1]].Answered = s.txs[chain[2]].Sent + ms
+		if test.pending {
+			s.stall = period{s.txs[chain[0]].Sent, s.txs[chain[2]].Sent + 200*ms}
 		}
-		expect(t, s.judge(), test.broken...)
+		expect(t, s.publish().judge(), test.broken...)
 	}
 }
 
 func TestALiarDisputesNothingThoughAnotherLaneIsUnheard(t *testing.T) {
 	c := &checker{n: 9, f: 2}
-	c.unheard = map[int][]int{7: {0}}
+	c.unheard = map[int]set.Set{7: set.Of(0)}
 	if got := c.honestTo(7, allBut(9, []int{1})); !slices.Equal(got, allBut(9, []int{0, 1})) {
 		t.Errorf("the bundle is judged by lanes %v", got)
 	}

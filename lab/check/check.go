@@ -97,7 +97,7 @@ func judge(ctx context.Context, run *record.Run, genesis *protocol.Genesis, oper
 		run  func(context.Context) error
 	}{
 		{"generators", c.readGenerators}, {"committees", c.readCommittees}, {"heads", c.readHeads}, {"sequence", c.readSequence},
-		{"transactions", c.readTxs}, {"evidence", c.readEvidence}, {"doubts", c.doubtReports}, {"honesty", c.findHonest}, {"judging", c.judgeAll},
+		{"transactions", c.readTxs}, {"evidence", c.readEvidence}, {"turns", c.findUnheard}, {"honesty", c.findHonest}, {"judging", c.judgeAll},
 	} {
 		start := time.Now()
 		if err := errors.Join(step.run(ctx), ctx.Err()); err != nil {
@@ -125,7 +125,7 @@ func (c *checker) judgeAll(ctx context.Context) error {
 	} {
 		group.Go(func() error { step(); return nil })
 	}
-	for _, step := range []func(context.Context) error{c.measureRaces, c.measureCancels, c.measureStamps, c.measureUsage, c.measureCensored, c.measureOwnOrder} {
+	for _, step := range []func(context.Context) error{c.measureRaces, c.measureCancels, c.measureStamps, c.measureUsage, c.measureCensored, c.judgeOwnOrder} {
 		group.Go(func() error { return step(ctx) })
 	}
 	return group.Wait()

@@ -229,7 +229,7 @@ func (s *story) plant(t *testing.T, before, after func(*story), promises []int, 
 	mentions(t, r.Evidence, evidence)
 }
 
-func TestSilenceFailsARunUnlessAFaultExplainsIt(t *testing.T) {
+func TestSilenceFailsARunUnlessAnOutageExplainsIt(t *testing.T) {
 	fault := func(from, to time.Duration, beyondF bool) []record.Window {
 		return []record.Window{{Kind: workload.Pause, Operators: []int{4}, From: from, To: to, Faulty: true, BeyondF: beyondF}}
 	}
@@ -245,7 +245,7 @@ func TestSilenceFailsARunUnlessAFaultExplainsIt(t *testing.T) {
 		{"long after an outage", 700, fault(0, time.Second, true), false, false},
 		{"soon after an outage", 700, fault(0, 3*time.Second, true), true, true},
 		{"just before an outage", 700, fault(8*time.Second, 9*time.Second, true), false, true},
-		{"beside a fault", 700, fault(6*time.Second, 8*time.Second, false), false, true},
+		{"beside a fault", 700, fault(6*time.Second, 8*time.Second, false), false, false},
 		{"ordered beside a fault", 700, fault(6*time.Second, 8*time.Second, false), true, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -66,7 +66,7 @@ func (c *checker) readTxs(ctx context.Context) error {
 }
 
 func (r *row) hear(tx *record.Tx) {
-	r.notSent, r.never, r.streamed, r.signatures = tx.NotSent, tx.Never, tx.Streamed, uint16(tx.Signatures)
+	r.notSent, r.never, r.inOrder, r.streamed, r.signatures = tx.NotSent, tx.Never, tx.InOrder, tx.Streamed, uint16(tx.Signatures)
 	r.recorded, r.kind, r.outcome, r.site = true, tx.Kind, tx.Outcome, int16(tx.Site)
 	r.scheduled, r.sent, r.answered = tx.Scheduled, tx.Sent, tx.Answered
 	r.lateMicros, r.index = int32(min((tx.Sent-tx.Due).Microseconds(), math.MaxInt32)), uint16(tx.Index)

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"tidewater/internal/set"
 	"tidewater/lab/report"
 	"tidewater/protocol"
 )
@@ -138,11 +139,9 @@ type verdict struct {
 func (v *verdict) consider(other int) bool {
 	a, b := v.vector(other), v.vector(v.position)
 	lead, lastOfA, firstOfB := missing, protocol.Stamp(0), missing
-	honest := v.honest
-	if v.rows[other].doubtful {
-		if honest = v.honestTo(other, honest); honest == nil {
-			return true
-		}
+	honest := v.honestTo(other, v.honest)
+	if honest == nil {
+		return true
 	}
 	for _, lane := range honest {
 		if a[lane] > b[lane] {
@@ -157,8 +156,7 @@ func (v *verdict) consider(other int) bool {
 	if v.rows[other].batch > v.rows[v.position].batch {
 		v.broken[promiseBatch] = other
 	}
-	// A report of A that did not count disputes nothing unless that lane lists B.
-	if noneAbove(a, b) && !(v.rows[other].doubtful && slices.ContainsFunc(v.liars, func(lane int) bool { return b[lane] != missing })) {
+	if undisputed(a, b, v.unheard[other]) {
 		v.broken[promiseUndisputed] = other
 	}
 	if lastOfA < firstOfB {
@@ -167,9 +165,10 @@ func (v *verdict) consider(other int) bool {
 	return v.leaders < maxLeaders || v.broken == [len(v.broken)]int{}
 }
 
-func noneAbove(a, b []protocol.Stamp) bool {
-	for i, stamp := range a {
-		if stamp > b[i] {
+// undisputed reports whether every lane that lists b has an earlier report of a that counted.
+func undisputed(a, b []protocol.Stamp, unheard set.Set) bool {
+	for lane, stamp := range a {
+		if stamp > b[lane] || unheard.Has(lane) && b[lane] != missing {
 			return false
 		}
 	}

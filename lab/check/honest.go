@@ -20,6 +20,8 @@ const (
 	// transactions in ten within promptWithin of their key.
 	promptBucket = 250 * time.Millisecond
 	promptWithin = 500 * protocol.Millisecond
+	// readyBound is how long after a fault an operator may take to catch up.
+	readyBound = 30 * time.Second
 )
 
 // spell is a fault of one operator.
@@ -79,12 +81,19 @@ func (c *checker) findHonest(context.Context) error {
 			if !window.Lying {
 				s.caughtUp = caughtUp(operator, window.To)
 			}
-			h.spells, edges = append(h.spells, s), append(edges, s.From-faultMargin, s.From, s.To)
 			if s.caughtUp == record.Never {
 				fault.CatchUp = report.Infinite
-				continue
+			} else {
+				fault.CatchUp = max(fault.CatchUp, report.MillisOf(s.caughtUp-s.To))
 			}
-			edges, fault.CatchUp = append(edges, s.caughtUp+faultMargin), max(fault.CatchUp, report.MillisOf(s.caughtUp-s.To))
+			if limit := c.readyDue(s); s.caughtUp > limit && limit < w.Duration() {
+				c.fail("operator %d had not caught up at %v, %v after its %s ended", operator, brief(limit), brief(limit-s.To), s.Kind)
+				s.caughtUp = limit
+			}
+			h.spells, edges = append(h.spells, s), append(edges, s.From-faultMargin, s.From, s.To)
+			if s.caughtUp != record.Never {
+				edges = append(edges, s.caughtUp+faultMargin)
+			}
 		}
 		c.report.Faults = append(c.report.Faults, fault)
 	}
@@ -104,6 +113,17 @@ func (c *checker) findHonest(context.Context) error {
 		}
 	}
 	return nil
+}
+
+// readyDue is when an operator must have caught up. An outage, or another fault of its own, restarts the wait.
+func (c *checker) readyDue(s spell) record.Time {
+	setbacks := c.outages()
+	for _, w := range c.run.Faults {
+		if slices.Contains(w.Operators, s.operator) {
+			setbacks = append(setbacks, period{w.From, w.To})
+		}
+	}
+	return afterCalm(s.To, readyBound, byStart(setbacks))
 }
 
 // faultyAt returns at most f operators to leave out of the honest set.

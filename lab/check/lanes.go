@@ -17,6 +17,7 @@ type blockNote struct {
 	read         bool
 	hash, parent protocol.Hash
 	cut          cutNote
+	size         uint64 // of the feed after it, or zero if it has no certificate
 }
 
 // readLanes fills in every row's stamps from the final blocks.
@@ -124,10 +125,11 @@ func (l *laneReader) block(b history.Block) error {
 			frontier = max(frontier, s.Frontier)
 		}
 	}
+	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent, cut: noteCut(b)}
 	if b.Certificate != nil {
 		l.admit(b.Certificate, fmt.Sprint("operator ", l.operator), record.Never)
+		l.blocks[l.next].size = b.Certificate.Result.Size
 	}
-	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent, cut: noteCut(b)}
 	l.parent, l.next = b.Block, l.next+1
 	return nil
 }

@@ -8,10 +8,11 @@ import (
 	"tidewater/lab/record"
 )
 
-// measureOwnOrder counts the well-behaved transactions that were placed ahead
+// judgeOwnOrder counts the well-behaved transactions that were placed ahead
 // of an earlier one of the same client. It ignores transactions with no
 // position. Each Stream counts as a separate client, and is promised its order.
-func (c *checker) measureOwnOrder(ctx context.Context) error {
+// In format 1, the client must have marked one receipt of each swapped pair.
+func (c *checker) judgeOwnOrder(ctx context.Context) error {
 	return together(len(c.generators), func(g int) error {
 		type sender struct {
 			client int
@@ -24,8 +25,9 @@ func (c *checker) measureOwnOrder(ctx context.Context) error {
 			}
 			return nil
 		})
-		highest := map[sender]struct{ any, receipted rowNumber }{} // by client
+		highest := map[sender]struct{ any, receipted, inOrder rowNumber }{} // by client
 		var members []rowNumber
+		var unmarked tally
 		for frame, client := range clients {
 			members = members[:0]
 			for i := c.frames[g][frame]; i != noRow && client.client != 0; i = c.rows[i].nextInFrame {
@@ -43,12 +45,21 @@ func (c *checker) measureOwnOrder(ctx context.Context) error {
 						c.violate(promiseUndisputed, 1, "position %d is ahead of position %d, an earlier call on its Stream", position, top.any)
 					}
 				}
+				if c.rows[position].inOrder {
+					if position < top.inOrder {
+						unmarked.add(c.rows[position].sent)
+					}
+					top.inOrder = max(top.inOrder, position)
+				}
 				top.any = max(top.any, position)
 				if receipted {
 					top.receipted = max(top.receipted, position)
 				}
 			}
 			highest[client] = top
+		}
+		if unmarked.count > 0 {
+			c.fail("%d transactions passed an earlier one of their client, and neither receipt was marked; the first was sent at %v", unmarked.count, brief(unmarked.first))
 		}
 		return err
 	})

@@ -9,15 +9,11 @@ import (
 	"tidewater/lab/record"
 	"tidewater/lab/report"
 	"tidewater/lab/workload"
-	"tidewater/protocol"
 )
 
 const (
 	// orderBound is the bound of promise 4.
 	orderBound = 5 * time.Second
-	// expiryMargin excuses a transaction that arrived too near its expiry for a
-	// block to list it in time. It was never live, so nothing was promised. A bundle has no such margin.
-	expiryMargin = protocol.Second
 	// outageMargin covers the lab's own delay in starting and ending a fault.
 	outageMargin = 500 * time.Millisecond
 
@@ -40,8 +36,12 @@ func (c *checker) outages() (outages []period) {
 			outages = append(outages, period{event.Start(), event.End()})
 		}
 	}
-	slices.SortFunc(outages, func(a, b period) int { return cmp.Compare(a.from, b.from) })
-	return outages
+	return byStart(outages)
+}
+
+func byStart(periods []period) []period {
+	slices.SortFunc(periods, func(a, b period) int { return cmp.Compare(a.from, b.from) })
+	return periods
 }
 
 func (c *checker) outageAt(t record.Time) bool {
@@ -49,13 +49,16 @@ func (c *checker) outageAt(t record.Time) bool {
 }
 
 // due is when something received at t must be ordered. An outage restarts the wait.
-func due(t record.Time, outages []period) record.Time {
-	for _, outage := range outages {
-		if outage.from < t+orderBound {
-			t = max(t, min(outage.to, record.Never-orderBound))
+func due(t record.Time, outages []period) record.Time { return afterCalm(t, orderBound, outages) }
+
+// afterCalm returns the end of the first stretch of some length, from t on, that has no setback.
+func afterCalm(t record.Time, length time.Duration, setbacks []period) record.Time {
+	for _, setback := range setbacks {
+		if setback.from < t+length {
+			t = max(t, min(setback.to, record.Never-length))
 		}
 	}
-	return t + orderBound
+	return t + length
 }
 
 // finalTimes returns a function for when any client first knew a position to be final.
@@ -110,30 +113,29 @@ func (c *checker) judgeWaits() {
 }
 
 // judgeAnswers fails a run in which a well-behaved client got neither a receipt
-// nor a refusal, with no fault to explain it. Promise 4 misses that case,
+// nor a refusal, with no outage to explain it. Promise 4 misses that case,
 // because it covers only what some lane listed.
 //
 // Silence is excused round an outage, which can lose a first copy, so that the refusal of the next says nothing.
-// It is also excused round a fault if the transaction took no position: the faulty may neither list nor refuse it.
 // judgeOutcomes is stricter with a Stream's calls.
 func (c *checker) judgeAnswers() {
 	if c.run.Solo { // most receipts are not asked for
 		return
 	}
-	outages, count, first := c.outages(), 0, record.Never
+	var silent tally
+	outages := c.outages()
 	for i := range c.rows {
 		r := &c.rows[i]
 		if !r.wellBehaved() || r.streamed || r.outcome != record.Unanswered || r.sent > c.ended-orderBound {
 			continue
 		}
 		near := func(p period) bool { return p.from < r.sent+orderBound && r.sent-orderBound < p.to }
-		faulty := func(s spell) bool { return s.Faulty && near(period{s.From, s.caughtUp}) }
-		if !slices.ContainsFunc(outages, near) && (i < c.placed || !slices.ContainsFunc(c.honesty.spells, faulty)) {
-			count, first = count+1, min(first, r.sent)
+		if !slices.ContainsFunc(outages, near) {
+			silent.add(r.sent)
 		}
 	}
-	if count > 0 {
-		c.fail("%d transactions had neither a receipt nor a refusal from a healthy network; the first was sent at %v", count, brief(first))
+	if silent.count > 0 {
+		c.fail("%d transactions had neither a receipt nor a refusal from a healthy network; the first was sent at %v", silent.count, brief(silent.first))
 	}
 }
 

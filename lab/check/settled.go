@@ -50,10 +50,7 @@ func (c *checker) judgeSettled() {
 // inTime reports whether a row counts as received by a lane that lists it at a stamp.
 func (c *checker) inTime(number int, stamp protocol.Stamp) bool {
 	r := &c.rows[number]
-	if r.bundled() {
-		return stamp <= protocol.ID(r.id).UnitExpiry()
-	}
-	return number < c.placed || stamp < protocol.Ref(r.ref).Expiry()-expiryMargin
+	return !r.bundled() || stamp <= protocol.ID(r.id).UnitExpiry()
 }
 
 // measureCancels plays all the liars' races, whatever their leads, at a venue that delays takers. Each victim stands for a cancel.

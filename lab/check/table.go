@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/set"
 	"tidewater/lab/record"
 	"tidewater/protocol"
 )
@@ -34,8 +35,6 @@ type row struct {
 
 	// From the lanes: its (f+1)-th and (2f+1)-th lowest stamps.
 	low, key protocol.Stamp
-	// doubtful says that a liar's report of it may not have counted: see doubtReports.
-	doubtful bool
 
 	// From its client, if recorded.
 	scheduled, sent, answered record.Time
@@ -47,7 +46,7 @@ type row struct {
 	kind                      record.Kind
 	outcome                   record.Outcome
 	recorded, streamed        bool
-	notSent, never            bool
+	notSent, never, inOrder   bool
 }
 
 func (r *row) bundled() bool { return protocol.ID(r.ref).InBundle() && !r.marked() }
@@ -71,11 +70,8 @@ type table struct {
 	// follows has the row of each position's predecessor. It has unknownRow if
 	// the predecessor is unknown, and noRow if there is none.
 	follows []rowNumber
-	// unheard lists the lanes that reported a bundle, or an earlier bundle of its
-	// chain, out of turn: see doubtReports.
-	unheard map[int][]int
-	// liars are the operators that lie at any time.
-	liars []int
+	// unheard has the lanes whose report of a bundle may not have counted: see findUnheard.
+	unheard map[int]set.Set
 }
 
 func (t *table) vector(number int) []protocol.Stamp {

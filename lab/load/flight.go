@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/client"
@@ -23,6 +24,7 @@ type flight struct {
 	due       time.Duration
 	unasked   bool
 	left      bool // belongs to the goroutine that sends for the session
+	attempted atomic.Bool
 
 	mu       sync.Mutex
 	tries    []tries // by transaction
@@ -132,7 +134,8 @@ func memberAt(members []int, i int) int {
 
 // attempt uses one chance of so many transactions.
 func (f *flight) attempt(batch crowd.Batch, count int, members []int) {
-	done := func(outcomes []client.Outcome) { f.settle(outcomes, members) }
+	first := !f.attempted.Swap(true) // a later one has a later turn among its client's calls
+	done := func(outcomes []client.Outcome) { f.settle(outcomes, members, first) }
 	var err error
 	if member := f.session.member; member != nil {
 		batch.At, batch.Unasked, batch.Handed, batch.Sent, batch.Done = max(f.due, f.generator.clock.Now()), f.unasked, f.handOver.moments, f.sent, done
@@ -183,7 +186,7 @@ func (f *flight) written(operator int) {
 	f.session.conns[operator].Load().Mark(&f.handOver.moments[operator])
 }
 
-func (f *flight) settle(outcomes []client.Outcome, members []int) {
+func (f *flight) settle(outcomes []client.Outcome, members []int, first bool) {
 	g := f.generator
 	now, settled := g.clock.Now(), make([]*traffic.Tx, 0, len(outcomes))
 	var certificate *protocol.Certificate
@@ -195,6 +198,7 @@ func (f *flight) settle(outcomes []client.Outcome, members []int) {
 		if member >= len(f.txs) || f.tries[member].chances == 0 { // a replay stands for its bundle's first call
 			continue
 		}
+		f.txs[member].InOrder = first && outcome.Err == nil && !outcome.OutOfOrder && !f.txs[member].Streamed
 		if f.hear(f.txs[member], &f.tries[member], outcome, now); f.tries[member].chances == 0 {
 			settled = append(settled, f.txs[member])
 		}

@@ -123,6 +123,7 @@ func walkTx(c *codec, tx *Tx) {
 	number(c, &tx.Outcome)
 	c.flag(&tx.NotSent)
 	c.flag(&tx.Never)
+	c.flag(&tx.InOrder)
 	c.flag(&tx.Streamed)
 	c.flag(&tx.Relayed)
 	number(c, &tx.Site)

@@ -40,6 +40,8 @@ type Run struct {
 	Shaped bool `json:"shaped"`
 	// Solo is true if only operator 0 is real, so that no other can be asked anything.
 	Solo bool `json:"solo,omitempty"`
+	// NeverWithin, if not zero, replaces the promised time for proofs of never.
+	NeverWithin time.Duration `json:"never_within,omitempty"`
 }
 
 // Window is a time during which a fault was in force. Catching up afterwards is not included.
@@ -127,6 +129,7 @@ type Tx struct {
 	Outcome   Outcome
 	NotSent   bool   // it was Refused by its own client, and no attempt left
 	Never     bool   // it was Refused by a verified proof that it will never be ordered
+	InOrder   bool   // it is of format 1, and its first attempt got a receipt that was not marked OutOfOrder
 	Streamed  bool   // it was a call on a Stream. If it is NotSent, its ID and Ref are its Mark.
 	Relayed   bool   // went through its site's relay
 	Site      int    // index into Workload.Sites

@@ -50,7 +50,7 @@ func roundTrip[T any](t *testing.T, stream Stream[T], items ...T) {
 func TestEveryStreamReadsBack(t *testing.T) {
 	place, ms := Place{Position: 1 << 40, Batch: 7, Stamp: 1 << 55}, time.Millisecond
 	roundTrip(t, Txs,
-		Tx{id, ref, ProbeSecond, Receipted, true, true, true, true, 3, 1 << 41, 9, 77, 4, time.Hour, time.Hour + ms, time.Hour + ms, 2 * time.Hour, place, 5, ms, 8},
+		Tx{id, ref, ProbeSecond, Receipted, true, true, true, true, true, 3, 1 << 41, 9, 77, 4, time.Hour, time.Hour + ms, time.Hour + ms, 2 * time.Hour, place, 5, ms, 8},
 		Tx{Kind: Malformed, Maker: -1, Answered: Never})
 	roundTrip(t, Frames, Frame{1, 7, 9, []Time{Never, ms, Never, -ms, 0}}, Frame{0, 7, 0, []Time{time.Microsecond}})
 	roundTrip(t, Certificates, Certificate{ms, []byte("first")}, Certificate{0, []byte("other")})

@@ -11,7 +11,7 @@ import (
 )
 
 // A file is this header, whose last byte is the version, and then items, each behind its length as a uvarint.
-const header = "tidelab\x03"
+const header = "tidelab\x04"
 
 const (
 	maxItemBytes = 64 << 20

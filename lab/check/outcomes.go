@@ -1,0 +1,76 @@
+package check
+
+import (
+	"cmp"
+	"time"
+
+	"tidewater/lab/record"
+	"tidewater/protocol"
+)
+
+const (
+	// neverBound is how long after its expiry an ID that is not ordered may lack its proof.
+	neverBound = 3 * time.Second
+	// recoveryBound is how long after an outage the network may take to be healthy.
+	recoveryBound = 10 * time.Second
+)
+
+// judgeOutcomes checks the outcomes that clients reported. A call that ended as
+// not sent or never must have no position. A call on a Stream must end in one
+// of those ways, or with a receipt. A proof of never must come in time.
+func (c *checker) judgeOutcomes() {
+	var otherwise, late tally
+	outages := c.outages()
+	for i := range c.rows {
+		switch r := &c.rows[i]; {
+		case r.never && i < c.placed:
+			c.violate(promiseSaved, 1, "position %d holds a call that ended as never", i)
+		// Stand-ins list a transaction before its client has decided, and so may someone who replays it.
+		case r.notSent && i < c.placed && !c.run.Solo && !c.replayed[rowNumber(i)]:
+			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", i)
+		case !r.streamed || r.outcome == record.Receipted || r.notSent:
+		case r.never:
+			if r.answered > c.neverDue(r, outages) {
+				late.add(c.expiry(r))
+			}
+		case r.outcome == record.Refused:
+			otherwise.add(r.sent)
+		case c.run.Solo:
+		case i >= c.placed && c.neverDue(r, outages) < c.ended, due(c.expiry(r), outages) < c.ended:
+			otherwise.add(r.sent)
+		}
+	}
+	if otherwise.count > 0 {
+		c.fail("%d calls on a Stream did not end as ordered, not sent or never; the first was sent at %v", otherwise.count, brief(otherwise.first))
+	}
+	if late.count > 0 {
+		c.fail("%d proofs of never came over %v after the expiry; the first of those expiries was at %v", late.count, c.neverWithin(), brief(late.first))
+	}
+}
+
+func (c *checker) neverWithin() time.Duration { return cmp.Or(c.run.NeverWithin, neverBound) }
+
+// neverDue is when a row with no position must have its proof.
+func (c *checker) neverDue(r *row, outages []period) record.Time {
+	limit := c.expiry(r) + c.neverWithin()
+	for _, outage := range outages {
+		if outage.from < limit {
+			limit = max(limit, min(outage.to, record.Never-recoveryBound)+recoveryBound)
+		}
+	}
+	return limit
+}
+
+func (c *checker) expiry(r *row) record.Time { return c.at(protocol.ID(r.id).UnitExpiry()) }
+
+// tally counts the cases of a failure, and keeps the earliest time.
+type tally struct {
+	count int
+	first record.Time
+}
+
+func (t *tally) add(at record.Time) {
+	if t.count++; t.count == 1 || at < t.first {
+		t.first = at
+	}
+}
