@@ -52,19 +52,20 @@ func (m *minima) find(b []int64, first, limit int) int {
 
 // judge looks for a later entry A that should have come before an earlier entry B.
 // It does not need to know who lied: the promises must hold for any f lanes.
+// A report that is in doubt speaks for B, and not for A.
 func (s *stamps) judge(v *verdict, g *network) {
-	count := len(s.rows)
+	count, sure := len(s.rows), s.sureRows()
 	if count == 0 {
 		return
 	}
 	// A has reached n-f lanes at reached[A]. soonest[i] is the least of reached[i:].
 	reached, soonest := make([]int64, count), make([]int64, count+1)
 	soonest[count] = missing
-	for i, row := range slices.Backward(s.rows) {
+	for i, row := range slices.Backward(sure) {
 		reached[i] = slices.Sorted(slices.Values(row))[g.n-g.f-1]
 		soonest[i] = min(soonest[i+1], reached[i])
 	}
-	index := buildMinima(s.rows, 0, count)
+	index := buildMinima(sure, 0, count)
 	for i, b := range s.rows {
 		breach := func(c check, a int) {
 			v.breach(c, "position %d (batch %d, stamps %v) is after %d (batch %d, stamps %v)",
@@ -83,7 +84,7 @@ func (s *stamps) judge(v *verdict, g *network) {
 			breach(checkDispute, a)
 		}
 		for a := i + 1; soonest[a] < sorted[g.f]; a++ {
-			if reached[a] < sorted[g.f] && separated(s.rows[a], b, g.n-g.f) {
+			if reached[a] < sorted[g.f] && separated(sure[a], b, g.n-g.f) {
 				breach(checkAhead, a)
 				break
 			}

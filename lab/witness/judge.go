@@ -14,13 +14,16 @@ import (
 // some operator may dispute it. That promise rests on the operators' clocks.
 const closeClocks = 50 * time.Millisecond
 
-// calmAfter is how long after an outage or a slow receipt the door must be open. The docs say about 2 s.
+// calmAfter is how long after an outage the door must be open. The docs say about 2 s.
 const calmAfter = 3 * time.Second
 
 // limits are the times that "bounded" stands for.
 type limits struct {
 	bound    time.Duration // with at most f operators faulty
 	recovery time.Duration // after more than f were
+	never    time.Duration // from an expiry to the proof of never
+	// slow, if not zero, is the wait for a receipt that shows starved cores, and so excuses refusals.
+	slow time.Duration
 }
 
 // evidence is all that the checks need. They make no calls, so tests can spoil it.
@@ -46,6 +49,7 @@ func (e *evidence) judge(v *verdict) {
 	e.judgeDenials(v)
 	if e.stamps != nil {
 		e.stamps.judge(v, e.g)
+		e.judgeListed(v, placed)
 	}
 }
 
@@ -173,10 +177,10 @@ func (e *evidence) judgeDoor(v *verdict) {
 					refusers++
 				}
 			}
-			v.require(checkDoor, refusers <= e.g.f, "at %v, with no slow receipt since %v: %v", e.clock(tx.at), e.clock(unwell), tx.refusals)
-			v.require(checkNoAdvice, tx.advisers <= e.g.f, "at %v, with no slow receipt since %v, %d operators advise a rate", e.clock(tx.at), e.clock(unwell), tx.advisers)
+			v.require(checkDoor, refusers <= e.g.f, "at %v: %v", e.clock(tx.at), tx.refusals)
+			v.require(checkNoAdvice, tx.advisers <= e.g.f, "at %v, %d operators advise a rate", e.clock(tx.at), tx.advisers)
 		}
-		if tx.receipted.Sub(tx.at) > time.Second && tx.receipted.After(unwell) && e.receivers(tx, tx.receipted) > e.g.f {
+		if e.slow > 0 && tx.receipted.Sub(tx.at) > e.slow && tx.receipted.After(unwell) && e.receivers(tx, tx.receipted) > e.g.f {
 			unwell = tx.receipted
 		}
 	}
@@ -184,16 +188,17 @@ func (e *evidence) judgeDoor(v *verdict) {
 }
 
 // judgeAnswers requires that what one honest operator read is ordered, unless that operator
-// refused it. A lone report may come too late for a short life, or for the end of the run.
+// refused it. A lone report may come too late for a short life, and the refusal then takes a while.
 func (e *evidence) judgeAnswers(v *verdict, placed map[hash]entry) {
 	dropped, now := 0, time.Now()
 	for _, tx := range e.sent {
-		if !tx.valid || tx.kind == "short-lived" || e.load.to.Sub(tx.at) < time.Second {
+		short, left := tx.kind == "short-lived", e.load.to.Sub(tx.at)
+		if !tx.valid || left < time.Second || short && left < e.bound {
 			continue
 		}
 		var silent []int
 		for operator := range e.g.n {
-			if e.admitted(tx, operator, now) {
+			if e.admitted(tx, operator, now) && (!short || e.owesRefusal(tx, door{operator, tx.frame.door})) {
 				silent = append(silent, operator)
 			}
 		}
@@ -206,9 +211,18 @@ func (e *evidence) judgeAnswers(v *verdict, placed map[hash]entry) {
 	v.note("read by an honest operator, and neither refused by it nor ordered: %d", dropped)
 }
 
+// owesRefusal reports whether a door never refused tx, though its stream lasted until that was due.
+func (e *evidence) owesRefusal(tx *sent, at door) bool {
+	// Its operator may have been cut off, and learns that it was too late only once it is back.
+	due := e.due(tx.at).Add(readyLimit)
+	return !slices.Contains(tx.lateFrom, at) && !slices.ContainsFunc(e.drops[at], func(t time.Time) bool { return t.After(tx.at) && t.Before(due) })
+}
+
 // due is when something that began at a moment must be over. e.outages is in order.
-func (e *evidence) due(began time.Time) time.Time {
-	due := began.Add(e.bound)
+func (e *evidence) due(began time.Time) time.Time { return e.pastOutages(began.Add(e.bound)) }
+
+// pastOutages puts off a time limit that meets an outage.
+func (e *evidence) pastOutages(due time.Time) time.Time {
 	for _, outage := range e.outages {
 		if end := outage.to.Add(e.recovery); outage.from.Before(due) && end.After(due) {
 			due = end
@@ -264,6 +278,28 @@ func (e *evidence) judgeTime(v *verdict, placed map[hash]entry) {
 		due := e.due(moment)
 		if served := !soonest.IsZero() && !soonest.After(due); served || due.Before(e.load.to) {
 			v.require(checkProgress, served, "nothing sent after %v had a receipt by %v", e.clock(moment), e.clock(due))
+		}
+	}
+}
+
+// judgeListed checks promise 4 by the signed reports, which also show the receipt of what had no barrier.
+func (e *evidence) judgeListed(v *verdict, placed map[hash]entry) {
+	for id, row := range e.stamps.own {
+		var honest []int64
+		for _, operator := range e.honestOperators() {
+			honest = append(honest, row[operator])
+		}
+		slices.Sort(honest)
+		stamp, c := honest[e.g.f], checkBounded
+		if v.count(checkListedLate, 1); stamp > id.expiry()*stampsPerMs {
+			if c = checkListedLate; stamp == missing || id.inBundle() {
+				continue
+			}
+		}
+		at, ordered := placed[id]
+		if due := e.due(timeOf(stamp)); due.Before(e.load.to) {
+			v.require(c, ordered && at.Position < e.sizeAt(due), "%s %v was in f+1 lanes at %v, and not final by %v (ordered: %v)",
+				e.byID[id][0].kind, id, e.clock(timeOf(stamp)), e.clock(due), ordered)
 		}
 	}
 }

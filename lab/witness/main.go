@@ -87,6 +87,7 @@ func main() {
 	flag.DurationVar(&o.slack, "slack", time.Second, "how far the true start and end of those windows may be from the named ones")
 	flag.DurationVar(&o.bound, "bound", 5*time.Second, "the longest wait for a receipt with at most f operators faulty")
 	flag.DurationVar(&o.recovery, "recovery", 10*time.Second, "the longest wait after more than f were")
+	flag.DurationVar(&o.never, "never", 3*time.Second, "the longest wait for a proof of never, from the expiry")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

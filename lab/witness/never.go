@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -71,15 +72,17 @@ func (g *network) verifyNever(p neverProof) error {
 	return nil
 }
 
-// denied keeps what an honest operator has signed, to be held against the feed.
-func (r *record) denied(operator int, s statement) {
-	if err := r.g.verifyStatement(s); r.require(checkNever, operator, err == nil, "%v", err) && r.honest(s.Operator) {
+// denied keeps what an honest operator has signed, to be held against the feed. It reports whether the statement is valid.
+func (r *record) denied(operator int, s statement) bool {
+	err := r.g.verifyStatement(s)
+	if r.require(checkNever, operator, err == nil, "%v", err) && r.honest(s.Operator) {
 		r.with(func() {
 			for _, id := range s.IDs {
 				r.denials[id] = s.Operator
 			}
 		})
 	}
+	return err == nil
 }
 
 // inquire asks an operator, in whatever state it is, to deny IDs that have expired or are about to. Most have a position.
@@ -112,17 +115,60 @@ func (t *traffic) inquire(ctx context.Context, d *rand.Rand) {
 	}
 	defer s.close()
 	err = s.write(ctx, watchFrame(ids))
-	var proof neverProof
-	if id := pick(d, ids...); call(ctx, fmt.Sprintf("%s/v1/never/%v", t.g.url(at), id), nil, &proof) == nil &&
-		t.require(checkNever, at.operator, proof.ID == id && len(proof.Statements) == 1 && slices.Contains(proof.Statements[0].IDs, id), "asked after %v, it gave %v", id, proof) {
-		t.denied(at.operator, proof.Statements[0])
-	}
+	t.askNever(ctx, at, pick(d, ids...))
 	for err == nil {
 		_, err = s.next(ctx)
 	}
 }
 
+// unordered is an ID with no position, and when the witness got its proof of never or else stopped waiting.
+type unordered struct {
+	id    hash
+	until time.Time
+}
+
+// awaitNever asks every door about a unit that is never sent, until f+1 operators have denied it.
+func (t *traffic) awaitNever(ctx context.Context, d *rand.Rand) {
+	if !t.takesBundles.Load() {
+		return
+	}
+	id := pick(d, t.sign(d, t.keys[0], "unsent", 0, 8, nil), t.bundled(d, "unsent", time.Now(), hash{})[0]).id
+	ctx, proved := context.WithCancel(ctx)
+	defer proved()
+	deniers := map[int]bool{}
+	var group sync.WaitGroup
+	for i := range t.g.n * doorsEach {
+		at := door{i / doorsEach, i % doorsEach}
+		group.Go(func() {
+			for sleep(ctx, 100*time.Millisecond) {
+				if t.askNever(ctx, at, id) {
+					t.with(func() {
+						if deniers[at.operator] = true; len(deniers) > t.g.f {
+							proved()
+						}
+					})
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+	t.with(func() { t.unordered = append(t.unordered, unordered{id, time.Now()}) })
+}
+
+// askNever reports whether a door gives its operator's valid statement on an ID.
+func (t *traffic) askNever(ctx context.Context, at door, id hash) bool {
+	var proof neverProof
+	return call(ctx, fmt.Sprintf("%s/v1/never/%v", t.g.url(at), id), nil, &proof) == nil &&
+		t.require(checkNever, at.operator, proof.ID == id && len(proof.Statements) == 1 && slices.Contains(proof.Statements[0].IDs, id), "asked after %v, it gave %v", id, proof) &&
+		t.denied(at.operator, proof.Statements[0])
+}
+
 func (e *evidence) judgeDenials(v *verdict) {
+	for _, u := range e.unordered {
+		expiry := time.UnixMilli(u.id.expiry())
+		v.require(checkNeverTime, !u.until.After(e.pastOutages(expiry.Add(e.never))), "%v expired at %v, and had no proof until %v", u.id, e.clock(expiry), e.clock(u.until))
+	}
 	for _, at := range e.feed.entries {
 		if operator, denied := e.denials[at.ID]; denied {
 			v.breach(checkNever, "operator %d signed that %v gets no position, and it has %d", operator, at.ID, at.Position)

@@ -102,12 +102,10 @@ func (e *evidence) judgeBursts(v *verdict, placed map[hash]entry) {
 	}
 }
 
-// judgeRequests checks the outcomes that the Go client reported. Near an
-// outage, some operators may refuse an earlier transaction and admit a later
-// one, so swaps there need only be marked.
+// judgeRequests checks the outcomes that the Go client reported. The witness
+// plays nothing that may swap its calls, so a mark excuses no swap.
 func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 	var top *request
-	slips := 0
 	for _, r := range e.requests {
 		at, ordered := placed[r.id]
 		outage := e.nearOutage(r.at)
@@ -118,16 +116,10 @@ func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 		case top == nil || r.position > top.position:
 			top = r
 			v.count(checkClientOrder, 1)
-		case outage || e.nearOutage(top.at):
-			v.require(checkClientOrder, top.marked || r.marked, "neither is marked: %s", e.slip(top, r))
-			if slips++; slips == 1 {
-				v.note("round an outage, %s", e.slip(top, r))
-			}
 		default:
-			v.require(checkClientOrder, false, "%s", e.slip(top, r))
+			v.require(checkClientOrder, false, "%s (marked: %v)", e.slip(top, r), top.marked || r.marked)
 		}
 	}
-	v.note("the Go client's transactions that passed an earlier one round an outage: %d", slips)
 }
 
 // slip says when two transactions were sent, and when each lane listed them.
@@ -138,7 +130,7 @@ func (e *evidence) slip(earlier, later *request) string {
 		if e.stamps != nil {
 			for _, stamp := range e.stamps.rowAt(r.position) {
 				if listed = append(listed, 0); stamp != missing {
-					listed[len(listed)-1] = time.Unix(0, stamp*100).Sub(e.start).Round(10 * time.Microsecond)
+					listed[len(listed)-1] = timeOf(stamp).Sub(e.start).Round(10 * time.Microsecond)
 				}
 			}
 		}

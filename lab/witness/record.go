@@ -22,6 +22,7 @@ type sent struct {
 	advisers  int            // how many operators were advising a rate then
 	refusals  map[int]string // the first code from each operator, other than a final one
 	late      []string       // the refusals that are taken to be of a repeat or a watch
+	lateFrom  []door         // that gave those
 	receipted time.Time
 	entry     entry
 }
@@ -87,8 +88,9 @@ type record struct {
 	links     map[hash]hash    // what each of the witness's bundles follows
 	callsOf   map[hash][]*sent // by bundle
 	denials   map[hash]int     // an operator that signed never for the ID
-	outages   []interval       // more than f operators were out
-	blackouts []interval       // no quorum could talk
+	unordered []unordered
+	outages   []interval // more than f operators were out
+	blackouts []interval // no quorum could talk
 	load      interval
 }
 
@@ -221,6 +223,7 @@ func (r *record) refused(at door, id hash, code string) {
 				tx.refusals = map[int]string{}
 			}
 			if !r.mayAnswerFrame(tx, at, code) {
+				tx.lateFrom = append(tx.lateFrom, at)
 				tx.late = append(tx.late, fmt.Sprintf("%s from door %v at %v", code, at, r.clock(time.Now())))
 			} else if tx.refusals[operator] == "" {
 				tx.refusals[operator] = code

@@ -29,6 +29,24 @@ type stamps struct {
 	entries []entry   // by position
 	rows    [][]int64 // by entry, then by lane
 	naming  int64     // see reportReader
+	// doubts has the lanes whose report of a bundle may or may not have counted.
+	doubts map[hash][]int
+	// own has the row of each of the witness's valid units, ordered or not.
+	own map[hash][]int64
+}
+
+func timeOf(stamp int64) time.Time { return time.Unix(0, stamp*100) }
+
+// sureRows returns the rows without the reports that are in doubt.
+func (s *stamps) sureRows() [][]int64 {
+	rows := slices.Clone(s.rows)
+	for i, e := range s.entries {
+		for _, lane := range s.doubts[e.ID] {
+			rows[i] = slices.Clone(rows[i])
+			rows[i][lane] = missing
+		}
+	}
+	return rows
 }
 
 func (s *stamps) rowAt(position uint64) []int64 {
@@ -51,8 +69,8 @@ type reportReader struct {
 	forks     map[int]bool
 	feed      *feed
 	placed    map[hash]uint64 // the position of each bundle that has a row
-	doubtful  map[hash]bool   // bundles of which a liar's report may or may not have counted
-	final     result          // by the last block that had a certificate
+	doubts    map[hash][]int
+	final     result // by the last block that had a certificate
 }
 
 type trackedRef struct {
@@ -71,23 +89,30 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 	}
 	reader := &reportReader{record: r, genesis: genesis, rows: map[hash][]int64{}, tracked: map[*pool.Run][]trackedRef{},
 		frontiers: make([]int64, r.g.n), tips: make([]protocol.Hash, r.g.n), next: from, forks: map[int]bool{},
-		feed: f, placed: map[hash]uint64{}, doubtful: map[hash]bool{}}
-	s, every := new(stamps), uint64(len(f.entries)/stampBudget+1)
+		feed: f, placed: map[hash]uint64{}, doubts: map[hash][]int{}}
+	s, every := &stamps{doubts: reader.doubts, own: map[hash][]int64{}}, uint64(len(f.entries)/stampBudget+1)
 	for _, e := range f.entries {
 		if e.ID.inBundle() && e.ID != e.Ref {
 			continue // its bundle's first call stands for it
 		}
 		whole := from == 1 || e.ID.expiry()-r.g.maxExpiryMs() > r.load.from.Add(2*time.Second).UnixMilli()
 		if r.byID[e.ID] != nil || whole && e.Position/stretch%every == 0 {
-			row := make([]int64, r.g.n)
-			for i := range row {
-				row[i] = missing
-			}
+			row := slices.Repeat([]int64{missing}, r.g.n)
 			s.entries = append(s.entries, e)
 			if reader.rows[e.ID], reader.rows[e.Ref] = row, row; e.ID.inBundle() {
 				reader.placed[e.ID] = e.Position
 			}
 		}
+	}
+	for _, tx := range r.sent {
+		if !tx.valid || tx.call > 0 {
+			continue
+		}
+		if reader.rows[tx.id] == nil {
+			row := slices.Repeat([]int64{missing}, r.g.n)
+			reader.rows[tx.id], reader.rows[tx.ref] = row, row
+		}
+		s.own[tx.id] = reader.rows[tx.id]
 	}
 	honest := r.honestOperators()
 	var failures []error
@@ -100,7 +125,7 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 			return nil, fmt.Errorf("no honest operator serves the reports of block %d: %w", began, errors.Join(failures...))
 		}
 	}
-	s.entries, s.naming = slices.DeleteFunc(s.entries, func(e entry) bool { return reader.doubtful[e.ID] }), reader.naming
+	s.naming = reader.naming
 	for _, e := range s.entries {
 		s.rows = append(s.rows, reader.rows[e.ID])
 	}
@@ -211,17 +236,18 @@ func (r *reportReader) segment(s *lane.Segment) {
 }
 
 // inTurn reports whether a lane may list a unit now. Reports show neither the horizon nor what a block with
-// no certificate has output. Where that matters an honest lane is believed, and a liar's report leaves the bundle unjudged.
+// no certificate has output. Where that matters an honest lane is believed, and a liar's report is in doubt.
 func (r *reportReader) inTurn(id hash, lane int) bool {
 	after := r.feed.headers[id].after
 	position, placed := r.placed[after]
+	doubted := slices.Contains(r.doubts[after], lane)
 	switch {
-	case after == hash{} || placed && (r.rows[after][lane] != missing || position < r.final.Size):
+	case after == hash{} || placed && (r.rows[after][lane] != missing && !doubted || position < r.final.Size):
 		return true
-	case placed && r.final.Height == r.next-1:
+	case placed && !doubted && r.final.Height == r.next-1:
 		return false
 	case !r.honest(lane):
-		r.doubtful[id] = true
+		r.doubts[id] = append(r.doubts[id], lane)
 	}
 	return true
 }

@@ -61,6 +61,7 @@ func (r *record) ended(c *trade, o client.Outcome) {
 	var disproof error
 	if never, ok := errors.AsType[*client.NeverError](o.Err); ok {
 		disproof = r.g.verifyDenial(never.Proof, hash(o.ID))
+		r.with(func() { r.unordered = append(r.unordered, unordered{hash(o.ID), time.Now()}) })
 	} else if o.Err == nil {
 		r.claimOutcome(o)
 	}

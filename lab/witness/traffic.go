@@ -80,6 +80,7 @@ func (t *traffic) run(ctx context.Context, rate int) {
 	every(500*time.Millisecond, t.sendForgery)
 	every(200*time.Millisecond, t.sendChain)
 	every(500*time.Millisecond, t.inquire)
+	every(500*time.Millisecond, t.awaitNever)
 	every(100*time.Millisecond, func(_ context.Context, d *rand.Rand) {
 		t.submit(d, t.main, pick(d, nil, nil, d.Perm(t.g.n)[:t.g.f+1]), flagReceipts, t.either(d, "single")...)
 	})

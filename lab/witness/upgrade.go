@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,7 +27,7 @@ func upgrading(signal syscall.Signal, faults []episode) []episode {
 
 // changeRules lets bundles in, by docs/epochs.md. After a release before 5c5849b that would take minutes, and is left out.
 func (p *player) changeRules(ctx context.Context) {
-	if version, _ := p.runOld(ctx, readyLimit, "version"); !strings.Contains(string(version), "ledger 5") {
+	if version, _ := p.runOld(ctx, readyLimit, "version"); !regexp.MustCompile(`ledger [5-9]`).Match(version) {
 		return
 	}
 	p.runOld(ctx, time.Hour, "audit", "--skip-signatures")

@@ -26,6 +26,7 @@ const (
 	checkPairs       check = "pairs"            // 3, 6 and 7
 	checkCausal      check = "real-time"        // what is sent after a position is final comes after it
 	checkBounded     check = "bounded-time"     // 4
+	checkListedLate  check = "listed-late"      // 4, for format 1 that is listed after its expiry
 	checkProgress    check = "progress"         // 4
 	checkReports     check = "reports"          // the order can be recomputed from the reports
 	checkQuorum      check = "no-quorum"        // 5
@@ -43,6 +44,7 @@ const (
 	checkConsecutive check = "consecutive"      // a bundle's calls take consecutive positions, or none
 	checkFollows     check = "follows"          // no bundle precedes one that it follows
 	checkNever       check = "never"            // an ID with a proof of never gets no position
+	checkNeverTime   check = "never-in-time"    // an ID that is not ordered has that proof 3 s after its expiry
 	checkOwnOrder    check = "own-order"        // a Stream's calls keep their order
 	checkEnds        check = "calls-end"        // a Stream's call ends once, and truly
 )
@@ -51,10 +53,10 @@ const (
 var (
 	watchChecks = []check{checkProofs, checkSaved, checkLookups, checkSame, checkRoots, checkOnce, checkValid, checkRefusals, checkCurrent,
 		checkBatches, checkDispute, checkAhead, checkPairs, checkCausal, checkBounded, checkProgress, checkReports, checkAdvice}
-	playChecks = []check{checkQuorum, checkRecovery, checkAudit, checkDoor, checkNoAdvice, checkAnswered,
+	playChecks = []check{checkQuorum, checkRecovery, checkAudit, checkDoor, checkNoAdvice, checkAnswered, checkListedLate,
 		checkQuiet, checkStreamOrder, checkClientOrder, checkOutcomes}
 	// These are added to each where the network takes bundles.
-	watchBundleChecks = []check{checkConsecutive, checkFollows, checkNever}
+	watchBundleChecks = []check{checkConsecutive, checkFollows, checkNever, checkNeverTime}
 	playBundleChecks  = []check{checkOwnOrder, checkEnds}
 )
 

@@ -26,7 +26,7 @@ func gather(t *testing.T) (*evidence, *verdict) {
 		t.Fatal(err)
 	}
 	calm := episode{"calm", func(_ *player, ctx context.Context) { sleep(ctx, 2*time.Second) }}
-	g := game{limits: limits{time.Minute, time.Minute}, program: program, folder: folder, n: 5, rate: 100, seed: 1, episodes: []episode{calm}}
+	g := game{limits: limits{time.Minute, time.Minute, time.Minute, time.Second}, program: program, folder: folder, n: 5, rate: 100, seed: 1, episodes: []episode{calm}}
 	v := newVerdict()
 	e, err := g.play(t.Context(), v, io.Discard)
 	if err != nil {
@@ -89,6 +89,12 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 			}
 		}
 	}
+	// listed has every lane list an ID with no position, a little before or after its expiry of zero.
+	listed := func(id hash, stamp int64) func(*evidence) {
+		return func(e *evidence) {
+			e.sent, e.byID, e.stamps.own = nil, map[hash][]*sent{id: {{}}}, map[hash][]int64{id: slices.Repeat([]int64{stamp}, 5)}
+		}
+	}
 	last := uint64(len(clean.feed.entries) - 1)
 	for _, test := range []struct {
 		name   string
@@ -119,6 +125,19 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 		}},
 		{"the order ignores unanimous reports", checkDispute, func(e *evidence) { slices.Reverse(e.stamps.rows) }},
 		{"a receipt is late", checkBounded, func(e *evidence) { e.bound = time.Microsecond }},
+		{"a linked bundle is listed and not ordered", checkBounded, listed(hash{0x80}, -1)},
+		{"a transaction is listed after its expiry and not ordered", checkListedLate, listed(hash{}, 1)},
+		{"a proof of never is late", checkNeverTime, func(e *evidence) { e.unordered, e.never = clean.unordered, 0 }},
+		{"one operator drops what had a short life", checkAnswered, func(e *evidence) {
+			at := e.load.from.Add(-time.Hour)
+			e.sent = append(slices.Clone(e.sent), &sent{kind: "short-lived", valid: true, at: at, frame: &frame{read: []time.Time{4: at}}})
+		}},
+		{"the door shuts after a slow receipt", checkDoor, func(e *evidence) {
+			at := e.load.to.Add(time.Hour)
+			read := &frame{read: slices.Repeat([]time.Time{at}, 5)}
+			e.slow, e.sent = 0, []*sent{{kind: "plain", at: at, frame: read, receipted: at.Add(2 * time.Second)},
+				{kind: "plain", at: at, frame: read, refusals: map[int]string{0: "busy", 1: "busy"}}}
+		}},
 		{"nothing gets through", checkProgress, func(e *evidence) { e.sent, e.bound = nil, time.Second }},
 		{"receipts without a quorum", checkQuorum, func(e *evidence) { e.blackouts = []interval{e.load} }},
 		{"the door stays shut", checkDoor, func(e *evidence) {
@@ -145,6 +164,9 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 		{"they do so unmarked, in an outage", checkClientOrder, func(e *evidence) {
 			slices.Reverse(e.requests)
 			e.outages = []interval{e.load}
+		}},
+		{"they do so marked, in an outage", checkClientOrder, func(e *evidence) {
+			e.requests, e.outages = []*request{{plain, 1, 2, false, nil}, {plain, 1, 1, true, nil}}, []interval{e.load}
 		}},
 		{"the client never answers", checkOutcomes, func(e *evidence) { e.requests[0] = &request{sent: plain} }},
 		{"the client answers twice", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 2, plain.entry.Position, false, nil} }},
@@ -226,6 +248,15 @@ func TestFairnessChecksTellThePromisesApart(t *testing.T) {
 	}
 }
 
+func TestADoubtExcusesOnlyWhatThatReportDecides(t *testing.T) {
+	a := entry{Position: 1, Batch: 1, ID: hash{1}}
+	s := &stamps{entries: []entry{{}, a}, rows: [][]int64{{20, 20, 20, 20, 20}, {10, 10, 10, 10, 10}}, doubts: map[hash][]int{a.ID: {4}}}
+	v := newVerdict()
+	if s.judge(v, &network{n: 5, f: 1}); !maps.Equal(v.breaches, map[check]int{checkBatches: 1, checkAhead: 1}) {
+		t.Errorf("the breaches are %v", v.breaches)
+	}
+}
+
 func TestAdviceMustBeWellFormed(t *testing.T) {
 	for name, test := range map[string]struct {
 		advisee
@@ -251,7 +282,7 @@ func TestANamedWindowExcusesOnlyTheWaitsThatMeetIt(t *testing.T) {
 	if err := windows(&named)("100.5+8s"); err != nil {
 		t.Fatal(err)
 	}
-	e := &evidence{record: new(record), limits: limits{5 * time.Second, 4 * time.Second}}
+	e := &evidence{record: new(record), limits: limits{bound: 5 * time.Second, recovery: 4 * time.Second}}
 	e.expectNoQuorum(named, 500*time.Millisecond)
 	for sent, due := range map[int64]int64{94: 99, 96: 113, 104: 113, 110: 115} {
 		if got := e.due(time.Unix(sent, 0)).Unix(); got != due {
