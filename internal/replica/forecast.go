@@ -21,8 +21,7 @@ import (
 const (
 	// Junk could fill the disk that way, so such logging has a budget. Each unit
 	// that all lanes list earns creditPerUnit bytes for what peers supply, whose size is not known until it comes.
-	// Any client can get frames refused, so those have only refusedShare times the bytes that lanes list.
-	refusedShare      = 2
+	// Any client can get frames refused, so those have only as many bytes as lanes list.
 	creditPerUnit     = 4 << 10
 	maxForecastCredit = 64 << 20
 	// The size of a lane's entries is averaged over about meanSamples segments.
@@ -58,10 +57,14 @@ func (f *forecast) earn(units, n int) {
 
 // earnBytes takes a stored segment, in one of n lanes. It samples one entry, since loading each would undo the gain.
 func (f *forecast) earnBytes(s *lane.Segment, n int) {
+	listers := int64(n)
+	if f.behind.Load() { // the own lane lists nothing
+		listers = max(listers-1, 1)
+	}
 	if room := maxForecastCredit - f.refusedCredit.Load(); room > 0 && len(s.Entries) > 0 {
 		sample, mean := loggedBytes(s.Entries[s.Height%uint64(len(s.Entries))].Run), &f.entryBytes[s.Lane]
 		*mean = (cmp.Or(*mean, sample)*(meanSamples-1) + sample) / meanSamples
-		f.refusedCredit.Add(min(refusedShare*f.usualEntry(n)*int64(len(s.Entries))/int64(n), room))
+		f.refusedCredit.Add(min((f.usualEntry(n)*int64(len(s.Entries))+listers-1)/listers, room))
 	}
 }
 

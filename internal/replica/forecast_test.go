@@ -78,7 +78,7 @@ func TestJunkIsLoggedAheadOnlyInProportionToWhatLanesList(t *testing.T) {
 	}
 }
 
-func TestJunkThatIsLoggedAheadIsAtMostTwiceWhatLanesList(t *testing.T) {
+func TestJunkThatIsLoggedAheadAtMostDoublesWhatLanesList(t *testing.T) {
 	c, items := forecasting(t, 100)
 	c.forecast.behind.Store(true)
 	start := c.Log.End()
@@ -87,7 +87,7 @@ func TestJunkThatIsLoggedAheadIsAtMostTwiceWhatLanesList(t *testing.T) {
 	c.forecast.refusedCredit.Store(0)
 	c.unheard(items[1])
 	end := c.Log.End()
-	if c.refuse(items[2:]...); c.Log.End()-end > unit*2 {
+	if c.refuse(items[2:]...); c.Log.End()-end > unit {
 		t.Errorf("one listed unit of %d bytes let %d be logged", unit, c.Log.End()-end)
 	}
 }

@@ -222,6 +222,11 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 			want, _ := plain.run(step)
 			finish(gotDone, got)
 			finish(wantDone, want)
+			for _, tx := range got.Ignored {
+				if !slices.ContainsFunc(want.Ignored, func(other *pool.Tx) bool { return other.Ref == tx.Ref }) {
+					t.Fatalf("seed %d, block %d: only the ledger with notes ignores %v", seed, i+1, tx.Ref)
+				}
+			}
 			if !maps.EqualFunc(skips(got), skips(want), slices.Equal) || !maps.Equal(gotDone, wantDone) ||
 				!bytes.Equal(snapshotOf(noting.orderer), snapshotOf(plain.orderer)) {
 				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -95,6 +97,7 @@ func TestField17LiveReferenceOutlastsAnOutage(t *testing.T) {
 
 func TestField06BodilessReferenceCannotPinMemory(t *testing.T) {
 	s, n := setUp(t, func(c *Config) { c.patience = 50 })
+	var seen error
 	for now := start; now < start+400*second; now += 2 * second {
 		s.list(s.newTx(now+second), now+ms, 0)
 		for i := range protocol.Stamp(10) {
@@ -106,7 +109,11 @@ func TestField06BodilessReferenceCannotPinMemory(t *testing.T) {
 		if c := sealed.Checkpoint; c.Size-c.Window > 110 || n.sealer.ids.len() > int(c.Size-c.Window)+inAfterlife || pending > 11 || refs > 10 {
 			t.Fatalf("window of %d, %d IDs, %d pending, %d references", c.Size-c.Window, n.sealer.ids.len(), pending, refs)
 		}
+		if kept := n.sealer.ids.len(); kept > 110 {
+			seen = fmt.Errorf("%d IDs are kept, which is more than the longest window", kept)
+		}
 	}
+	knownbug.Always(t, seen)
 	if len(n.feed) != 2000 {
 		t.Errorf("%d positions, want 2000", len(n.feed))
 	}

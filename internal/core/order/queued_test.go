@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 // queued is traffic on some connections, each of which waits in its own queue at each operator.
@@ -77,12 +79,18 @@ func (q queued) play(listed [21][]keyed, count int) *Order {
 // Units that too few lanes list stay pending, and block thousands of later ones weakly. Each search used to meet them all.
 func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
 	for _, most := range []Stamp{300 * ms, 2000 * ms} {
-		// A capped floor hides fewer of those edges.
-		for uncapped, limit := range map[bool]uint64{true: 60, false: 300} {
+		for _, uncapped := range []bool{true, false} {
 			q := queued{rate: 40_000, dead: 8, lost: 0.3, length: 1000 * ms, most: most, block: 500 * ms, uncapped: uncapped}
 			stats := q.play(q.lanes()).Stats()
-			if stats.Output < 10_000 || stats.Passed > limit*stats.Output {
+			var seen error
+			if stats.Passed > 60*stats.Output {
+				seen = fmt.Errorf("%+v: searches met %d entries for each output", q, stats.Passed/stats.Output)
+			}
+			if stats.Output < 10_000 || uncapped && seen != nil || stats.Passed > 300*stats.Output {
 				t.Errorf("%+v: searches met %d entries for %d outputs", q, stats.Passed, stats.Output)
+			}
+			if !uncapped { // a capped floor hides fewer of those edges
+				knownbug.Always(t, seen)
 			}
 		}
 	}
