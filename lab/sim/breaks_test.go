@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"errors"
+	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,9 +11,12 @@ import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
+
+var floodSeeds = flag.Uint64("flood-seeds", 2, "on how many maps a client tries to get an honest lane put out")
 
 // overload slows the order, and has send deliver many frames, each with its reverse.
 func (w *world) overload(send func(frame, backwards []pool.Item)) {
@@ -84,15 +90,12 @@ func (w *world) flood(length time.Duration, framed func(operator int, frame []po
 	}
 }
 
-// breakFrames has an operator break up a flood's frames for as long as it takes to be put out.
-func (w *world) breakFrames(liar int, singly bool) {
+// breakFrames has an operator break up a flood's frames.
+func (w *world) breakFrames(liar int, singly bool, length time.Duration) {
 	// Reports cost the order nothing once their transactions are out, and peers must fetch a backward frame first.
 	// So the liar is near them all.
 	w.centreOn(liar)
-	r, length := w.machines[liar].process.replica, 5*second
-	if singly {
-		length = 1200 * ms
-	}
+	r := w.machines[liar].process.replica
 	r.Author = breaker{singly: singly, self: liar, tick: protocol.SpanOf(w.Tick)}
 	w.flood(length, func(_ int, frame []pool.Item) [][]pool.Item {
 		w.judge.framed(backwardsOf(frame))
@@ -119,7 +122,7 @@ func (w *world) lagOf(lane int) time.Duration {
 // A client has only the doors, and the map that the seed deals. It picks on the leader, whose reports are never late.
 func TestAClientCannotGetAnHonestLanePutOutThroughTheDoors(t *testing.T) {
 	t.Parallel()
-	for s := story(8 * second); s.Seed < *storySeed+2; s.Seed++ {
+	for s := story(24 * second); s.Seed < *storySeed+*floodSeeds; s.Seed++ {
 		direct(t, s, func(w *world) {
 			victim, others := w.genesis.Leaders[0], w.genesis.Leaders[1:]
 			w.runUntil(2 * second)
@@ -130,6 +133,10 @@ func TestAClientCannotGetAnHonestLanePutOutThroughTheDoors(t *testing.T) {
 			w.runUntil(8*second - ms)
 			if lag := w.lagOf(victim); lag > second {
 				t.Errorf("seed %d: over 5 s after the flood, blocks leave an honest lane %v behind", s.Seed, lag)
+			}
+			w.runUntil(23 * second)
+			if lag := (w.trueTime() - w.judge.finalFrontier(victim)).Duration(); lag > 2*second {
+				t.Errorf("seed %d: the lane is %v late", s.Seed, lag)
 			}
 		})
 	}
@@ -159,25 +166,37 @@ func TestAClientThatKeepsFramingOtherwiseForOneOperatorGetsNoLanePutOut(t *testi
 	}
 }
 
+// breakAsLeader fails unless a leader that breaks up frames for some time is deposed, and its lane left out.
+func breakAsLeader(t *testing.T, singly bool, length time.Duration) (seen error) {
+	t.Helper()
+	direct(t, story(14*second), func(w *world) {
+		liar, last := w.genesis.Leaders[0], w.genesis.Leaders[4]
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		w.breakFrames(liar, singly, length)
+		w.runUntil(w.now + 2*second)
+		if lag, leader := w.lagOf(liar), w.status(last).Consensus.Leader; lag < second || leader == liar {
+			seen = fmt.Errorf("singly %v: blocks take the lane of operator %d, %v behind, and operator %d leads", singly, liar, lag, leader)
+		}
+		w.machines[last].end(Kill, 3*second)
+		w.runUntil(w.now + 3*second - ms)
+		if lag := (w.trueTime() - w.judge.finalTime()).Duration(); lag > 2*second {
+			t.Fatalf("singly %v: after a crash the feed trails by %v", singly, lag)
+		}
+	})
+	return seen
+}
+
 func TestALeaderThatBreaksUpFramesIsDeposedAndItsLaneLeftOutUntilItIsNeeded(t *testing.T) {
 	t.Parallel()
-	for _, singly := range []bool{true, false} {
-		direct(t, story(14*second), func(w *world) {
-			liar, last := w.genesis.Leaders[0], w.genesis.Leaders[4]
-			w.clients.stopped = true
-			w.runUntil(2 * second)
-			w.breakFrames(liar, singly)
-			w.runUntil(w.now + 2*second)
-			if lag, leader := w.lagOf(liar), w.status(last).Consensus.Leader; lag < second || leader == liar {
-				t.Fatalf("singly %v: blocks take the lane of operator %d, %v behind, and operator %d leads", singly, liar, lag, leader)
-			}
-			w.machines[last].end(Kill, 3*second)
-			w.runUntil(w.now + 3*second - ms)
-			if lag := (w.trueTime() - w.judge.finalTime()).Duration(); lag > 2*second {
-				t.Fatalf("singly %v: after a crash the feed trails by %v", singly, lag)
-			}
-		})
+	if err := errors.Join(breakAsLeader(t, true, 1200*ms), breakAsLeader(t, false, 5*second)); err != nil {
+		t.Error(err)
 	}
+}
+
+func TestALeaderThatListsFramesBackwardsIsOutInFourSeconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, breakAsLeader(t, false, 4*second))
 }
 
 // Operator 3 is put out and then behaves, while in most runs operator 4 runs twice and lies. The
@@ -194,7 +213,7 @@ func TestALaneThatIsPutOutBesideALiarCostsNoPromise(t *testing.T) {
 			w.runUntil(2 * second)
 			w.flood(100*ms, func(_ int, frame []pool.Item) [][]pool.Item { return [][]pool.Item{frame} })
 			w.runUntil(8 * second)
-			w.breakFrames(3, true)
+			w.breakFrames(3, true, 1200*ms)
 			w.runUntil(14 * second)
 			if lag := (w.trueTime() - w.judge.finalFrontier(3)).Duration(); !s.Lying && lag < second {
 				t.Fatalf("the lane was not put out, and is %v late", lag)

@@ -15,7 +15,7 @@ const (
 	// After the storm, receipts must resume within resumeWithin, and every honest
 	// operator be back within settleWithin.
 	resumeWithin = 5 * time.Second
-	settleWithin = 60 * time.Second
+	settleWithin = 30 * time.Second
 	// From then on a transaction is ordered everywhere within orderWithin.
 	orderWithin = 5 * time.Second
 	// What is not ordered has its proof within neverWithin of its expiry.
@@ -143,7 +143,7 @@ func (w *world) calm() {
 		}
 		return ""
 	})
-	w.outcome.Settled = w.outcome.Resumed + w.await(RuleRecovery, settleWithin, (*machine).trouble)
+	w.outcome.Settled = w.outcome.Resumed + w.await(RuleRecovery, settleWithin-w.outcome.Resumed, (*machine).trouble)
 	back := w.trueTime()
 	if w.crowd != nil {
 		w.crowd.demandRecovery()
@@ -235,8 +235,11 @@ func (w *world) quiet() {
 	w.await(RuleBounded, orderWithin, func(*machine) string { return w.judge.unordered() })
 	w.await(RuleAnswered, w.MaxExpiry+orderWithin, w.judge.unanswered)
 	if w.Bundles && w.judge.firstBundles > 0 {
-		ids := w.judge.someIDs()
-		w.await(RuleOutcome, w.MaxExpiry+orderWithin, func(m *machine) string { return w.judge.unproven(m, ids) })
+		ids, asked := w.judge.someIDs(), w.trueTime()
+		for _, m := range w.honest() {
+			w.judge.unproven(m, ids, asked) // await would ask them in turn
+		}
+		w.await(RuleOutcome, w.MaxExpiry+neverWithin, func(m *machine) string { return w.judge.unproven(m, ids, asked) })
 	}
 	w.await(RuleTold, settleWithin, w.judge.unended)
 	w.await(RuleMemory, drainWithin, w.judge.hoard)

@@ -41,25 +41,6 @@ func (j *judge) honestReports() (reports []stamps) {
 	return reports
 }
 
-// unordered names something without a position that f+1 honest operators received in time.
-func (j *judge) unordered() string {
-	if uint64(len(j.sequence)) < j.head.Result.Size {
-		return "" // retention ran ahead of the judge
-	}
-	for _, item := range j.clients.units {
-		received := 0
-		for operator, lane := range j.reports {
-			if at, listed := lane[item.ID]; listed && at <= item.ID.UnitExpiry() && !j.everFaulty(operator) {
-				received++
-			}
-		}
-		if _, placed := j.positions[item.ID]; !placed && j.txs[item.Ref].valid && received > j.genesis.F() {
-			return "has no position for " + j.describe(item.ID, j.reports)
-		}
-	}
-	return ""
-}
-
 // eachPair visits the units that are near each other two at a time, the lower position first.
 func (j *judge) eachPair(visit func(low, high protocol.Entry)) {
 	const reach = 200

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/store/disk"
 )
@@ -200,6 +201,12 @@ func TestAnOldDiskIsFoundOutAfterEveryPeerHasHadANewOne(t *testing.T) {
 // Snapshots of whole machines take the keys' folders back too, so nothing tells those four.
 func TestTheLastHolderOfAHistoryDoesNotJoinASecond(t *testing.T) {
 	t.Parallel()
+	meetASecondHistory(t, 150*second)
+	meetASecondHistory(t, 300*second) // by when the others no longer hold the blocks that would show it
+}
+
+func meetASecondHistory(t *testing.T, at time.Duration) {
+	t.Helper()
 	s := story(10 * 60 * second)
 	w := newWorld(s, nil)
 	outcome := w.guard(func() {
@@ -225,9 +232,9 @@ func TestTheLastHolderOfAHistoryDoesNotJoinASecond(t *testing.T) {
 		for i, snapshot := range snapshots {
 			w.machines[i].startAgain(snapshot)
 		}
-		w.runUntil(300 * second) // by when they no longer hold the blocks that would show it
+		w.runUntil(at)
 		w.machines[4].startAgain(holder)
-		w.runUntil(310 * second)
+		w.runUntil(at + 10*second)
 	})
 	if v := outcome.Violation; v == nil || v.Rule != RuleHalt || !strings.Contains(v.Detail, "operator 4 stops: the other operators' block") {
 		t.Errorf("the run ended with %v", v)

@@ -47,7 +47,7 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	}
 	j.outputs[hash] = nil
 	for _, tx := range o.Txs {
-		if !tx.IsBundle() {
+		if j.output[tx.ID] = true; !tx.IsBundle() {
 			continue
 		}
 		if j.outputs[hash], j.outputAt[tx.ID] = append(j.outputs[hash], tx.ID), height; tx.ID.UnitExpiry() < before || !o.Rules.Bundles {
@@ -129,14 +129,17 @@ func (j *judge) someIDs() (ids []protocol.ID) {
 }
 
 // unproven asks an operator about some IDs, and names one that has neither a position nor its statement.
-func (j *judge) unproven(m *machine, units []protocol.ID) string {
+// That is due neverWithin after the expiry, or after the first asking.
+func (j *judge) unproven(m *machine, units []protocol.ID, asked protocol.Stamp) string {
 	if uint64(len(j.sequence)) < j.head.Result.Size || m.process.archive.First() > 0 || len(m.process.archive.Missing()) > 0 {
 		return "" // nobody can vouch for what retention has taken
 	}
 	var open []protocol.ID
 	for _, id := range units {
 		if _, placed := j.positions[id]; !placed && (j.deniers[id] == nil || !j.deniers[id].Has(m.operator)) {
-			open = append(open, id)
+			if open = append(open, id); (j.trueTime() - max(id.UnitExpiry(), asked)).Duration() > neverWithin {
+				j.violate(RuleOutcome, "%v is late to say never of %s", m, j.describe(id, j.reports))
+			}
 		}
 	}
 	if len(open) == 0 {

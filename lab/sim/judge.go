@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -53,6 +54,7 @@ type judge struct {
 	txs      map[protocol.Ref]*transaction
 	runs     *pool.Pool // every frame, for good
 	phantoms int
+	liarsHad map[protocol.ID]bool
 	bundles  []protocol.Bundle // the true ones
 
 	signers []signer // by operator
@@ -68,6 +70,7 @@ type judge struct {
 	outputs     map[protocol.Hash][]protocol.ID
 	commitments map[protocol.Hash][]commitment
 	horizons
+	waits
 	reach reach
 
 	chain     []protocol.Hash // the blocks that are or could be proved final, by height
@@ -89,6 +92,7 @@ func (w *world) openJudge() {
 		chain: []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
 		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}, placedBy: map[protocol.ID]*consensus.Block{},
 		outputs: map[protocol.Hash][]protocol.ID{}, commitments: map[protocol.Hash][]commitment{},
+		liarsHad: map[protocol.ID]bool{}, waits: waits{output: map[protocol.ID]bool{}, backBy: make([]time.Duration, w.Operators)},
 		horizons: horizons{horizon: map[uint64]protocol.Stamp{}, outputAt: map[protocol.ID]uint64{}, claims: map[uint64]protocol.Stamp{}, deniers: map[protocol.ID]*set.Set{}}}
 	for range w.Operators {
 		w.judge.signers = append(w.judge.signers, signer{signed: newSigned(), pledges: map[uint64]consensus.Rank{}})
@@ -164,7 +168,7 @@ func (j *judge) served(p *process, page *protocol.Proven) {
 		if other, ok := j.positions[entry.ID]; ok && other != entry.Position {
 			j.violate(RuleContent, "one ID has the positions %d and %d", other, entry.Position)
 		}
-		j.sequence[entry.Position], j.positions[entry.ID] = entry, entry.Position
+		j.sequence[entry.Position], j.positions[entry.ID], j.output[entry.ID] = entry, entry.Position, true
 		j.checkDenial(entry.ID)
 	}
 }
@@ -230,7 +234,7 @@ func (j *judge) unfinished() (count int) {
 
 // mayStayPending reports whether only faulty operators ever listed an ID of format 1, so that the body may have gone with them.
 func (j *judge) mayStayPending(id protocol.ID) bool {
-	faulty, honest := j.Lying || len(j.Liars) > 0, false
+	faulty, honest := j.liarsHad[id], false
 	for operator, reports := range j.reports {
 		if _, listed := reports[id]; listed {
 			faulty, honest = faulty || j.everFaulty(operator), honest || !j.everFaulty(operator)

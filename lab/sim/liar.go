@@ -33,6 +33,9 @@ func (l *liar) tells(lie int) bool { return lie > 0 && l.oneIn(lie) }
 
 // List implements replica.Author.
 func (l *liar) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
+	for _, tx := range run.Txs {
+		l.judge.liarsHad[tx.ID] = true
+	}
 	if run.IsBundle() && l.tells(l.delay) {
 		l.delayed = append(l.delayed, run)
 		return

@@ -130,6 +130,7 @@ func (j *judge) segment(p *lane.Packed) {
 	j.segments[p.Hash], j.reach.frontiers[p.Lane] = segment, p.Frontier
 	for _, e := range segment.Entries {
 		for i, tx := range e.Run.Txs {
+			j.listed(tx.ID)
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {
 				reports[tx.ID] = e.Stamp + protocol.Stamp(i)
 			}

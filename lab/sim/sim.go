@@ -125,6 +125,7 @@ func (w *world) guard(play func()) (outcome Outcome) {
 
 func (w *world) play() {
 	w.begin()
+	w.judge.timeWaits()
 	w.finish()
 }
 

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater/internal/knownbug"
+	"tidewater/internal/replica"
+)
+
+// The feed stops, with no fault in the scenario to explain it, or just after an outage.
+func TestTheJudgeTimesEveryWaitInTheStorm(t *testing.T) {
+	t.Parallel()
+	pause := func(who []int) []Fault { return []Fault{{Kind: Pause, Who: who, At: 12 * second, For: second}} }
+	for _, test := range []struct {
+		faults []Fault
+		stall  time.Duration
+		broken bool
+	}{{nil, 7 * second, true}, {pause(everyone[:1]), 7 * second, true}, {pause(everyone), 7 * second, false}, {pause(everyone), 12 * second, true}} {
+		w := newWorld(story(26*second, test.faults...), nil)
+		w.after(12*second, func() {
+			w.network.loses = func(_, _ int, message []byte) bool {
+				return message[0] == replica.TagConsensus && w.now < 12*second+test.stall
+			}
+		})
+		if v := w.guard(w.play).Violation; (v != nil) != test.broken || v != nil && v.Rule != RuleBounded {
+			t.Errorf("a stall of %v with %v: %v", test.stall, test.faults, v)
+		}
+	}
+}
+
+// One operator lists a transaction in time, but its segments are a second late. The others relay it, though the ledger will ignore it.
+func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
+	t.Parallel()
+	var seen error
+	direct(t, story(10*second), func(w *world) {
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		slow := w.genesis.Leaders[4]
+		w.network.loses = func(from, to int, message []byte) bool {
+			late := from == slow && message[0] == replica.TagSegment && w.now < 3*second
+			if late {
+				w.after(3*second-w.now, func() { w.deliver(from, to, message) })
+			}
+			return late
+		}
+		item := w.fresh(100 * ms)
+		w.admit(item, slow)
+		w.runUntil(w.Storm)
+		listers := 0
+		for _, lane := range w.judge.reports {
+			if _, listed := lane[item.ID]; listed {
+				listers++
+			}
+		}
+		if listers > w.genesis.F() && !w.judge.output[item.ID] {
+			seen = errors.New("there is no position for " + w.judge.describe(item.ID, w.judge.reports))
+		}
+	})
+	knownbug.Always(t, seen)
+}
