@@ -46,3 +46,22 @@ func TestALeaverThatKeepsMoreThanTheRestIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverThatAloneKeepsSomeReportsIsRefused(t *testing.T) {
+	keeping := func(first int) []operatorStatus {
+		row := operatorStatus{State: "ready"}
+		if err := json.Unmarshal(fmt.Appendf(nil, `{"node": {"history": {"reports": {"oldest": %d, "whole_from": %[1]d}}}}`, first), &row.Status); err != nil {
+			t.Fatal(err)
+		}
+		return []operatorStatus{row}
+	}
+	if err := checkHistory(keeping(1), keeping(50)); err == nil {
+		t.Error("the reports of 49 blocks may leave")
+	}
+	if err := checkHistory([]operatorStatus{{State: "down"}}, keeping(50)); err == nil {
+		t.Error("they may leave with an operator that is down")
+	}
+	if err := checkHistory(keeping(50), keeping(1)); err != nil {
+		t.Error(err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -112,13 +113,14 @@ func checkHistory(leavers, stayers []operatorStatus) error {
 
 // covers reports whether a ready operator has all that a leaver has. One that gave no answer may have everything.
 func (a *operatorAnswer) covers(leaver *operatorAnswer) bool {
-	if leaver == nil {
-		return a.history().WholeFrom == 0
+	own, leaving := a.history(), &node.History{Reports: node.Extent{Oldest: 1}}
+	if leaver != nil {
+		leaving = leaver.history()
 	}
-	return a.history().WholeFrom <= leaver.history().Oldest
+	return own.WholeFrom <= leaving.Oldest && own.Reports.WholeFrom <= leaving.Reports.Oldest
 }
 
-// history goes by the disk alone for an earlier release, which tells no more.
+// history goes by the feed on disk alone for an earlier release, which tells no more.
 func (a *operatorAnswer) history() *node.History {
-	return cmp.Or(a.Node.History, &node.History{Oldest: a.First, WholeFrom: a.First})
+	return cmp.Or(a.Node.History, &node.History{Extent: node.Extent{Oldest: a.First, WholeFrom: a.First}, Reports: node.Extent{Oldest: math.MaxUint64}})
 }

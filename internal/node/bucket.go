@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"tidewater/internal/follower/remote"
-	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
 )
 
@@ -21,25 +20,4 @@ func (n *node) otherDoors() (urls []string) {
 		}
 	}
 	return urls
-}
-
-// History says how much of the feed an operator keeps.
-type History struct {
-	// Oldest is the first position that it keeps. From WholeFrom on it has every one.
-	Oldest    uint64 `json:"oldest"`
-	WholeFrom uint64 `json:"whole_from"`
-}
-
-func (n *node) history() *History {
-	size, kept := n.archive.Size(), n.desk.Kept()
-	h := &History{Oldest: size, WholeFrom: size}
-	if len(kept) > 0 {
-		h.Oldest, h.WholeFrom = kept[0].From, kept[len(kept)-1].From
-	}
-	if n.bucket != nil && !n.bucket.Patrolled() {
-		for _, hole := range n.archive.Holes(archive.Range{To: size}) {
-			h.WholeFrom = hole.To
-		}
-	}
-	return h
 }

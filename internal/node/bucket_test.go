@@ -88,7 +88,7 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 		n.start(operator)
 		n.awaitReady(operator)
 	}
-	if history := n.firstStatus().Node.History; *history != (History{}) {
+	if history := n.firstStatus().Node.History; *history != (History{Reports: Extent{Oldest: 1, WholeFrom: 1}}) {
 		t.Errorf("with all of the feed in its bucket, it says that it keeps %+v", history)
 	}
 	c := n.via(first.ClientListen)

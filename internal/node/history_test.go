@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/bucket/buckettest"
+	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
 )
@@ -21,6 +22,9 @@ func TestAnOperatorClaimsNoHistoryThatItLacks(t *testing.T) {
 	}
 	if feed.Next(10); err == nil {
 		err = n.archive.Import(feed.Next(5).Proven())
+	}
+	if err == nil {
+		n.reports, err = catchup.OpenReports(log, n.archive, feed.Genesis, func(_, _ uint64) {})
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -71,9 +71,15 @@ func (b *Bucket) foundUnreadable(v volume, err error) {
 }
 
 // Served returns the positions that the place or the disk is known to have.
-func (b *Bucket) Served() catchup.Ranges {
-	held := b.held().positions
+func (b *Bucket) Served() catchup.Ranges { return b.served().positions }
+
+// ServedBlocks is Served for reports.
+func (b *Bucket) ServedBlocks() catchup.Ranges { return b.served().blocks }
+
+func (b *Bucket) served() cover {
+	held := b.held()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return catchup.Union(slices.Concat(held, b.entrusted[byPosition.name].Without(b.doubted.positions)))
+	sure := cover{positions: b.entrusted[byPosition.name], blocks: b.entrusted[byBlock.name]}.without(b.doubted)
+	return cover{positions: catchup.Union(slices.Concat(held.positions, sure.positions)), blocks: catchup.Union(slices.Concat(held.blocks, sure.blocks))}
 }
