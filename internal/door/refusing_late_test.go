@@ -97,7 +97,7 @@ func TestAStreamThatReleasesNothingGoesOnOnceItsRefusedCallHasExpired(t *testing
 	}
 	w.submit(r.SignUntil(251*33, 8, r.clock()+20*protocol.Second))
 	var seen error
-	if !slices.Contains(r.admitted(), true) {
+	if r.run(); !slices.Equal(r.admitted(), []bool{true}) {
 		seen = errors.New("after 8 s its calls are still held")
 	}
 	knownbug.Always(t, seen)
