@@ -23,6 +23,8 @@ All were argued, and only the last was built.
 
 The rules begin at the rollup file's `rationFrom`, which the example file sets to 0. A file without it keeps the old rules, and the bug. Any other default would let a new executor replay a running chain to other hashes. The release refuses a file that has the field, so a forgotten executor cannot start on it.
 
+With the ration, the transfer took 0.4 s on one busy core. A first draft halved the odds after 32 checks, not 16. That flood then cost 95 ms for each block of 100 ms, and the transfer took 7.9 s.
+
 **Costs.** Amid junk, a carrier's first transaction needs copies. Signatures are now checked at most 64 positions ahead, and no longer while a block is written. That was not measured on free cores.
 
 **Tests.** `ration_test.go` and `TestWhatWasNotCheckedIsSentAgainInMoreCopies`. The outside check writes a rollup file without the field, so it still shows the bug. A copy adds `"rationFrom": 0`.

@@ -31,7 +31,7 @@
 // up to 1,024 checks. A transaction that is checked and skipped takes one, or else counts as unpaid.
 // A repeat of a transaction of the same block needs no check.
 //
-// Let n be a block's unpaid checks so far, divided by 32 and rounded down. If a transaction's account has no credit, it is
+// Let n be a block's unpaid checks so far, divided by 16 and rounded down. If a transaction's account has no credit, it is
 // checked only if Keccak-256 of its last entry's position and time, in 8 bytes each, big-endian, begins with n zero bits.
 // Otherwise it is skipped with [ErrUnchecked].
 package rollup

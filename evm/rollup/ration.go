@@ -16,7 +16,7 @@ import (
 
 const (
 	// unpaidPerHalving is how many unpaid checks in a block halve the odds of the next.
-	unpaidPerHalving = 32
+	unpaidPerHalving = 16
 	// maxCredit bounds the checks that an account can save up.
 	maxCredit = 1024
 	never     = math.MaxUint64
