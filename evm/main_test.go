@@ -156,7 +156,7 @@ func TestTwoExecutorsReachTheSameHashesThroughAKill(t *testing.T) {
 }
 
 func TestNoWalletIsAnsweredUntilTheExecutorHasCaughtUp(t *testing.T) {
-	n := &node{Gateway: gateway.New(emptyChain(t), func() protocol.Stamp { return 0 }, 0, nil), rpc: http.NotFoundHandler(), target: 2}
+	n := &node{Gateway: gateway.New(emptyChain(t), "secret", func() protocol.Stamp { return 0 }, 0, nil), rpc: http.NotFoundHandler(), target: 2}
 	for cursor, want := range []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusNotFound} {
 		answer := httptest.NewRecorder()
 		n.Saved(uint64(cursor), nil)

@@ -72,6 +72,10 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer chain.Close()
+	secret, err := loadSecret(c.DataDir)
+	if err != nil {
+		return err
+	}
 	fmt.Fprintf(os.Stderr, "Connecting to %d operators, to go on from block %v and position %d.\n", genesis.N(), chain.CurrentHeader().Number, chain.Cursor())
 	network, err := client.Dial(ctx, client.Config{Genesis: genesis, ForStrangers: true, SkipSignatures: true})
 	if err != nil {
@@ -85,7 +89,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	own := recency.New(recency.Config{Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(), Claimed: network.Now, Certified: chain.Time, Logger: slog.Default()})
 	now := func() protocol.Stamp { return max(network.Now(), own.Now()) }
 	node := &node{
-		Gateway: gateway.New(chain, now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
+		Gateway: gateway.New(chain, secret, now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
 		target:  latest.Result.Size,
 		banner:  fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr()),
 	}

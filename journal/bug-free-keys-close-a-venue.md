@@ -12,7 +12,7 @@
 - **Orders.** A full side drops its worst order, and not the newest.
 - **Grants.** `Table.Open` gives an owner room of its own. An owner with none left can still revoke, at the price of all its keys. Tables that open nobody give the same results as before.
 
-- **The book's grants.** Each revocation must be kept for as long as a withheld grant may come, and a grant names no time of signing. Short-lived grants for strangers fail for that reason: a long one can be replayed near its end. So a table can now have a `Shelf`, and the book keeps one in a bbolt file. Its event log already took a line for each call, so the disk was never bounded. The state is saved first, with its new records and the shelf's checksum, and each start reads the whole shelf.
+- **The book's grants.** Each revocation must be kept for as long as a withheld grant may come, and a grant names no time of signing. Short-lived grants for strangers fail for that reason: a long one can be replayed near its end. So a table can now have a `Shelf`, and the book keeps one in a bbolt file. Its event log already took a line for each call, so the disk was never bounded. The state is saved first, with its new records and the shelf's checksum, and each start reads the whole shelf. A model tester found that the first version called every older book with a grant damaged, and that a changed bit undid a revocation in a running book. Each lookup now checks the record, or its two neighbours. Damage that removes a whole record from its page shows only at the next start.
 
 ## Bad signatures have no full cure
 

@@ -27,4 +27,6 @@ With the ration, the transfer took 0.4 s on one busy core. A first draft halved 
 
 **Costs.** Amid junk, a carrier's first transaction needs copies. Signatures are now checked at most 64 positions ahead, and no longer while a block is written. That was not measured on free cores.
 
+A model tester then found two faults. A gateway made new carrier keys at each start, so junk got its traders' cancels skipped. It now keeps its secret. And a folder that the release had taken past `rationFrom` was accepted, and forked. The ration now has a cursor of its own. A wallet's first transaction at a gateway can still be overtaken amid junk.
+
 **Tests.** `ration_test.go` and `TestWhatWasNotCheckedIsSentAgainInMoreCopies`. The outside check writes a rollup file without the field, so it still shows the bug. A copy adds `"rationFrom": 0`.

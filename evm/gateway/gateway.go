@@ -3,7 +3,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -45,7 +44,7 @@ type Gateway struct {
 	view
 	newStream  func() (Stream, error)
 	maxPayload int
-	secret     string // makes the users' Tidewater keys, which own nothing
+	secret     string // makes the users' Tidewater keys, which own nothing but their credit
 	failures   *lru.Cache[common.Hash, *failure]
 	// checking limits how many transactions are checked at once. Without it,
 	// checks could fill Go's run queue and delay bundles until they expired.
@@ -98,10 +97,10 @@ type failure struct {
 
 func (f *failure) Error() string { return f.Status + ": " + f.Reason }
 
-// New returns a gateway for a network with the given clock and max_payload.
-func New(chain *rollup.Chain, clock func() protocol.Stamp, maxPayload int, newStream func() (Stream, error)) *Gateway {
+// New returns a gateway for a network with the given clock and max_payload. Give it the same secret at each start.
+func New(chain *rollup.Chain, secret string, clock func() protocol.Stamp, maxPayload int, newStream func() (Stream, error)) *Gateway {
 	return &Gateway{
-		view: newView(chain, clock), newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
+		view: newView(chain, clock), newStream: newStream, maxPayload: maxPayload, secret: secret,
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),

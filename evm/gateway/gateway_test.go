@@ -66,7 +66,7 @@ func newRig(t *testing.T) *rig {
 	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 10, Alloc: types.GenesisAlloc{address(alice): funds, address(bob): funds}}, protocol.Hash{}))
 	t.Cleanup(func() { chain.Close() })
 	r := &rig{t: t, sent: make(chan sent, 2*maxOpenOfUser)}
-	r.Gateway = New(chain, func() protocol.Stamp { return r.now }, 4096, func() (Stream, error) { return &stream{r}, nil })
+	r.Gateway = New(chain, "secret", func() protocol.Stamp { return r.now }, 4096, func() (Stream, error) { return &stream{r}, nil })
 	return r
 }
 

@@ -33,7 +33,7 @@ func (u *user) adoptAll() {
 }
 
 // Amid junk, each copy of a user's first transaction has one draw: see rollup.ErrUnchecked.
-const moreCopies, maxCopiesBytes = 8, 64 << 10
+const moreCopies, maxCopiesBytes = 8, protocol.MaxBundleSize * 7 / 8
 
 // nextCopies returns how many copies of s to send now. The caller holds the user's lock.
 func (s *submission) nextCopies(parts int) int {

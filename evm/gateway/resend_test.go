@@ -19,7 +19,7 @@ func withFakeTime(t *testing.T, test func(*testing.T, *rig)) {
 	outer := newRig(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, sent: make(chan sent, maxBatch)}
-		r.Gateway = New(outer.chain, outer.clock, 4096, func() (Stream, error) { return &stream{r}, nil })
+		r.Gateway = New(outer.chain, "secret", outer.clock, 4096, func() (Stream, error) { return &stream{r}, nil })
 		test(t, r)
 	})
 }

@@ -25,7 +25,8 @@ const (
 // ErrUnchecked is why a transaction is skipped that may well be valid. Another copy gets another draw.
 var ErrUnchecked = errors.New("its signature was not checked, as its block had much junk and its carrier has no credit")
 
-var rationKey = []byte("tidewater-ration")
+// These hold the RationFrom in use, and the cursor that it was last used at. An earlier release moves only its own cursor.
+var rationKey, rationedKey = []byte("tidewater-ration"), []byte("tidewater-rationed")
 
 func creditKey(account protocol.PublicKey) []byte {
 	return append([]byte("tidewater-credit"), account[:]...)
@@ -75,6 +76,12 @@ func (r *ration) charge(it *item, gas uint64) {
 // checkRation refuses a folder that has executed any position by other rules than the Config's.
 func (c *Chain) checkRation(from uint64) error {
 	used := c.number(rationKey, never)
+	if last := c.number(rationedKey, 0); last < c.Cursor() && used < c.Cursor() {
+		if used < last {
+			return fmt.Errorf("an earlier release went on from position %d, and ignored its rationFrom: %w", last, errDamaged)
+		}
+		used = never
+	}
 	if max(used, from) == max(c.rationFrom, from) || c.Cursor() <= max(min(used, c.rationFrom), from) {
 		return nil
 	}

@@ -93,3 +93,18 @@ func TestAChainKeepsItsResultsUntilItsRationBegins(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatTheReleaseTookPastItsRationIsRefused(t *testing.T) {
+	for from, refused := range map[uint64]bool{0: true, 5: true, 10: false} {
+		dir := t.TempDir()
+		block(t, dir, &from, 1, carried('a', 0, 1))
+		chain := must(openRationed(dir, &from))
+		must(0, chain.db.Put(cursorKey, []byte{7: 10}))
+		must(0, chain.Close())
+		if chain, err := openRationed(dir, &from); (err != nil) != refused {
+			t.Errorf("with a ration from %d, it gives %v", from, err)
+		} else if err == nil {
+			must(0, chain.Close())
+		}
+	}
+}

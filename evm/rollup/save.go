@@ -52,7 +52,8 @@ func (c *Chain) write(cursor uint64, credit map[protocol.PublicKey]uint64, block
 		rawdb.WriteHeadHeaderHash(batch, block.Hash())
 		rawdb.WriteHeadBlockHash(batch, block.Hash())
 	}
-	if err := errors.Join(putNumber(batch, cursorKey, cursor), putNumber(batch, rationKey, c.rationFrom), writeCredit(batch, credit)); err != nil {
+	if err := errors.Join(putNumber(batch, cursorKey, cursor), putNumber(batch, rationKey, c.rationFrom),
+		putNumber(batch, rationedKey, cursor), writeCredit(batch, credit)); err != nil {
 		return err
 	}
 	return c.store.check(batch.Write())

@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/bbolt"
 )
@@ -24,12 +26,41 @@ func (s *shelf) view(read func(*bbolt.Bucket) error) {
 	}))
 }
 
+// Get trusts no page of the file. A record is absent only if it would stand between two sound ones.
 func (s *shelf) Get(name string) (record []byte) {
 	s.view(func(bucket *bbolt.Bucket) error {
-		record = append(record, bucket.Get([]byte(name))...)
-		return nil
+		cursor := bucket.Cursor()
+		next, stored := cursor.Seek([]byte(name))
+		found, err := unseal(next, stored)
+		if string(next) == name || err != nil {
+			record = slices.Clone(found)
+			return err
+		}
+		back := cursor.Prev
+		if next == nil {
+			back = cursor.Last
+		}
+		previous, stored := back()
+		if string(previous) >= name || next != nil && string(next) < name {
+			return errDamaged
+		}
+		_, err = unseal(previous, stored)
+		return err
 	})
 	return record
+}
+
+func seal(name, record []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(record), checksum(name, record))
+}
+
+// unseal checks what a cursor gave, which is nil past either end.
+func unseal(name, stored []byte) ([]byte, error) {
+	record := stored[:max(len(stored)-crc32.Size, 0)]
+	if name != nil && !slices.Equal(seal(name, record), stored) {
+		return nil, errDamaged
+	}
+	return record, nil
 }
 
 func (s *shelf) put(records map[string][]byte) error {
@@ -40,7 +71,7 @@ func (s *shelf) put(records map[string][]byte) error {
 		bucket, err := tx.CreateBucketIfNotExists(shelfBucket)
 		for name, record := range records {
 			if err == nil {
-				err = bucket.Put([]byte(name), record)
+				err = bucket.Put([]byte(name), seal([]byte(name), record))
 			}
 		}
 		return err
@@ -57,9 +88,10 @@ func checksum(name, record []byte) uint32 {
 // sum adds up the checksums of all records.
 func (s *shelf) sum() (sum uint32) {
 	s.view(func(bucket *bbolt.Bucket) error {
-		return bucket.ForEach(func(name, record []byte) error {
+		return bucket.ForEach(func(name, stored []byte) error {
+			record, err := unseal(name, stored)
 			sum += checksum(name, record)
-			return nil
+			return err
 		})
 	})
 	return sum

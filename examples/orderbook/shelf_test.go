@@ -61,3 +61,31 @@ func TestAShelfIsMendedAfterACrashAndRefusedAfterDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageToARunningBooksShelfPublishesNothing(t *testing.T) {
+	_, key, granted, revoked := grantVectors()
+	for _, other := range []string{"/3b6a27bb", "/3b6a27bd"} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, "grants.db")
+		runOnce(t, dir, granted, "granted")
+		runOnce(t, dir, revoked, "revoked")
+		s, file := must(openStore(dir, protocol.Hash{})), must(os.OpenFile(path, os.O_WRONLY, 0))
+		must(file.Write(bytes.ReplaceAll(must(os.ReadFile(path)), []byte("/3b6a27bc"), []byte(other))))
+		must(0, file.Close())
+		s.Book.apply(protocol.Entry{}, protocol.Call{Account: key, Payload: []byte("buy 1 at 9")}, new(strings.Builder))
+		if err := s.commit(nil); !errors.Is(err, errDamaged) {
+			t.Errorf("a commit gives %v", err)
+		}
+		s.close()
+	}
+}
+
+func TestAStateOfTheReleaseKeepsItsGrants(t *testing.T) {
+	_, key, _, _ := grantVectors()
+	dir, owner := t.TempDir(), protocol.PublicKey{1}
+	text := fmt.Appendf(nil, `{"version":2,"next":2,"book":{"keys":{"grants":{"%v":{"owner":"%v"}},"revoked":{"%[2]v/%[1]v":true}}}}`, key, owner)
+	must(0, os.WriteFile(filepath.Join(dir, "state.json"), text, 0o644))
+	for range 2 {
+		runOnce(t, dir, []byte("buy 1 at 9"), "the key is revoked")
+	}
+}

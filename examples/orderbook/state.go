@@ -68,6 +68,11 @@ func decodeState(text []byte) (state, error) {
 			_ = s.Book.Spent.add(o.Account, o.Nonce) // a refused nonce is as good as spent
 		}
 	}
+	if s.Version < 3 { // it had no shelf
+		for name, record := range s.Book.Keys.Records() {
+			s.Shelved += checksum([]byte(name), record)
+		}
+	}
 	s.Version, s.earlierRules = stateVersion, s.Version < stateVersion && s.Next > 0
 	return s, nil
 }

@@ -75,7 +75,7 @@ func (s *store) openShelf() (err error) {
 	if err := s.shelve(s.Book.Keys.Records()); err != nil { // a crash may have come first
 		return err
 	}
-	if s.shelf.sum() != s.Shelved {
+	if s.shelf.sum() != s.Shelved || s.shelf.err != nil {
 		return cmp.Or(s.shelf.err, errDamaged)
 	}
 	return nil
@@ -93,7 +93,7 @@ func (s *store) shelve(records map[string][]byte) error {
 func (s *store) commit(events []byte) error {
 	records := s.Book.Keys.Records()
 	if s.Shelved += s.shelf.change(records); s.shelf.err != nil {
-		return s.shelf.err
+		return fmt.Errorf("the grants in %s: %w", s.dir, s.shelf.err)
 	}
 	if err := writeDurably(s.log, events); err != nil {
 		return err
