@@ -2,6 +2,8 @@ package check
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater/lab/record"
@@ -13,14 +15,16 @@ const (
 	neverBound = 3 * time.Second
 	// recoveryBound is how long after an outage the network may take to be healthy.
 	recoveryBound = 10 * time.Second
+	// inStepWithin is how late the feed of a network that has caught up may be.
+	inStepWithin = 2 * time.Second
 )
 
 // judgeOutcomes checks the outcomes that clients reported. A call that ended as
 // not sent or never must have no position. A call on a Stream must end in one
 // of those ways, or with a receipt. A proof of never must come in time.
 func (c *checker) judgeOutcomes() {
-	var otherwise, late tally
-	outages := c.outages()
+	var otherwise, late, trailed tally
+	outages, trailing := c.outages(), c.trailing()
 	for i := range c.rows {
 		switch r := &c.rows[i]; {
 		case r.never && i < c.placed:
@@ -30,13 +34,15 @@ func (c *checker) judgeOutcomes() {
 			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", i)
 		case !r.streamed || r.outcome == record.Receipted || r.notSent:
 		case r.never:
-			if r.answered > c.neverDue(r, outages) {
+			if r.answered > c.neverDue(r, outages, trailing) {
 				late.add(c.expiry(r))
+			} else if r.answered > c.neverDue(r, outages, nil) {
+				trailed.add(c.expiry(r))
 			}
 		case r.outcome == record.Refused:
 			otherwise.add(r.sent)
 		case c.run.Solo:
-		case i >= c.placed && c.neverDue(r, outages) < c.ended, due(c.expiry(r), outages) < c.ended:
+		case i >= c.placed && c.neverDue(r, outages, trailing) < c.ended, due(c.expiry(r), outages) < c.ended:
 			otherwise.add(r.sent)
 		}
 	}
@@ -46,13 +52,34 @@ func (c *checker) judgeOutcomes() {
 	if late.count > 0 {
 		c.fail("%d proofs of never came over %v after the expiry; the first of those expiries was at %v", late.count, c.neverWithin(), brief(late.first))
 	}
+	if trailed.count > 0 {
+		c.note("%d proofs of never were late while the feed trailed by over %v; the first of their expiries was at %v", trailed.count, inStepWithin, brief(trailed.first))
+	}
+}
+
+// trailing lists the times at which the newest certificate that any client had was older than inStepWithin.
+// Each period starts at that certificate's own time.
+func (c *checker) trailing() (periods []period) {
+	seen := c.certificates.seen
+	var newest record.Time
+	for _, commit := range slices.SortedFunc(maps.Keys(seen), func(a, b protocol.Commit) int { return cmp.Compare(seen[a], seen[b]) }) {
+		switch at, last := seen[commit], len(periods)-1; {
+		case at == record.Never || at-newest <= inStepWithin:
+		case last >= 0 && periods[last].to >= newest:
+			periods[last].to = at
+		default:
+			periods = append(periods, period{newest, at})
+		}
+		newest = max(newest, c.at(commit.Result.Time))
+	}
+	return periods
 }
 
 func (c *checker) neverWithin() time.Duration { return cmp.Or(c.run.NeverWithin, neverBound) }
 
-// neverDue is when a row with no position must have its proof.
-func (c *checker) neverDue(r *row, outages []period) record.Time {
-	limit := c.expiry(r) + c.neverWithin()
+// neverDue is when a row with no position must have its proof. The wait restarts once a feed that trailed has caught up.
+func (c *checker) neverDue(r *row, outages, trailing []period) record.Time {
+	limit := afterCalm(c.expiry(r), c.neverWithin(), trailing)
 	for _, outage := range outages {
 		if outage.from < limit {
 			limit = max(limit, min(outage.to, record.Never-recoveryBound)+recoveryBound)

@@ -54,6 +54,22 @@ func TestAProofOfNeverIsDueThreeSecondsAfterTheExpiry(t *testing.T) {
 	}
 }
 
+func TestTheWaitForAProofRestartsOnceTheFeedHasCaughtUp(t *testing.T) {
+	for _, test := range []struct {
+		stall, after time.Duration
+		failure      string
+	}{{time.Second, 4 * time.Second, "came over"}, {3 * time.Second, 5 * time.Second, ""}, {3 * time.Second, 6 * time.Second, "came over"}} {
+		s := newStory(t, bundlePlot).unchain()
+		s.stall = period{6 * time.Second, 6*time.Second + test.stall}
+		s.silence(lone)
+		s.drop(lone, func(tx *record.Tx) {
+			never(tx)
+			tx.Answered = tx.Sent + 2*time.Second + test.after
+		})
+		s.publish().expectFailure(t, test.failure)
+	}
+}
+
 func TestASwapWithinAClientNeedsAMark(t *testing.T) {
 	for marked, failure := range map[int]string{499: "neither receipt was marked", 500: "", 501: ""} {
 		s := newStory(t, smallPlot)

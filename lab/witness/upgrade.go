@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -87,12 +86,12 @@ func (p *player) auditOld(ctx context.Context) {
 	cause, limit := "unknown segment version", time.Hour
 	bundles := p.record.takesBundles.Load()
 	if bundles {
-		cause, limit = "malformed reports", readyLimit // it may wait for ever at the first page with a bundle
+		cause, limit = "malformed reports|needs a later release", readyLimit // it may wait for ever at the first page with a bundle
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	_, err := p.runProgram(ctx, p.old, "audit", "--skip-signatures")
-	p.verdict.require(checkOldClients, err != nil && (strings.Contains(err.Error(), cause) || bundles && ctx.Err() != nil), "its audit of the new blocks did not say %q: %v", cause, err)
+	p.verdict.require(checkOldClients, err != nil && (regexp.MustCompile(cause).MatchString(err.Error()) || bundles && ctx.Err() != nil), "its audit of the new blocks did not say %q: %v", cause, err)
 }
 
 // submitOld submits and reads back with the old release. Its receipt is later held against the feed.
