@@ -38,10 +38,13 @@ func (ls *listing) passWindow() {
 }
 
 // tickWindow takes whether a certified block is being ordered here.
-func (ls *listing) tickWindow(ordering bool) { ls.window.Tick(ls.now.trueClock(), ls.awaits(ordering)) }
+func (ls *listing) tickWindow(ordering bool) {
+	hold, bare := ls.awaits(ordering)
+	ls.window.Tick(ls.now.trueClock(), hold, bare)
+}
 
-// awaits returns what the next block waits for.
-func (ls *listing) awaits(ordering bool) backlog.Hold {
+// awaits returns what the next block waits for, and whether f operators trail the rest.
+func (ls *listing) awaits(ordering bool) (_ backlog.Hold, bare bool) {
 	// An idle lane rests, and then its acknowledgements are old though nobody is slow.
 	since, tick := cmp.Or(ls.window.Oldest(), ls.now.Clock), ls.Genesis.Latest().Params.Tick
 	var room [protocol.MaxOperators]protocol.Stamp
@@ -52,11 +55,13 @@ func (ls *listing) awaits(ordering bool) backlog.Hold {
 		}
 	}
 	slices.Sort(late)
-	switch needed, most := late[len(late)-1-ls.Genesis.F()], late[len(late)/2]; {
-	case needed-most > prompt+tick:
-		return backlog.Straggler
+	spare := late[len(late)-ls.Genesis.F():]
+	needed, trailing := late[len(late)-len(spare)-1], late[len(late)/2]+prompt+tick
+	switch bare = len(spare) > 0 && spare[0] > trailing; {
+	case needed > trailing:
+		return backlog.Straggler, bare
 	case ordering || needed > prompt+2*tick:
-		return backlog.Work
+		return backlog.Work, bare
 	}
-	return backlog.Leader
+	return backlog.Leader, bare
 }

@@ -25,6 +25,10 @@ const (
 	maxDoublings = 12
 	// Blocks that nothing holds up come within blockGap of each other.
 	blockGap = protocol.Second / 10
+	// With no operator to spare, firstBurst may wait however light the load has been.
+	firstBurst = 4 * Least
+	// The highest rate fades over about peakMemory.
+	peakMemory = 15 * protocol.Second
 )
 
 // Hold is what the next block waits for.
@@ -36,7 +40,7 @@ const (
 	// Leader says that they have done their part.
 	Leader
 	// Straggler is an operator that is needed, and trails most others. They have no queue to warn their
-	// doors, and it may be many times slower than they are. So the load may only double.
+	// doors, and it may be many times slower than they are. So no queue may build.
 	Straggler
 )
 
@@ -45,16 +49,19 @@ type State struct {
 	Waiting, Limit float64
 	// Rate is what has lately become final in a second. It falls quickly in a stall, and Mean does not.
 	Rate, Mean float64
+	// Growth is a second limit, and Pace the rate that keeps to it. They are zero while the quorum has an operator to spare.
+	Growth, Pace float64
 }
 
 // Room returns how much more may be listed.
-func (s State) Room() float64 { return s.Limit - s.Waiting }
+func (s State) Room() float64 { return min(s.Limit, cmp.Or(s.Growth, s.Limit)) - s.Waiting }
 
 // Window follows one lane's entries until the final watermark has passed them. Its zero value is ready.
 type Window struct {
 	// worked is a clock that stands still while only a leader is missing, since that time says nothing of the capacity.
 	worked, now protocol.Stamp
 	hold        Hold
+	bare        bool // the quorum has no operator to spare
 
 	listed, marked, final float64           // since the start
 	waiting               fifo.Queue[tally] // listed, at each Mark that added any. The lane's room bounds it.
@@ -62,6 +69,7 @@ type Window struct {
 	proven float64 // the part of final that counts towards the rate
 	// The rate is the lower of two, so it falls quickly in a stall, and one large block does not raise it.
 	brief, long recent
+	peak        float64 // of brief
 
 	watermark protocol.Stamp
 	block     protocol.Stamp // when that came
@@ -85,10 +93,10 @@ func (w *Window) Mark(now protocol.Stamp) {
 	}
 }
 
-// Tick takes the time, and what the next block waits for.
-func (w *Window) Tick(now protocol.Stamp, hold Hold) {
+// Tick takes the time, what the next block waits for, and whether it needs every operator that keeps up.
+func (w *Window) Tick(now protocol.Stamp, hold Hold, bare bool) {
 	elapsed := max(now-cmp.Or(w.now, now), 0)
-	if w.now, w.hold = now, hold; hold == Leader && now-w.block > blockGap && w.waiting.Len() > 0 {
+	if w.now, w.hold, w.bare = now, hold, bare; hold == Leader && now-w.block > blockGap && w.waiting.Len() > 0 {
 		return
 	}
 	w.worked, w.wary = w.worked+elapsed, max(w.wary-elapsed, 0)
@@ -97,6 +105,7 @@ func (w *Window) Tick(now protocol.Stamp, hold Hold) {
 	}
 	w.brief.forget(w.worked - protocol.Second)
 	w.long.forget(w.worked - span)
+	w.peak = max(w.peak*float64(peakMemory)/float64(peakMemory+elapsed), w.proven-w.brief.before)
 	if oldest := w.waiting.First(); oldest != nil && w.worked-oldest.worked > min(cmp.Or(w.usual, protocol.Second)+slack, span) {
 		w.wary = maxDoublings * protocol.Second
 	}
@@ -141,9 +150,24 @@ func (w *Window) State() State {
 	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
 	if w.hold == Straggler {
-		least, earned = Least, min(earned, rate*(2*w.usual+slack).Duration().Seconds())
+		least, earned = Least, min(earned, rate*(w.usual+slack).Duration().Seconds())
 	}
-	return State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}
+	s := State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}
+	if w.bare {
+		s.Growth, s.Pace = w.growth()
+	}
+	return s
+}
+
+// growth lets the load double in one usual wait. If any one operator can hold up the order, nobody knows of its slowdown for about
+// that long, and all that is listed meanwhile must be ordered at its pace. A load that does not grow outlasts any pause.
+func (w *Window) growth() (limit, pace float64) {
+	wait := 2 * w.usual
+	if oldest := w.waiting.First(); oldest != nil {
+		wait = max(wait, w.now-oldest.at)
+	}
+	limit = max(w.peak*(wait+blockGap).Duration().Seconds(), firstBurst)
+	return limit, limit / max(w.usual, blockGap).Duration().Seconds()
 }
 
 // recent has Window.proven at each of the last few blocks, and before them.

@@ -17,6 +17,7 @@ type lane struct {
 	Window
 	clock, watermark protocol.Stamp
 	costs            map[protocol.Stamp]float64
+	lacksF           bool
 	refused          float64
 	longest          protocol.Stamp
 }
@@ -31,7 +32,7 @@ func (l *lane) run(length protocol.Stamp, offer, capacity float64, hold Hold) {
 	const part = float64(step) / float64(second)
 	for range length / step {
 		l.clock += step
-		if l.Tick(l.clock, hold); l.HasRoom() {
+		if l.Tick(l.clock, hold, l.lacksF); l.HasRoom() {
 			l.List(offer * part)
 			l.costs[l.clock] = offer * part
 		} else {
@@ -90,5 +91,30 @@ func TestTheFullRateReturnsAfterAStall(t *testing.T) {
 	l.refused = 0
 	if l.run(3*second, 100_000, 300_000, Work); l.refused > 0 {
 		t.Errorf("%.0f were refused over 2 s later", l.refused)
+	}
+}
+
+// The leader is among the dead, and the slowdown shows only after half a second of the burst.
+func TestABurstIsFinalInTimeThoughFDieAndAnotherSlowsUnseen(t *testing.T) {
+	const usual, burst, slow = 20_000, 54_000, 4500
+	l := newLane(usual)
+	l.lacksF = true
+	l.run(second/2, burst, 0, Leader)
+	if l.run(10*second, burst, slow, Straggler); l.longest > 5*second {
+		t.Errorf("the longest wait was %v", l.longest.Duration())
+	}
+}
+
+func TestWithFDeadASteadyLoadLosesNothingAndABurstOnlyAtFirst(t *testing.T) {
+	l := newLane(100_000)
+	l.lacksF = true
+	l.run(3*second/2, 100_000, 0, Leader)
+	if l.run(20*second, 100_000, 150_000, Work); l.refused > 0 {
+		t.Errorf("%.0f were refused over a change of leader", l.refused)
+	}
+	l.run(3*second/2, 400_000, 500_000, Work)
+	l.refused = 0
+	if l.run(3*second, 400_000, 500_000, Work); l.refused > 0 {
+		t.Errorf("%.0f were refused over 1.5 s into a burst", l.refused)
 	}
 }

@@ -1,6 +1,10 @@
 package admit
 
-import "tidewater/internal/core/backlog"
+import (
+	"cmp"
+
+	"tidewater/internal/core/backlog"
+)
 
 // windowShare is how full the agreed level lets the lane's window get. Windows fill at different
 // moments, so what a full one refuses other operators may admit.
@@ -15,7 +19,8 @@ func (g *governor) bound(w backlog.State, o offer) (most, least float64) {
 	least = max(min(g.spared(o, (o.reserved+o.usual)*(1+2*ripple)/usualShare, w.Rate), 3*w.Rate), minRate)
 	// Room is given out slowly, since clients go on sending for heedTime after it is gone.
 	room := windowShare*w.Limit - w.Waiting
-	return max(w.Rate+min(room/(2*smoothing).Seconds(), room/smoothing.Seconds()), least), least
+	most = w.Rate + min(room/(2*smoothing).Seconds(), room/smoothing.Seconds())
+	return max(min(most, cmp.Or(w.Pace, most)), least), least
 }
 
 // chainShare of what has lately become final stays open to chains on full processors. The backlog still shrinks at that rate.

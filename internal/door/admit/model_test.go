@@ -391,7 +391,7 @@ func (n *network) moveWindow(o *operator, watermark time.Duration) backlog.State
 	if n.stalled > 0 && n.now-n.stalled <= n.delay {
 		hold = backlog.Leader
 	}
-	o.window.Tick(now, hold)
+	o.window.Tick(now, hold, false)
 	if o.window.Mark(now); watermark > o.final {
 		o.final = watermark
 		o.window.Pass(protocol.SpanOf(watermark), now)
