@@ -51,6 +51,8 @@ type State struct {
 	Rate, Mean float64
 	// Growth is a second limit, and Pace the rate that keeps to it. They are zero while the quorum has an operator to spare.
 	Growth, Pace float64
+	// Late is how much longer than usual the oldest entry has waited.
+	Late protocol.Stamp
 }
 
 // Room returns how much more may be listed.
@@ -153,6 +155,9 @@ func (w *Window) State() State {
 		least, earned = Least, min(earned, rate*(w.usual+slack).Duration().Seconds())
 	}
 	s := State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}
+	if oldest := w.waiting.First(); oldest != nil {
+		s.Late = w.worked - oldest.worked - w.usual
+	}
 	if w.bare {
 		s.Growth, s.Pace = w.growth()
 	}

@@ -19,14 +19,23 @@ type overdraft struct {
 	// unordered is the weight that was admitted here, and that the feed has yet to show.
 	unordered float32
 	refused   time.Duration // when it last was
+	// floods says that it has been further over its limit than luck explains. It then has no usual rate, and gets nothing while
+	// work queues. No level could steer it: doors stop reading it for seconds, so it comes in lumps, and other lumps to each.
+	floods bool
 }
 
-func (o overdrawn) refuse(claim *claim, a *accounts) {
+func (o overdrawn) floods(claim *claim) bool {
+	d := o[claim.account]
+	return d != nil && d.floods && claim.reserved == 0
+}
+
+// refuse takes a claim whose account sends so many times its limit.
+func (o overdrawn) refuse(claim *claim, times float32, a *accounts) {
 	if o[claim.account] == nil && len(o) < maxOverdrawn {
 		o[claim.account] = &overdraft{unordered: claim.tally.admitted * a.sending.perUnit}
 	}
 	if d := o[claim.account]; d != nil {
-		d.refused = a.last
+		d.refused, d.floods = a.last, d.floods || times > hardLimit
 	}
 }
 
