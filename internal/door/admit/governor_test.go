@@ -328,3 +328,19 @@ func TestTheLevelIsSteadyWhenTheRoomIsTheLimit(t *testing.T) {
 		t.Errorf("%d were admitted, and %d of those disputed", admitted, disputed)
 	}
 }
+
+// After a surge, a queue stands until what waited at the gate has been ordered. The usual load must not be shed for that.
+func TestTheCapacityIsNeverLessThanWhatBecomesFinal(t *testing.T) {
+	const usual, final = 1300, 1600
+	g := governor{capacity: 1150, lumpy: true, shedding: recall}
+	load := Load{Lag: 800 * time.Millisecond, Strain: Strain{Queueing: 2 * targetWait, Busy: 1}}
+	load.Window.Rate = final
+	in := intake{admitted: usual * Interval.Seconds(), ordered: final * Interval.Seconds(), weight: 1, offer: offer{all: usual}, held: true}
+	var rate float64
+	for now := recall; now < recall+second; now += Interval {
+		rate, _ = g.step(now, load, in)
+	}
+	if rate < usual {
+		t.Errorf("%.0f a second are admitted while %d become final", rate, final)
+	}
+}
