@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/knownbug"
 )
@@ -51,4 +52,23 @@ func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 		}
 	}
 	knownbug.Sometimes(t, seen)
+}
+
+func TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare(t *testing.T) {
+	t.Parallel()
+	const from, to = 4 * second, 6 * second
+	s := story(to, Fault{Kind: Kill, Who: []int{4}, At: from, For: to - from})
+	s.Delay, s.Gap = 150*ms, 50*ms
+	direct(t, s, func(w *world) {
+		limitedBy := func(end time.Duration) (seen bool) {
+			for ; w.now < end; w.runUntil(w.now + 10*ms) {
+				seen = seen || w.machines[0].process.replica.Status().Window.Growth > 0
+			}
+			return seen
+		}
+		w.runUntil(from - second)
+		if healthy, bare := limitedBy(from), limitedBy(to); healthy || !bare {
+			t.Errorf("limited with all up: %v, and with one dead: %v", healthy, bare)
+		}
+	})
 }

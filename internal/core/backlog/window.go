@@ -77,6 +77,7 @@ type Window struct {
 	block     protocol.Stamp // when that came
 	usual     protocol.Stamp // see drift. It is zero until something has become final.
 	wary      protocol.Stamp // how long it will take Least to double maxDoublings times
+	straggled protocol.Stamp // a Straggler that has caught up is no faster, and counts for as long as it trailed
 }
 
 type tally struct {
@@ -102,6 +103,11 @@ func (w *Window) Tick(now protocol.Stamp, hold Hold, bare bool) {
 		return
 	}
 	w.worked, w.wary = w.worked+elapsed, max(w.wary-elapsed, 0)
+	if hold == Straggler {
+		w.straggled = min(w.straggled+elapsed, span)
+	} else {
+		w.straggled = max(w.straggled-elapsed, 0)
+	}
 	if w.usual > 0 {
 		w.usual += elapsed / drift
 	}
@@ -151,7 +157,7 @@ func (w *Window) State() State {
 	mean := (w.proven - w.long.before) / span.Duration().Seconds()
 	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
-	if w.hold == Straggler {
+	if w.hold == Straggler || w.straggled > 0 {
 		least, earned = Least, min(earned, rate*(w.usual+slack).Duration().Seconds())
 	}
 	s := State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}

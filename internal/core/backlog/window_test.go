@@ -118,3 +118,12 @@ func TestWithFDeadASteadyLoadLosesNothingAndABurstOnlyAtFirst(t *testing.T) {
 		t.Errorf("%.0f were refused over 1.5 s into a burst", l.refused)
 	}
 }
+
+func TestAStragglerThatHasJustCaughtUpIsGivenNoBurst(t *testing.T) {
+	l := newLane(4000)
+	l.run(3*second, 4000, 5000, Straggler)
+	before := l.State().Limit
+	if l.run(second/2, 4000, 5000, Work); l.State().Limit > 1.2*before {
+		t.Errorf("the limit rose from %.0f to %.0f", before, l.State().Limit)
+	}
+}

@@ -40,3 +40,19 @@ func TestAnAccountThatSendsEachOperatorOtherTransactionsGetsOnlyOneLimit(t *test
 		t.Errorf("it gets %.2f times its limit", times)
 	}
 }
+
+func TestOnlyAnAccountFarOverItsLimitGetsNothingWhileWorkQueues(t *testing.T) {
+	for times, served := range map[float64]bool{1.1: true, 2: false} {
+		b, tx, admitted := newBench(open), body(1, 200), 0
+		b.config.Agree = func(Level) Level { return open }
+		for ; b.now < 5*time.Second; b.now += Interval {
+			b.Observe(b.now, Load{Lag: calmLag, Strain: Strain{Queueing: targetWait}})
+			if count := b.admits(b.frame(int(times*AccountLimit*Interval.Seconds()), tx)); b.now > 4*time.Second {
+				admitted += count
+			}
+		}
+		if admitted > 0 != served {
+			t.Errorf("at %v times its limit, it got %d in a second", times, admitted)
+		}
+	}
+}

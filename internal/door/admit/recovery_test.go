@@ -124,3 +124,24 @@ func TestFullProcessorsSoonRegainTheirCapacityWhileClientsCutBack(t *testing.T) 
 		t.Errorf("4 s later it asks for only %.0f a second", rate)
 	}
 }
+
+// The slow syncs have once made the doors late, so the brake is in use.
+func TestAnExcusedDelayDoesNotCountTwiceTowardsTheBrake(t *testing.T) {
+	const offered, slowed = 4000, 4 * second
+	var g governor
+	rate, load := unlimited, Load{Lag: Interval}
+	for now := Interval; now < slowed+20*second; now += Interval {
+		sent := min(rate, offered) * Interval.Seconds()
+		in := intake{admitted: sent, ordered: sent, weight: 1, offer: offer{all: offered}, held: rate < offered}
+		if now > slowed {
+			load.Lag, load.Queueing = min(load.Lag+Interval/2, 1200*time.Millisecond), 1100*time.Millisecond
+		}
+		if now > slowed+second && now < slowed+2*second {
+			in.door = 2 * doorWait
+		}
+		rate, _ = g.step(now, load, in)
+	}
+	if rate < offered {
+		t.Errorf("20 s later it admits %.0f a second", rate)
+	}
+}

@@ -39,3 +39,21 @@ func TestALightLoadIsNotShedHoweverLongWorkWaits(t *testing.T) {
 		}
 	})
 }
+
+// Each door stops reading it for seconds, and it has earned a usual rate beforehand.
+func TestAnAccountFarOverItsLimitCostsALightTraderNothingAfterItsFirstLump(t *testing.T) {
+	n := newNetwork(t)
+	n.lumpy = true
+	trader, flood := n.oneAccount(50), n.oneAccount(500)
+	flood.size = 4096
+	n.run(5*second, 0)
+	for lump := range 12 {
+		length := 1700 * time.Millisecond
+		if flood.rate = 0; lump%2 == 0 {
+			flood.rate, length = 10_000, 300*time.Millisecond
+		}
+		if during := n.run(length, 0); lump > 1 && trader.admitted < trader.wanted {
+			t.Errorf("the trader got %d of %d in: %+v", trader.admitted, trader.wanted, during)
+		}
+	}
+}
