@@ -40,7 +40,7 @@ const (
 	// Leader says that they have done their part.
 	Leader
 	// Straggler is an operator that is needed, and trails most others. They have no queue to warn their
-	// doors, and it may be many times slower than they are. So no queue may build.
+	// doors, and it may be many times slower than they are. So the load may only double.
 	Straggler
 )
 
@@ -158,7 +158,7 @@ func (w *Window) State() State {
 	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
 	if w.hold == Straggler || w.straggled > 0 {
-		least, earned = Least, min(earned, rate*(w.usual+slack).Duration().Seconds())
+		least, earned = Least, min(earned, rate*(2*w.usual+slack).Duration().Seconds())
 	}
 	s := State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}
 	if oldest := w.waiting.First(); oldest != nil {

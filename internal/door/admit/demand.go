@@ -32,6 +32,7 @@ const (
 // left, so it does not matter how late clients heed one.
 type demand struct {
 	offered offer
+	wanted  offer // the estimate in use, which does not fall while a queue stands
 	most    float64 // the highest offer in this cutback
 	// heard follows the cutback as the clients do, and shown as offered does. Each has the usual part, and the rest.
 	heard, shown [2]float64
@@ -94,6 +95,9 @@ func (d *demand) aim(g *governor, rate float64, elapsed time.Duration) float64 {
 	if g.lumpy || rate < g.capacity/3 { // the governor then corrects little, or is braking
 		aim = rate
 	}
+	if g.lumpy { // a cutback splits no operators, so it can work a queue off
+		aim *= min(max(1-(g.samples.last().queue-g.excused-targetWait.Seconds())/g.response().Seconds(), 0.5), 1)
+	}
 	return max(aim, minRate)
 }
 
@@ -109,6 +113,11 @@ func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64
 	if c.gauge.long.chained >= 1 {
 		wanted = c.demand.estimate()
 	}
+	// A chain that is late or has a hole offers nothing for a while, and then all at once.
+	if g.standing > 0 && wanted.all < c.demand.wanted.all {
+		wanted = c.demand.wanted
+	}
+	c.demand.wanted = wanted
 	c.wish.Cutback, g.demand = wanted.cutback(c.demand.aim(g, rate, elapsed)), wanted.all
 
 	carried := g.samples.last().carried

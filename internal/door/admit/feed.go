@@ -25,6 +25,11 @@ type sample struct {
 // backlog responds at once to a change in what is admitted, as the lag does not.
 func (s sample) backlog() float64 { return s.listed - s.done }
 
+// carriedSince returns the feed's mean rate since an earlier sample.
+func (s sample) carriedSince(earlier sample) float64 {
+	return (s.ordered - earlier.ordered) / max(s.at-earlier.at, Interval).Seconds()
+}
+
 // feed follows how much of what was listed has become final.
 type feed struct {
 	samples history
