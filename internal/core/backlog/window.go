@@ -170,14 +170,14 @@ func (w *Window) State() State {
 	return s
 }
 
-// growth lets the load double in one usual wait. If any one operator can hold up the order, nobody knows of its slowdown for about
-// that long, and all that is listed meanwhile must be ordered at its pace. A load that does not grow outlasts any pause.
+// growth lets the load grow by about half in one usual wait. If any one operator can hold up the order, nobody knows of its slowdown for about
+// that long, and all that is listed meanwhile must be ordered at its pace. A steady load outlasts a change of leader.
 func (w *Window) growth() (limit, pace float64) {
-	wait := 2 * w.usual
+	wait := w.usual + max(w.usual, slack)/2
 	if oldest := w.waiting.First(); oldest != nil {
-		wait = max(wait, w.now-oldest.at)
+		wait += max(w.now-oldest.at-(w.worked-oldest.worked), 0)
 	}
-	limit = max(w.peak*(wait+blockGap).Duration().Seconds(), firstBurst)
+	limit = max(w.peak*wait.Duration().Seconds(), firstBurst)
 	return limit, limit / max(w.usual, blockGap).Duration().Seconds()
 }
 

@@ -99,7 +99,8 @@ func TestABurstIsFinalInTimeThoughFDieAndAnotherSlowsUnseen(t *testing.T) {
 	const usual, burst, slow = 20_000, 54_000, 4500
 	l := newLane(usual)
 	l.lacksF = true
-	l.run(second/2, burst, 0, Leader)
+	l.run(second/5, burst, 0, Leader)
+	l.run(3*second/10, burst, 0, Work)
 	if l.run(10*second, burst, slow, Straggler); l.longest > 5*second {
 		t.Errorf("the longest wait was %v", l.longest.Duration())
 	}
@@ -112,10 +113,10 @@ func TestWithFDeadASteadyLoadLosesNothingAndABurstOnlyAtFirst(t *testing.T) {
 	if l.run(20*second, 100_000, 150_000, Work); l.refused > 0 {
 		t.Errorf("%.0f were refused over a change of leader", l.refused)
 	}
-	l.run(3*second/2, 400_000, 500_000, Work)
+	l.run(3*second, 400_000, 500_000, Work)
 	l.refused = 0
 	if l.run(3*second, 400_000, 500_000, Work); l.refused > 0 {
-		t.Errorf("%.0f were refused over 1.5 s into a burst", l.refused)
+		t.Errorf("%.0f were refused over 3 s into a burst", l.refused)
 	}
 }
 
