@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/lab/scene"
 )
 
@@ -37,10 +36,12 @@ func TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem(t *testing.T) {
 	}
 }
 
-// About half of all seeds do this: see journal/overload-that-is-left.md.
+// At this seed the doors refuse at the onset, and the Stream then offers nothing until its hole has healed.
 func TestNoDoorRefusesAStreamOnceItsSurgeHasSettled(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, surgeOnAStream(t, 5))
+	if err := surgeOnAStream(t, 5); err != nil {
+		t.Error(err)
+	}
 }
 
 // surgeOnAStream has a Stream send four times its usual rate. It fails if doors still refuse 5 s later, or order too little.

@@ -27,6 +27,8 @@ const (
 	blockGap = protocol.Second / 10
 	// With no operator to spare, firstBurst may wait however light the load has been.
 	firstBurst = 4 * Least
+	// The backlog of a pause may take catchUp times as long to clear.
+	catchUp = 4
 	// The highest rate fades over about peakMemory.
 	peakMemory = 15 * protocol.Second
 )
@@ -77,6 +79,7 @@ type Window struct {
 	block     protocol.Stamp // when that came
 	usual     protocol.Stamp // see drift. It is zero until something has become final.
 	wary      protocol.Stamp // how long it will take Least to double maxDoublings times
+	paused    protocol.Stamp // how much of a wait for a leader may still be being worked off
 	straggled protocol.Stamp // a Straggler that has caught up is no faster, and counts for as long as it trailed
 }
 
@@ -100,8 +103,10 @@ func (w *Window) Mark(now protocol.Stamp) {
 func (w *Window) Tick(now protocol.Stamp, hold Hold, bare bool) {
 	elapsed := max(now-cmp.Or(w.now, now), 0)
 	if w.now, w.hold, w.bare = now, hold, bare; hold == Leader && now-w.block > blockGap && w.waiting.Len() > 0 {
+		w.paused = min(w.paused+elapsed, span)
 		return
 	}
+	w.paused = max(w.paused-elapsed/catchUp, 0)
 	w.worked, w.wary = w.worked+elapsed, max(w.wary-elapsed, 0)
 	if hold == Straggler {
 		w.straggled = min(w.straggled+elapsed, span)
@@ -175,7 +180,7 @@ func (w *Window) State() State {
 func (w *Window) growth() (limit, pace float64) {
 	wait := w.usual + max(w.usual, slack)/2
 	if oldest := w.waiting.First(); oldest != nil {
-		wait += max(w.now-oldest.at-(w.worked-oldest.worked), 0)
+		wait = max(wait, min(wait+w.paused, w.now-oldest.at+blockGap))
 	}
 	limit = max(w.peak*wait.Duration().Seconds(), firstBurst)
 	return limit, limit / max(w.usual, blockGap).Duration().Seconds()

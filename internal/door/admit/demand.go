@@ -32,7 +32,7 @@ const (
 // left, so it does not matter how late clients heed one.
 type demand struct {
 	offered offer
-	wanted  offer // the estimate in use, which does not fall while a queue stands
+	wanted  offer   // the estimate in use, which does not fall while a queue stands
 	most    float64 // the highest offer in this cutback
 	// heard follows the cutback as the clients do, and shown as offered does. Each has the usual part, and the rest.
 	heard, shown [2]float64
