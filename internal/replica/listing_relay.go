@@ -221,7 +221,19 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 // sharesLag reports whether blocks keep becoming final here as elsewhere, however late they are. Promise 4
 // then rests on its relays of what f+1 lanes list. Those add no load, since they must be ordered anyway.
 func (ls *listing) sharesLag() bool {
-	return ls.now.Clock-ls.relay.published <= maxLag && !ls.execution.trailing()
+	silence := ls.now.Clock - ls.relay.published
+	return (silence <= maxLag || silence <= 2*maxLag && ls.hearsMost()) && !ls.execution.trailing()
+}
+
+// hearsMost reports whether 2f+1 lanes are up to date here. A long wait for a block is then theirs too.
+func (ls *listing) hearsMost() bool {
+	heard := 0
+	for l := range ls.Genesis.N() {
+		if ls.now.Clock-ls.lanes.Frontier(l) <= maxLag/2 {
+			heard++
+		}
+	}
+	return heard > 2*ls.Genesis.F()
 }
 
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.

@@ -82,3 +82,17 @@ func TestAFullWindowRelaysOnlyWhatTheOrderNeeds(t *testing.T) {
 	}
 	c.expectLane("A")
 }
+
+// A slow operator that the quorum needs can keep a block waiting for seconds, and only then list what one other lane has.
+func TestWhatTheOrderNeedsIsRelayedThroughALongWaitForABlock(t *testing.T) {
+	c := newBench(t).onChain()
+	c.commit()
+	c.advance(3 * time.Second)
+	item := c.chain("A")[0]
+	for author := 1; author <= 2*c.Genesis.F()+1; author++ {
+		c.peerLists(author, item)
+	}
+	c.advance(time.Millisecond)
+	c.listing.moveLines()
+	c.expectLane("A")
+}

@@ -57,7 +57,7 @@ type State struct {
 	Late protocol.Stamp
 }
 
-// Room returns how much more may be listed.
+// Room returns how much more the doors may admit.
 func (s State) Room() float64 { return min(s.Limit, cmp.Or(s.Growth, s.Limit)) - s.Waiting }
 
 // Window follows one lane's entries until the final watermark has passed them. Its zero value is ready.
@@ -151,8 +151,12 @@ func (w *Window) Oldest() protocol.Stamp {
 	return w.waiting.First().at
 }
 
-// HasRoom reports whether the lane may list what the order does not need yet.
-func (w *Window) HasRoom() bool { return w.State().Room() > 0 }
+// HasRoom reports whether the lane may list what the order does not need yet. Growth is only for the doors:
+// what one has admitted is ordered anyway, and a late relay would cost it another round.
+func (w *Window) HasRoom() bool {
+	s := w.State()
+	return s.Waiting < s.Limit
+}
 
 // Shallow reports whether less waits than became final in the last second.
 func (w *Window) Shallow() bool { return w.listed-w.final < w.proven-w.brief.before }

@@ -32,7 +32,7 @@ func (l *lane) run(length protocol.Stamp, offer, capacity float64, hold Hold) {
 	const part = float64(step) / float64(second)
 	for range length / step {
 		l.clock += step
-		if l.Tick(l.clock, hold, l.lacksF); l.HasRoom() {
+		if l.Tick(l.clock, hold, l.lacksF); l.State().Room() > 0 {
 			l.List(offer * part)
 			l.costs[l.clock] = offer * part
 		} else {
