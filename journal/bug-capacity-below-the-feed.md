@@ -6,7 +6,7 @@
 
 **Cause.** The surge had steered the capacity down to 1,160 a second. What had waited at the gate was then ordered at 1,500 or more, and kept a queue standing. With a queue, steering could stop falling but could not rise, so the doors went on refusing a load that the feed was outrunning.
 
-**Fix.** Once doors have been late, the capacity is never less than the rate at which the lane's entries become final.
+**Fix.** Once doors have been late, the governor never aims below the rate at which the lane's entries become final. Raising its estimate of the capacity to that rate was tried first. One second of catching up then left the estimate over a third too high.
 
 **Cost.** None was seen.
 

@@ -66,3 +66,21 @@ func TestNoOtherConnectionSpendsATradersCancel(t *testing.T) {
 func TestAServedOrderCanBeCancelledAfterAnotherOrder(t *testing.T) {
 	knownbug.Always(t, cancelAfter(t, func(s *shedder, w *wire) *wire { w.send(s.drawing(1000, false, nil)); return w }))
 }
+
+// A door that did not see the order, as behind a follower, does the same.
+func TestAnOrderFromBeforeTheOverloadCanBeCancelled(t *testing.T) {
+	s := newShedder(t, calm)
+	w, cancel := s.dial(1), s.drawing(1000, false, nil)
+	w.send(s.sign(1000, 1, nil))
+	if admitted, _ := s.taken(); len(admitted) != 1 {
+		t.Fatal("the order is refused")
+	}
+	s.level = flooded
+	s.pass(2 * protocol.Heartbeat)
+	w.send(cancel)
+	var seen error
+	if admitted, _ := s.taken(); !slices.Contains(admitted, idOf(cancel)) {
+		seen = errors.New("the order is served, and its cancel refused")
+	}
+	knownbug.Always(t, seen)
+}
