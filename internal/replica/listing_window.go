@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -37,31 +38,39 @@ func (ls *listing) passWindow() {
 	}
 }
 
-// tickWindow takes whether a certified block is being ordered here.
-func (ls *listing) tickWindow(ordering bool) {
-	hold, bare := ls.awaits(ordering)
-	ls.window.Tick(ls.now.trueClock(), hold, bare)
+// tickWindow takes whether a certified block is being ordered here, and Replica.bare.
+func (ls *listing) tickWindow(ordering, bare bool) {
+	ls.window.Tick(ls.now.trueClock(), ls.awaits(ordering), bare)
 }
 
-// awaits returns what the next block waits for, and whether f operators trail the rest.
-func (ls *listing) awaits(ordering bool) (_ backlog.Hold, bare bool) {
+// bare reports whether f operators are out: their connections have ended, or blocks have left their lanes far behind.
+func (r *Replica) bare() bool {
+	out := 0
+	for operator, down := range r.down[:r.Genesis.N()] {
+		if down[peer.Urgent] && down[peer.Lane] || r.lanes.Watermark()-r.lanes.Frontier(operator) > maxLag {
+			out++
+		}
+	}
+	return out >= max(r.Genesis.F(), 1)
+}
+
+// awaits returns what the next block waits for.
+func (ls *listing) awaits(ordering bool) backlog.Hold {
 	// An idle lane rests, and then its acknowledgements are old though nobody is slow.
 	since, tick := cmp.Or(ls.window.Oldest(), ls.now.Clock), ls.Genesis.Latest().Params.Tick
 	var room [protocol.MaxOperators]protocol.Stamp
 	late := room[:ls.Genesis.N()]
-	for peer := range late {
-		if peer != ls.Self {
-			late[peer] = max(ls.now.Clock-max(ls.lanes.ReadUntil(peer), since)-protocol.SpanOf(ls.RoundTrip(peer)), 0)
+	for other := range late {
+		if other != ls.Self {
+			late[other] = max(ls.now.Clock-max(ls.lanes.ReadUntil(other), since)-protocol.SpanOf(ls.RoundTrip(other)), 0)
 		}
 	}
 	slices.Sort(late)
-	spare := late[len(late)-ls.Genesis.F():]
-	needed, trailing := late[len(late)-len(spare)-1], late[len(late)/2]+prompt+tick
-	switch bare = len(spare) > 0 && spare[0] > trailing; {
-	case needed > trailing:
-		return backlog.Straggler, bare
+	switch needed, most := late[len(late)-1-ls.Genesis.F()], late[len(late)/2]; {
+	case needed-most > prompt+tick:
+		return backlog.Straggler
 	case ordering || needed > prompt+2*tick:
-		return backlog.Work, bare
+		return backlog.Work
 	}
-	return backlog.Leader, bare
+	return backlog.Leader
 }

@@ -56,9 +56,8 @@ func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 
 func TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare(t *testing.T) {
 	t.Parallel()
-	const from, to = 4 * second, 6 * second
+	const from, to = 4 * second, 7 * second
 	s := story(to, Fault{Kind: Kill, Who: []int{4}, At: from, For: to - from})
-	s.Delay, s.Gap = 150*ms, 50*ms
 	direct(t, s, func(w *world) {
 		limitedBy := func(end time.Duration) (seen bool) {
 			for ; w.now < end; w.runUntil(w.now + 10*ms) {

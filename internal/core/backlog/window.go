@@ -99,7 +99,7 @@ func (w *Window) Mark(now protocol.Stamp) {
 	}
 }
 
-// Tick takes the time, what the next block waits for, and whether it needs every operator that keeps up.
+// Tick takes the time, what the next block waits for, and whether f operators are out.
 func (w *Window) Tick(now protocol.Stamp, hold Hold, bare bool) {
 	elapsed := max(now-cmp.Or(w.now, now), 0)
 	if w.now, w.hold, w.bare = now, hold, bare; hold == Leader && now-w.block > blockGap && w.waiting.Len() > 0 {
