@@ -13,4 +13,4 @@ Earlier attempts had blamed the excuse. On quiet cores the doors are never late,
 
 **Test.** `TestAnExcusedDelayDoesNotCountTwiceTowardsTheBrake`.
 
-**Left.** Calls are refused for the first seconds, until the delay is excused. A delay that wavers by half a second on full processors still costs some: `TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow`.
+**Left.** Calls are refused for the first seconds, until the delay is excused. Two runs in which the host took about a third of the processors still ordered only 1,067 and 1,320. Their lag swung between 1.1 and 2.4 s. A delay that wavers by half a second on full processors still costs some: `TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow`.
