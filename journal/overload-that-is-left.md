@@ -50,3 +50,29 @@ The second came from a trace. While all doors were shut the level opened, and th
 - If doors refuse at the onset, the Stream sends its chain again from the hole. That burst overruns the doors, and they refuse again.
 
 `TestTrapASurgeFromClientsWithNoWindowCollapsesNothing` missed its 1,200 a second at one seed of twelve, with 1,151. That was not traced.
+
+## Later measurements
+
+These follow [the limit on growth](no-operator-to-spare.md) and [the deeper cutback](bug-cutback-leaves-a-queue.md). Each cell is one simulated run with a fresh seed.
+
+In the first table f operators die as a surge begins. These runs went on to the end, and every call had its outcome. The simulator's loads are so small that the limit on growth hardly applies.
+
+| One operator falls to | Longest lag among 5, in s | If it falls 2 s later | Among 9 | 2 s later |
+|---|---|---|---|---|
+| Half its speed | 0.4 | 0.3 | 0.3 | 0.3 |
+| A quarter | 1.6 | 1.5 | 2.2 | 2.2 |
+| A ninth | 4.1 | **5.6** | **6.0** | **5.3** |
+
+In the second, 16 Streams surge for 10 s, and the runs stop 6 s later. The peak is what was ordered of 5,200 calls a second: 4,315 among five and 3,890 among nine. The share leaves out the first 4 s.
+
+| Offered | Advice | Of the peak, among 5 | Among 9 | Longest lag, in s | Refusals from 3 s after it |
+|---|---|---|---|---|---|
+| 8,000 | Heeded | 99% | 101% | 1.0 | None |
+| 8,000 | Ignored | 56% | **48%** | 2.4 | **Some among 9** |
+| 20,000 | Heeded | 80% | 83% | 2.9 | None |
+| 20,000 | Ignored | 27% | 9% | **5.4** | **Some among 5** |
+
+Five real operators of one core were offered 200,000 by Streams that ignore advice. With a first form of the limit on growth they ordered 16,000 to 25,000, against 18,000 to 29,000 without it. **That is still open.**
+Two cures failed on paper. A level that cannot rise while the gate holds much would let anyone keep it low, by sending chains with no start. And no steering can be sure of a half, since a level fixed by hand reached only 42 to 62%. A hole itself must become cheaper.
+
+The story with no window still misses its rate at one seed of eleven, with 1,145.

@@ -186,7 +186,7 @@ func (r *Replica) Tick() {
 	r.execution.letGo()
 	r.lanes.Tick()
 	r.exchange.chaseWaiting()
-	r.listing.tickWindow(r.Backlog() > 0)
+	r.listing.tickWindow(r.Backlog() > 0, r.bare())
 	r.listing.chaseRelays()
 	r.listing.noteRelayed()
 	r.exchange.ask()
