@@ -24,8 +24,6 @@ const (
 	hiddenTimes = 2
 	// heedQueue is how much the queue may grow while the doors wait for a cutback to show.
 	heedQueue = 800 * time.Millisecond
-	// Processors that are over swampedShare busy have no time for late doors to catch up.
-	swampedShare = 0.9
 )
 
 // demand estimates what clients would offer with no cutback. It divides the mean offer by the mean share that was
@@ -128,7 +126,7 @@ func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64
 	safe := min(offered.all, c.gauge.offerOf(&c.gauge.quick).all) < min(max(g.limit, carried), max(bound, largeSurge*carried)) // or the backlog, at least, is not growing
 	hopeful := c.gauge.recent.mostlyChains() && offered.unheeding < g.capacity                                                 // a crowd does not cut back
 	// Doors that cannot catch up would soon refuse by themselves. They would differ, and have to fetch what others took.
-	swamped := g.overrun > 0 && g.busy > swampedShare
+	swamped := g.overrun > 0 && g.full()
 	if c.demand.heeded(excess, elapsed) && hopeful && c.admitting >= 1 && safe && !swamped {
 		return unlimited
 	}
