@@ -20,6 +20,8 @@
 
 The last failing seed had no refusal. It ordered 593 bundles, where the story demands 600.
 
+Late doors had a threshold of their own, 90% busy, for no longer waiting for a cutback. It was there only to keep this story passing. With the usual 80% the story also passes at 15 seeds of 16, and the other has one refusal.
+
 **Cost.** Streams hold back more in a surge's first seconds.
 
 **Test.** `TestNoDoorRefusesAStreamOnceItsSurgeHasSettled`, which was expected to fail.

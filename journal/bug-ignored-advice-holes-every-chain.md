@@ -26,7 +26,7 @@ These are unchecked runs of `collapse-surge.json` with `--cores 1 --tick 8ms --s
 | The floor, and late doors do not wait at over 80% busy | 25, 33, 40, 42 | 40, 44, 65 |
 | **The same at over 90%** | | 15\*, 32\*, 15, 21, 27, 31, 34, 39 |
 
-80% did better, but it had a simulated Stream that heeds advice refused for seconds (`TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem`). So the fix has 90%. With it, real clients that heed advice got 92 in one run, against 81 to 99 before.
+80% did better, but it had a simulated Stream that heeds advice refused for seconds (`TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem`). So the fix had 90%, until [a deeper cutback](bug-cutback-leaves-a-queue.md) let the usual 80% replace that. With 90%, real clients that heed advice got 92 in one run, against 81 to 99 before.
 With one operator dead (`collapse-die.json`) one run gave 19, against 4 and 18, so **that still collapses**. `collapse-liars.json` gave 53, against 40 and 42.
 
 These gained nothing that three runs could show: a level that falls slowly, no fear of a hidden surge, a gate that wakes only while nothing queues, and late doors that refuse more gradually. The larger gate showed no gain by itself.

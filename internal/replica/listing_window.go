@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -38,20 +37,9 @@ func (ls *listing) passWindow() {
 	}
 }
 
-// tickWindow takes whether a certified block is being ordered here, and Replica.bare.
+// tickWindow takes whether a certified block is being ordered here, and whether f operators are out.
 func (ls *listing) tickWindow(ordering, bare bool) {
 	ls.window.Tick(ls.now.trueClock(), ls.awaits(ordering), bare)
-}
-
-// bare reports whether f operators are out: their connections have ended, or blocks have left their lanes far behind.
-func (r *Replica) bare() bool {
-	out := 0
-	for operator, down := range r.down[:r.Genesis.N()] {
-		if down[peer.Urgent] && down[peer.Lane] || r.lanes.Watermark()-r.lanes.Frontier(operator) > maxLag {
-			out++
-		}
-	}
-	return out >= max(r.Genesis.F(), 1)
 }
 
 // awaits returns what the next block waits for.
@@ -60,9 +48,9 @@ func (ls *listing) awaits(ordering bool) backlog.Hold {
 	since, tick := cmp.Or(ls.window.Oldest(), ls.now.Clock), ls.Genesis.Latest().Params.Tick
 	var room [protocol.MaxOperators]protocol.Stamp
 	late := room[:ls.Genesis.N()]
-	for other := range late {
-		if other != ls.Self {
-			late[other] = max(ls.now.Clock-max(ls.lanes.ReadUntil(other), since)-protocol.SpanOf(ls.RoundTrip(other)), 0)
+	for peer := range late {
+		if peer != ls.Self {
+			late[peer] = max(ls.now.Clock-max(ls.lanes.ReadUntil(peer), since)-protocol.SpanOf(ls.RoundTrip(peer)), 0)
 		}
 	}
 	slices.Sort(late)
