@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/client/sender"
 	"tidewater/protocol/advice"
 )
 
@@ -77,3 +78,10 @@ func Returning(config Config, within time.Duration) Config {
 
 // OwnDoor returns the door of a node that c's lot fell on.
 func OwnDoor(c *Client, number int) string { return c.links[number].doors.own() }
+
+// NodeOf describes a node without probing it.
+func NodeOf(c *Client, number int) sender.Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sender.Node(number)
+}

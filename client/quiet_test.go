@@ -99,18 +99,25 @@ func TestTrapAConnectionThatIsOnlyWrittenToNoticesUnacknowledgedWrites(t *testin
 			f, line := newFakeNetwork(t, 5), new(line)
 			c := f.dial(t, client.Config{Dial: line.dial})
 			frozen := (client.HoldSource(c) + 1) % 5
+			eventually(t, "it is connected", func() bool { return client.NodeOf(c, frozen).Up })
 			f.set(conduct{frozen: true}, frozen)
-			if time.Sleep(400 * time.Millisecond); writes == 1 {
+			eventually(t, "the client has heard nothing for a while", func() bool {
+				node := client.NodeOf(c, frozen)
+				return node.Up && time.Since(node.Since) > 400*time.Millisecond && time.Since(node.Heard) > 400*time.Millisecond
+			})
+			if writes == 1 {
 				client.Sleep(c, time.Hour)
 			}
-			for range writes {
-				f.mustSubmit(t, c, f.tx(t))
-			}
-			eventually(t, "it dials again", func() bool { // Status would probe
+			redialled := func() bool { // Status would probe
 				line.mu.Lock()
 				defer line.mu.Unlock()
 				return len(line.conns) > 5
-			})
+			}
+			// A call that ends before this link's turn is not written to it.
+			for before := f.counts(f.read)[frozen]; f.counts(f.read)[frozen] < before+writes && !redialled(); time.Sleep(5 * time.Millisecond) {
+				f.mustSubmit(t, c, f.tx(t))
+			}
+			eventually(t, "it dials again", redialled)
 			if err := c.Status()[frozen].Err; err == nil || !strings.Contains(err.Error(), "did not acknowledge") {
 				t.Errorf("the cause is %v", err)
 			}

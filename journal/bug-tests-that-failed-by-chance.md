@@ -14,3 +14,5 @@
 **What failed.** The first and third could not be made to fail again. A second network beside the shared one starved both on few cores. Two cures for the window each broke its tests of stalls: not counting the wait while the source is silent, and closing a horizon later.
 
 **Not traced.** `tidewater localnet` once ended before it was ready in a Python test, which kept none of its output. Outside checks were running, and they take ports without claiming them. It did not recur in 483 starts, and the test now prints that output.
+
+`TestTrapAConnectionThatIsOnlyWrittenToNoticesUnacknowledgedWrites` took 16 calls for 16 writes to each node. A call that has its receipt before a link's turn is not written to that link, so the client rightly sent no probe. With 80 copies on two cores it failed 3% of runs. A first guess, that two calls shared a write, changed nothing. It now counts the writes that the node has read, and waits for the connection and the silence that it assumed.
