@@ -266,6 +266,20 @@ func TestSilenceFailsARunUnlessAnOutageExplainsIt(t *testing.T) {
 	}
 }
 
+func TestADroppedConnectionExcusesSilenceOnlyOnWhatHasNoPosition(t *testing.T) {
+	for placed, failure := range map[bool]string{false: "", true: "neither a receipt nor a refusal"} {
+		s := newStory(t, smallPlot)
+		fault := workload.ClientFault{Kind: workload.Reconnect}
+		fault.At, fault.For = 7, 1
+		if s.run.Workload.ClientFaults = []workload.ClientFault{fault}; !placed {
+			s.silence(700)
+			s.sort()
+		}
+		s.publish().txs[700].Outcome = record.Unanswered
+		s.expectFailure(t, failure)
+	}
+}
+
 func TestMissingEvidenceIsNeverAPass(t *testing.T) {
 	for text, spoil := range map[string]func(*story){
 		"could not be read": func(s *story) { s.lacks = func(_ int, height uint64) bool { return height == 40 } },

@@ -117,12 +117,19 @@ func (c *checker) judgeWaits() {
 // because it covers only what some lane listed.
 //
 // Silence is excused round an outage, which can lose a first copy, so that the refusal of the next says nothing.
+// If the transaction took no position, so is silence while clients drop their connections.
 // judgeOutcomes is stricter with a Stream's calls.
 func (c *checker) judgeAnswers() {
 	if c.run.Solo { // most receipts are not asked for
 		return
 	}
 	var silent tally
+	var drops []period
+	for _, fault := range c.run.Workload.ClientFaults {
+		if fault.Kind == workload.Reconnect {
+			drops = append(drops, period{fault.Start(), fault.End()})
+		}
+	}
 	outages := c.outages()
 	for i := range c.rows {
 		r := &c.rows[i]
@@ -130,7 +137,7 @@ func (c *checker) judgeAnswers() {
 			continue
 		}
 		near := func(p period) bool { return p.from < r.sent+orderBound && r.sent-orderBound < p.to }
-		if !slices.ContainsFunc(outages, near) {
+		if !slices.ContainsFunc(outages, near) && (i < c.placed || !slices.ContainsFunc(drops, near)) {
 			silent.add(r.sent)
 		}
 	}
