@@ -94,4 +94,4 @@ Only evidence of when the block was made tells a venue how long to wait, and tha
 
 The first run of `workloads/delay.json` broke promise 3, by the checker, 1.4 s after five liars had stopped. The transaction that was passed was on the chain of their victim.
 They had listed that chain late, and then its next bundles on time, and so out of turn. On a chain that always has a bundle pending, no later report of theirs counts either.
-The checker took them for honest again, and left out the next liar in their place. It now keeps such lanes out for the rest of that chain. The run's record was not judged again, so this cause is inferred from the chain and the times. The three later runs passed.
+The checker took them for honest again, and left out the next liar in their place. It now keeps such lanes out for the rest of that chain. The run's record was not judged again, so this cause is inferred from the chain and the times. The three later runs passed. [Later runs bore the cause out](changed-tests-7.md).

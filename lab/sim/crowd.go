@@ -151,7 +151,7 @@ func (t *trader) refused(o *order, operator int) {
 }
 
 // settle ends the orders that have a position, or that all have refused but those that are down.
-// Like the real client, it waits only a second for a faulty one.
+// It waits only a second for a faulty one.
 func (t *trader) settle() {
 	var down, faulty set.Set
 	for operator, m := range t.machines[:t.Operators] {
@@ -170,7 +170,8 @@ func (t *trader) settle() {
 		if t.now > o.sent+second {
 			done = done.Or(faulty)
 		}
-		o.ended = placed || done.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
+		givenUp := t.impatient && t.now > o.sent+second && o.refusers.Len() >= t.Operators-t.genesis.F()
+		o.ended = placed || givenUp || done.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
 		if o.ended {
 			for operator := range o.refusers.All() {
 				t.release(o, operator)

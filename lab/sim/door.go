@@ -281,7 +281,7 @@ func (w *wire) put(frame protocol.Frame) {
 }
 
 func (w *wire) costOf(frame []byte) time.Duration {
-	if w.closed {
+	if w.closed && !w.dearWork {
 		return costOfDiscard * time.Duration(len(frame))
 	}
 	return costOfFrame + costOfByte*time.Duration(len(frame))

@@ -133,7 +133,7 @@ func (p *process) pass() {
 	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {
 		p.check()
 	}
-	p.spend(costOfPass(arrivals, before, p.replica.Counts()))
+	p.spend(p.costOfPass(arrivals, before, p.replica.Counts()))
 	p.door.Flush()
 	if p.rejoining && !p.dead {
 		if status := p.replica.Status().Consensus; !status.Starting {

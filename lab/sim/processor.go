@@ -107,8 +107,12 @@ func (p *process) nextJob() {
 }
 
 // costOfPass returns what the voter spent on some arrivals, and on getting from one count to the other.
-func costOfPass(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
-	cost := costOfRun*time.Duration(after.Wanted-before.Wanted) + costOfRelay*time.Duration(after.Relayed-before.Relayed) +
+func (w *world) costOfPass(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
+	relay := costOfRelay
+	if w.dearWork {
+		relay *= 4
+	}
+	cost := costOfRun*time.Duration(after.Wanted-before.Wanted) + relay*time.Duration(after.Relayed-before.Relayed) +
 		costOfCheck*time.Duration(after.Checked-before.Checked)
 	for i := range arrivals {
 		cost += costOfRun + costOfListing*time.Duration(arrivals[i].Len())

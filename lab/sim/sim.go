@@ -64,6 +64,8 @@ type world struct {
 	trace          io.Writer // or nil
 	shedsNothing   bool      // doors do not refuse at random in the storm
 	startsSafely   bool      // nor does the power fail at random in a start
+	dearWork       bool      // relays, and frames on closed streams, cost what was assumed before they were measured
+	impatient      bool      // the crowd waits no longer for a slow operator than for a faulty one, like the real client
 
 	now    time.Duration
 	agenda agenda.Agenda[task]

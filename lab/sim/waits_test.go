@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
+	"tidewater/protocol"
 )
 
 // The feed stops, with no fault in the scenario to explain it, or just after an outage.
@@ -59,4 +61,41 @@ func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
 		}
 	})
 	knownbug.Always(t, seen)
+}
+
+// longestWaitForNever watches transactions that are never sent and that expire round a checkpoint, just before which the leader may die.
+func longestWaitForNever(t *testing.T, leaderDies bool) (longest time.Duration) {
+	t.Helper()
+	direct(t, story(12*second), func(w *world) {
+		w.clients.stopped, w.shedsNothing = true, true
+		if leaderDies {
+			w.schedule(Fault{Kind: Pause, Who: w.genesis.Leaders[:1], At: 6*second - 10*ms, For: 5 * second})
+		}
+		var open []protocol.ID
+		for w.runUntil(3 * second); w.now < w.Storm; w.runUntil(w.now + 50*ms) {
+			if w.now < 5*second {
+				open = append(open, w.fresh(20*ms).ID)
+			}
+			open = slices.DeleteFunc(open, func(id protocol.ID) bool {
+				return w.judge.deniers[id] != nil && w.judge.deniers[id].Len() > w.genesis.F()
+			})
+			if len(open) == 0 {
+				return
+			}
+			longest = max(longest, (w.trueTime() - open[0].Expiry()).Duration())
+			for _, operator := range w.genesis.Leaders[1:] {
+				w.machines[operator].process.watch(open)
+			}
+		}
+	})
+	return longest
+}
+
+func TestAProofOfNeverComesInThreeSecondsThoughTheLeaderDies(t *testing.T) {
+	t.Parallel()
+	for _, leaderDies := range []bool{false, true} {
+		if wait := longestWaitForNever(t, leaderDies); wait == 0 || wait > neverWithin {
+			t.Errorf("a proof took %v (the leader died: %v)", wait, leaderDies)
+		}
+	}
 }

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater/internal/knownbug"
+)
+
+// These play surges without two easings of the model: see journal/changed-tests-7.md.
+
+func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
+	t.Parallel()
+	const from, to = 5 * second, 13 * second
+	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from})
+	s.Slowness, s.MaxExpiry = crowdSlowness, 12*second
+	w := newWorld(s, nil)
+	w.dearWork = true
+	if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+	var seen error
+	if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
+		seen = fmt.Errorf("it carried %d a second, and %d before the surge", ordered*callsEach/6, usualRate)
+	}
+	knownbug.Always(t, seen)
+}
+
+func TestAnImpatientSurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
+	t.Parallel()
+	const from, to = 4 * second, 11 * second
+	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from}, Fault{Kind: Kill, Who: []int{4}, At: from, For: to - from})
+	s.Slowness, s.MaxExpiry = 7, 12*second
+	var seen error
+	for ; seen == nil && s.Seed < *storySeed+8; s.Seed++ {
+		direct(t, s, func(w *world) {
+			w.impatient = true
+			w.runUntil(from)
+			slow := w.machines[3].process
+			for slow.processor.rivals = 8; w.now < to; w.runUntil(w.now + 10*ms) {
+				if lag := (w.trueTime() - w.judge.finalTime()).Duration(); lag > orderWithin {
+					seen = fmt.Errorf("seed %d: the feed trailed by %v", s.Seed, lag)
+				}
+			}
+			slow.processor.rivals = 0
+		})
+	}
+	knownbug.Always(t, seen)
+}
