@@ -15,6 +15,8 @@ A client cannot tell a slow operator from a silent liar. Frames wait only 2 s be
 
 Two other rules failed on paper. Waiting for the agreed time to pass the call has the same flaw. Distrusting an operator whose silence ended in a proof of never fails too, since a liar can list each call at the last moment.
 
+Patience at all times was then tried, by deleting the 10 s. With one operator of five silent or down, a call that the other four refused got no Release and no quick refusal. Five of the clients' tests failed, so it was undone. A budget of patience for each operator would need no outage, but would let one dead operator stop a client at the start of each overload. It was not built.
+
 ## Tracing it
 
 A copy of the programs logged each arrival, Release and listing. The machine was very busy.

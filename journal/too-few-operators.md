@@ -20,6 +20,8 @@ Promise 4 needs f+1 honest operators, so 2f+1 in all. Promises 3 and 7 speak of 
 
 So the client goes by what it knows when the receipt comes: whom it wrote to, who refused, and who owes the answer to a probe. A connection that has died silently counts until a probe finds it. So does an operator whose refusal comes after the receipt.
 
+No cheaper sign exists. An operator that owes no receipt says nothing, so until the client asks, a dead line and a live one look the same. An exact mark needs an answer from each operator for each write, and each receipt must wait for those answers. For light clients that doubles the frames of every door. It was not built, since it could not be tried with a crowd.
+
 ## False alarms
 
 The trial had 21 real operators on 12 busy cores. Each row had 20 runs of `submit`, 20 new TypeScript clients, and 1,500 calls from one more. Far means proxies that add round trips of 2 to 322 ms, and three of them to connect.

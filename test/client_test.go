@@ -102,11 +102,7 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			defer stop()
 			var traders []*trader
 			for _, every := range []time.Duration{5, 20, 100, 400, 400, 700, 700, 700} { // makers, and clients that get no Heads
-				// Whether the window holds a call back depends on the machine's speed. protocol/advice tests that in virtual time.
-				c, err := client.Dial(within(t), client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused"})
-				must(t, err)
-				t.Cleanup(c.Close)
-				tr := &trader{Client: c}
+				tr := &trader{Client: dial(t, n.Genesis)}
 				traders = append(traders, tr)
 				trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
 			}

@@ -2,10 +2,12 @@ package sender
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -133,21 +135,63 @@ func TestTrapAChainThatFallsBehindDoesNotKeepExpiring(t *testing.T) {
 }
 
 // Operators that shed have queues, in which a chain that has won its lot hears no refusal.
-func TestAChainInAQueueKeepsMostOfItsPace(t *testing.T) {
+// keepPace offers a chain's queue several times what it carries, and says where the chain used too little of that.
+func keepPace(t *testing.T, ungoverned bool) (err error) {
 	const capacity, seconds = 4, 20
 	for _, times := range []int{2, 4, 10, 50} {
 		v := newVenue(t, 5, near)
-		v.capacity = capacity
+		v.capacity, v.ungoverned = capacity, ungoverned
 		v.run(2*time.Second, capacity/2)
 		before := v.size
 		v.run(seconds*time.Second, times*capacity)
 		share := float64(v.size-before) / float64(capacity*seconds*time.Second/step)
 		v.run(4*time.Second, 0)
-		_, never := v.tally()
-		if share < 0.9 || times == 2 && never > 0 {
-			t.Fail()
+		if _, never := v.tally(); share < 0.9 || times == 2 && never > 0 {
+			err = errors.Join(err, fmt.Errorf("%d times the pace: %.0f%% of it used, %d ended as never", times, 100*share, never))
 		}
-		t.Logf("%d times the pace: %.0f%% of it used, %d ended as never", times, 100*share, never)
+	}
+	return err
+}
+
+func TestAChainInAQueueKeepsMostOfItsPace(t *testing.T) {
+	if err := keepPace(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAChainInAQueueKeepsMostOfItsPaceWithNoCutback(t *testing.T) {
+	knownbug.Always(t, keepPace(t, true))
+}
+
+func TestAChainHoldsNothingBackOnceAQueueOrAnOutageHasGoneOrItsRateHasRisen(t *testing.T) {
+	for name, c := range map[string]struct {
+		trouble func(*venue)
+		calls   int
+	}{
+		"a risen rate": {func(*venue) {}, 30},
+		"a queue": {func(v *venue) {
+			v.capacity = 2
+			v.run(2*time.Second, 10)
+			v.capacity = 0
+			for node := range v.links {
+				v.say(node, &protocol.Cutback{})
+			}
+			v.run(time.Second, 10)
+		}, 10},
+		"an outage": {func(v *venue) {
+			v.frozen = v.now
+			v.run(13*time.Second, 10)
+			v.frozen = time.Time{}
+			v.run(time.Second, 10)
+		}, 10},
+	} {
+		v := newVenue(t, 5, near)
+		v.run(2*time.Second, 10)
+		c.trouble(v)
+		before := v.notSent
+		if v.run(3*time.Second, c.calls); v.notSent > before || (before > 0) != (c.calls == 10) {
+			t.Errorf("%s held back %d calls, and %d afterwards", name, before, v.notSent-before)
+		}
 	}
 }
 

@@ -2,9 +2,11 @@ package sender
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -144,4 +146,18 @@ func TestAnIdleClientAsksTheTimeUntilASlowLineIsQuickAgain(t *testing.T) {
 	if s.wantClock(0); s.Sweep(s.now) {
 		t.Error("it goes on sweeping")
 	}
+}
+
+func TestACallOnAVerySlowLineLivesUntilItArrives(t *testing.T) {
+	const way = 3 * time.Second
+	s := newStage(t, 5, Config{})
+	for range 20 {
+		s.now = s.now.Add(protocol.Heartbeat)
+		s.say(-way)
+	}
+	var seen error
+	if short := protocol.StampOf(s.now.Add(way)) - s.expiry(new(Chain), s.now); short > 0 {
+		seen = fmt.Errorf("it expires %v before it arrives", short.Duration())
+	}
+	knownbug.Always(t, seen)
 }

@@ -26,9 +26,24 @@ type sequel struct {
 	causes map[int32]error // by index
 }
 
+// unansweredError ends the sending of an item that has expired. It holds the outcome to give if no proof comes.
+type unansweredError struct{ error }
+
+// provableAfter returns when an unanswered item of f is worth a sequel, counted from its expiry. If it
+// was sent, its receipt is probably only late, and every node that is asked would send one.
+func (f *Flight) provableAfter() protocol.Stamp {
+	if f.wrote == nil {
+		return 0
+	}
+	return protocol.SpanOf(defaultPatience / 2)
+}
+
 // undecided reports whether err ends the sending of an item whose caller is still owed its true outcome.
 func (s *Sender) undecided(it *item, err error) bool {
 	f := it.flight
+	if _, ok := errors.AsType[unansweredError](err); ok {
+		return true
+	}
 	if err == nil || s.config.EndOnRefusal || f.needsProof() || f.unasked || f.wrote == nil || it.id.Expiry() > s.furthest(f.born) {
 		return false
 	}
@@ -68,7 +83,12 @@ func (s *Sender) sweepSequels(now time.Time) bool {
 		cutoff := s.Clock(now.Add(-s.config.Patience))
 		for _, f := range s.sequels {
 			for i := 0; i < len(f.items) && f.firstExpiry < cutoff && now.Sub(f.created) > s.config.Patience; i++ {
-				if it := &f.items[i]; !it.ended && it.id.Expiry() < cutoff {
+				it := &f.items[i]
+				switch silence, unanswered := errors.AsType[unansweredError](it.refusal()); {
+				case it.ended || it.id.Expiry() >= cutoff:
+				case unanswered:
+					s.fail(it, silence.error)
+				default:
 					s.fail(it, &UnknownError{Cause: fmt.Errorf("%w: %w", it.refusal(), ErrNoReceipt)})
 				}
 			}

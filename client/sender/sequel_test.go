@@ -119,3 +119,40 @@ func TestAnOvertakenCallThatNobodyRefusedGetsItsProof(t *testing.T) {
 		t.Errorf("%d calls have ended, and %d are pending", len(ended), s.Pending())
 	}
 }
+
+func TestACallThatExpiresUnansweredGetsItsProof(t *testing.T) {
+	for _, written := range []bool{false, true} {
+		s := newStage(t, 5, Config{})
+		var got []Outcome
+		call := s.calls(1, 1)[0]
+		call.Done = func(own []Outcome) { got = append(got, own...) }
+		if s.start(call); written {
+			s.pass(SweepEvery)
+		}
+		s.cutOff()
+		s.now = s.now.Add(stageLifetime + 3*time.Second)
+		s.connect()
+		s.pass(3 * time.Second)
+		for node := range 2 {
+			s.Hear(node, s.statement(node, call.IDs[0]), s.now)
+		}
+		ended := s.Ended()
+		if ended.Deliver(); len(got) != 1 || !errors.Is(got[0].Err, ErrNever) {
+			t.Errorf("written %v: it ended as %+v", written, got)
+		}
+	}
+}
+
+func TestARefusedCallEndsAsUnknownIfAnOutageKeepsItsProofAway(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	_, outcomes := s.refuseFirst(1)
+	s.cutOff()
+	s.Sweep(s.now.Add(stageLifetime + defaultPatience + time.Second))
+	var seen error
+	if got := outcomes(); len(got) > 0 {
+		seen = got[0].Err
+	}
+	if _, unknown := errors.AsType[*UnknownError](seen); !unknown {
+		t.Errorf("it ended as %v", seen)
+	}
+}

@@ -131,7 +131,11 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 	refused := f.refusals != nil && now.Sub(f.sent) > refusalGrace
 	sought := s.inquiring(f) && now.Sub(f.inquired) > blindWait
 	// No copy asks what became of an item that is not sent again, so its sequel must.
-	provable := f.call <= s.lastOrdered && f.wrote != nil && !s.config.EndOnRefusal && f.firstExpiry < s.Clock(now)
+	provable := !s.config.EndOnRefusal && !f.unasked && f.firstExpiry < s.Clock(now)
+	if provable && f.firstExpiry+f.provableAfter() < s.Clock(now) && !s.shedding(now) && now.Sub(f.seeking().polled) >= alarmAfter {
+		f.quest.polled = now
+		s.Refresh(now) // only Heads show that the network has passed it
+	}
 	if !expired && !refused && !sought && !provable {
 		return
 	}
@@ -149,9 +153,12 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 		// If few nodes refused the item, it was probably admitted, and its receipt
 		// is only late.
 		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f),
-			provable && it.overtaken() && it.id.Expiry() < s.Clock(now):
+			provable && f.wrote != nil && it.overtaken() && it.id.Expiry() < s.Clock(now):
 			it.withdraw()
 			s.fail(it, ErrOvertaken)
+		case provable && !it.question() && it.id.Expiry()+f.provableAfter() < min(s.view.time, s.Clock(now)):
+			it.withdraw()
+			s.fail(it, unansweredError{it.noReceipt()})
 		}
 	}
 }

@@ -23,6 +23,7 @@ type venue struct {
 	capacity, room int
 	offered        int  // in each step of the present run
 	advising       bool // the nodes say that they shed, as they do with a capacity
+	ungoverned     bool // they send no cutback
 	// judge returns a node's refusal of a copy, and whether it keeps it.
 	judge  func(node int, b protocol.Bundle) (code protocol.Code, kept bool)
 	silent set       // these nodes send only Heads
@@ -178,7 +179,7 @@ func (v *venue) beat(node int) {
 	if v.advising || v.capacity > 0 {
 		v.say(node, &protocol.Advice{Rate: advice.AccountLimit})
 	}
-	if v.capacity > 0 { // like a governor, they ask for the capacity, less what would empty the queue in a second
+	if v.capacity > 0 && !v.ungoverned { // like a governor, they ask for the capacity, less what would empty the queue in a second
 		aim := float32(v.capacity)
 		for _, b := range v.queued[min(10, len(v.queued)):] {
 			aim -= float32(b.Header().CallCount()) * float32(step.Seconds())

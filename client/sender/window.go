@@ -89,12 +89,24 @@ func (s *Sender) withinWindow(calls int, now time.Time) bool {
 	s.window.SetTick(s.genesis.Latest().Params.Tick.Duration())
 	s.setAside(now)
 	open, waited := s.open-s.aside, time.Duration(0)
-	if cutOff := s.source == nil || now.Before(s.heldUntil); cutOff && open < outageCalls {
+	if cutOff := s.source == nil || now.Before(s.heldUntil) || s.changingDoors(now); cutOff && open < outageCalls {
 		open = 0
 	} else if first := s.queue.counted; first != nil {
 		waited = now.Sub(first.awaited)
 	}
 	return s.window.Admit(now.Sub(s.began), calls, open, waited) || now.Sub(s.queue.joined) > scoutEvery
+}
+
+// changingDoors reports whether doors that the client is about to leave put more than f nodes out of its reach. Its calls are then in no queue.
+func (s *Sender) changingDoors(now time.Time) bool {
+	out, leaving := 0, false
+	for _, l := range s.links {
+		if !l.up || !l.speaking(now) && !l.strained(now) {
+			out++
+			leaving = leaving || s.transport.HasOtherDoor(l.number)
+		}
+	}
+	return leaving && out > s.genesis.F() && !s.window.Overloaded()
 }
 
 // setAside takes out of the window the oldest flights that show no queue: they have lapsed, or a later one has its receipt.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -224,8 +223,4 @@ func TestAMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
 	if err := leaveHungDoors(5 * time.Second); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestANewMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
-	knownbug.Always(t, leaveHungDoors(time.Second))
 }

@@ -2,7 +2,7 @@
 
 import asyncio
 import json
-from unittest import IsolatedAsyncioTestCase
+from unittest import IsolatedAsyncioTestCase, expectedFailure
 from unittest.mock import Mock, patch
 
 from tidewater import Call, Genesis, Key, Stream
@@ -101,3 +101,11 @@ class ClockTest(IsolatedAsyncioTestCase):
             await asyncio.sleep(0.01)
         self.assertGreaterEqual(order._flight.expiry, 76_000)
         self.sender.close()
+
+    @expectedFailure
+    async def test_a_call_whose_id_is_asked_for_after_a_freeze_is_not_born_expired(self) -> None:
+        self.addCleanup(self.sender.close)
+        with patch("tidewater._nodes.time", return_value=14):
+            ticket = Stream(self.sender, 2000, 1).send(Call(Key.generate(), b"order"))
+            ticket.ids()
+        self.assertGreaterEqual(ticket._flight.expiry, 14_000)

@@ -44,8 +44,14 @@ export class Restraint {
 
   outlook(): Outlook {
     const { nodes } = this;
-    const cutOff = nodes.regrouping() || nodes.links.every(({ connection }) => !connection);
+    const cutOff = nodes.regrouping() || nodes.links.every(({ connection }) => !connection) || this.#changingDoors();
     return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), cutback: nodes.cutback(), ...this.#queue() };
+  }
+
+  /** Doors that the client is about to leave put more than f nodes out of its reach. Its calls are then in no queue. */
+  #changingDoors(): boolean {
+    const out = this.nodes.links.filter((link) => !link.connection || (!link.speaking && !link.strained));
+    return out.length > this.nodes.genesis.faulty && out.some(({ doors }) => doors.several) && !this.#window.overloaded;
   }
 
   /** Returns what is not to be sent of a new flight of transactions, while `open` other calls await an outcome. */

@@ -48,7 +48,7 @@ export class Sender implements Listener, Swept {
   /** Runs only while something is pending. */
   #timer: ReturnType<typeof setInterval> | undefined;
 
-  constructor(private readonly nodes: Nodes, private readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean; endOnRefusal: boolean }) {
+  constructor(private readonly nodes: Nodes, readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean; endOnRefusal: boolean }) {
     this.outbox = new Outbox(nodes);
     this.restraint = new Restraint(nodes, this.outbox.flights, limits.ignoreAdvice);
   }
@@ -120,12 +120,16 @@ export class Sender implements Listener, Swept {
    * callers go on waiting for the receipt, or for the proof that there will be none. The twin of client/sender/sequel.go.
    */
   stopSending(pending: Pending, cause: TidewaterError): void {
-    const { id, flight, callers } = pending, { order } = this.outbox;
-    this.releases.withdraw(pending);
-    if (this.limits.endOnRefusal || flight.wrote.size === 0 || pending.expiry > this.#furthest()) {
+    if (this.limits.endOnRefusal || pending.flight.wrote.size === 0 || pending.expiry > this.#furthest()) {
+      this.releases.withdraw(pending);
       this.fail(pending, cause);
-      return;
-    }
+    } else this.awaitOutcome(pending, new UnknownOutcomeError([pending.id], cause), cause.overtaken ? undefined : cause.code);
+  }
+
+  /** Moves the callers to a sequel. They get `unproven` if that brings no outcome. */
+  awaitOutcome(pending: Pending, unproven: TidewaterError, refusal?: TidewaterError["code"]): void {
+    const { id, callers } = pending, { order } = this.outbox;
+    this.releases.withdraw(pending);
     const leave = order.linger(pending);
     this.#forget(pending);
     (this.#awaited.get(id) ?? this.#awaitInSequel(pending)).callers.add({
@@ -136,7 +140,7 @@ export class Sender implements Listener, Swept {
       },
       reject: (error) => {
         leave();
-        const outcome = error instanceof NeverError ? new NeverError(error.proof, cause.overtaken ? undefined : cause.code) : new UnknownOutcomeError([id], cause);
+        const outcome = error instanceof NeverError ? new NeverError(error.proof, refusal) : unproven;
         for (const caller of callers) caller.reject(this.nodes.closed ? error : outcome);
       },
     });

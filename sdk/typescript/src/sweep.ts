@@ -19,6 +19,8 @@ const OVERDUE_MS = 300;
 const RESEND_MS = 3000, RELAY_RESEND_MS = 1500;
 /** How long all nodes get to find a receipt before the client gives up on a transaction that it did not send them. */
 const INQUIRY_MS = 2000;
+/** Until so long after its expiry, the receipt of a call that was sent is probably only late. */
+const UNANSWERED_MS = 5000;
 /** Between two visits, a flight rests for its age divided by `REST_PARTS`, but for at most `MAX_REST` sweeps. */
 const REST_PARTS = 16, MAX_REST = 4;
 
@@ -28,11 +30,13 @@ export interface Swept {
   readonly releases: Releases;
   readonly restraint: Restraint;
   readonly open: number;
+  readonly limits: { endOnRefusal?: boolean };
   readonly sequels: ReadonlySet<Flight>;
   /** Reports whether refusals have ended a transaction. */
   judge(pending: Pending, behind: Link[], late: boolean): boolean;
   fail(pending: Pending, error: TidewaterError): void;
   stopSending(pending: Pending, cause: TidewaterError): void;
+  awaitOutcome(pending: Pending, unproven: TidewaterError): void;
 }
 
 /** One pass over the flights. It reads the transactions of a flight only if something can be due for them. */
@@ -85,6 +89,7 @@ export class Sweep {
     if (flight.bundle ?? flight.awaiting) this.#seekProofs(flight);
     else if (flight.refused || flight.passed > 0 || this.#behind.length > faulty || this.#now > flight.firstDeadline) this.#review(flight, age);
     else if (flight.firstExpiry <= this.#clock) flight.resendable = [...flight.pending].some(({ expiry }) => expiry > this.#clock);
+    if (!flight.bundle && !flight.awaiting) this.#leaveUnanswered(flight);
     if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed) || this.#spurned(flight, age)) return;
     // Watch anew after the expiry. No more copies will ask for the receipts, and a node that refused the last copy
     // watches only for a while.
@@ -127,14 +132,27 @@ export class Sweep {
     }
   }
 
+  /** Stops sending what the network has passed, so that its proof is sought. */
+  #leaveUnanswered(flight: Flight): void {
+    const afterMs = flight.wrote.size === 0 && flight.attempts === 0 ? 0 : UNANSWERED_MS;
+    if (this.#clock <= flight.firstExpiry + afterMs || this.sender.limits.endOnRefusal) return;
+    this.#seeking = true;
+    const passed = Math.min(this.nodes.time(), this.#clock) - afterMs;
+    for (const pending of flight.pending) if (!pending.question && pending.expiry < passed) this.sender.awaitOutcome(pending, this.#noReceipt(pending));
+  }
+
   #giveUp(pending: Pending): void {
+    const error = this.#noReceipt(pending);
+    if (error.overtaken) this.sender.stopSending(pending, error);
+    else this.sender.fail(pending, error);
+  }
+
+  #noReceipt(pending: Pending): TidewaterError {
     const { unsure, flight } = pending, passed = overtaken(pending);
     const what = passed ? "not sent again, since a later call of its account is ordered" : "none came in time";
     const why = unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : "";
     const message = `${what}; the transaction may still be ordered, so look it up${why}${this.nodes.outage()}`;
-    const error = new TidewaterError("no_receipt", message, { hearsay: true, overtaken: passed });
-    if (passed) this.sender.stopSending(pending, error);
-    else this.sender.fail(pending, error);
+    return new TidewaterError("no_receipt", message, { hearsay: true, overtaken: passed });
   }
 
   /** Asks for statements once a bundle or an awaited ID has expired. */

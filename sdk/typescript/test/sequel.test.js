@@ -33,7 +33,16 @@ test("a refused call that is ordered after all gets its receipt, with marks", { 
 });
 
 test("any other ends with a proof", { timeout: HANG_MS }, async (t) => {
-  const { client, refused, outcome } = await refuseOne(t, 8000);
+  const { client, refused, outcome } = await refuseOne(t, 2000);
   await verifyNever(client.genesis, (await outcome).proof, refused.id);
   await assert.rejects(client.outcome("7f".repeat(32)), /expiry_too_far/);
+});
+
+test("so does one that expires unanswered", { timeout: HANG_MS }, async (t) => {
+  const { proxies, file } = await network.proxied(t), client = await Client.connect(Genesis.parse(file), { patienceMs: HANG_MS / 2 });
+  t.after(() => client.close());
+  await eventually("all are ready", () => client.status().every(({ ready }) => ready));
+  for (const proxy of proxies) proxy.toNode = (frame) => (frame[0] === SUBMIT ? [] : [frame]);
+  const lost = await client.sign(key, "order", { lifetimeMs: 2000 });
+  await verifyNever(client.genesis, (await client.submit(lost).catch((error) => error)).proof, lost.id);
 });

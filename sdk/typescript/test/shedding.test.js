@@ -93,3 +93,14 @@ test("the old clocks of waking nodes do not excuse a machine that is ahead", (t)
   hear(false);
   assert.throws(() => newStream().chain.admit([], 0, true), /clock is off by 20 s/);
 });
+
+test("a maker loses nothing while it leaves hung doors", (t) => {
+  const { clock, nodes, sender } = stage(t), { restraint } = sender, flight = { pending: new Set([{ id: "00".repeat(32), transaction: { account: key.publicKey, bytes: new Uint8Array(200) } }]) };
+  sender.outbox.flights.add({ lapsesAt: Infinity, madeAt: clock.now, awaitedAt: clock.now, calls: 1 });
+  for (const several of [true, false]) {
+    for (const link of nodes.links) Object.assign(link, { doors: { several, connectMs: 0 } }).connection.overdueMs = 200;
+    let held = 0;
+    for (let open = 1; open < 1200; open++, clock.now += 5) held += restraint.holdBack(flight, open).length;
+    assert.equal(held === 0, several);
+  }
+});

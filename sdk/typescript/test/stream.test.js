@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Bundle } from "../dist/bundle/bundle.js";
 import { toHex } from "../dist/bytes.js";
 import { Client, Genesis, Key, NeverError, UnknownOutcomeError, verifyNever, verifyReceipt } from "../dist/index.js";
+import { Quest } from "../dist/quest.js";
 import { WINDOW_FLOOR } from "../dist/window.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
@@ -191,7 +192,7 @@ describe("streams", { concurrency: 4 }, () => {
     assert.deepEqual([idOf(bundlesOf(proxies[0])[1]), bundlesOf(proxies[0])[1].header.after], [next, undefined]);
   });
 
-  test("trap: f statements and forged ones prove nothing, and the caller is told that the outcome is not known", async (t) => {
+  for (const others of ["silent", "pruned"]) test(`trap: f statements and forged ones prove nothing while the rest are ${others}, so the outcome is not known`, async (t) => {
     const { client, proxies } = await connect(t, { patienceMs: 4000 });
     let statements = 0;
     keep(proxies);
@@ -202,8 +203,11 @@ describe("streams", { concurrency: 4 }, () => {
     };
     const ticket = client.stream(SHORT).send([call(), call()]), waiting = failure(ticket.wait());
     const [id] = await ticket.ids();
-    // Were they only silent, the client would outwait a held horizon.
-    for (const proxy of proxies.slice(1)) proxy.toClient = (frame) => [frame[0] === NEVER ? refusal(id, PRUNED) : frame];
+    if (others === "silent") { // The client would outwait a held horizon, for two minutes.
+      const { heldMs } = Quest.prototype;
+      t.mock.method(Quest.prototype, "heldMs", function (nodes, pending) { return pending.id === id ? 0 : heldMs.call(this, nodes, pending); });
+    }
+    for (const proxy of proxies.slice(1)) proxy.toClient = (frame) => (frame[0] !== NEVER ? [frame] : others === "pruned" ? [refusal(id, PRUNED)] : []);
     await network.command("receipt", "--never", id);
     const error = await waiting;
     assert.ok(error instanceof UnknownOutcomeError, error);
@@ -324,6 +328,11 @@ test("in an overload a stream sheds before it signs, and a cancel passes and fol
   await eventually("it has them", () => bundlesOf(proxies[0]).length === 4);
   assert.deepEqual(bundlesOf(proxies[0]).slice(1).map((bundle) => [idOf(bundle), bundle.header.after]), [[...await later.ids(), id], [waiting, id], [entry.id, undefined]]);
   assert.equal(await client.receipt(waiting), undefined);
+
+  // Two that are signed side by side may leave in either order, and neither follows the other.
+  const [beside] = await stream.send(call("cancel"), { after: stuck }).ids(), free = await stream.submit(call("cancel"), { after: null });
+  await eventually("it has both", () => bundlesOf(proxies[0]).length === 6);
+  assert.deepEqual(new Map(bundlesOf(proxies[0]).slice(4).map((bundle) => [idOf(bundle), bundle.header.after])), new Map([[beside, id], [free.entry.id, undefined]]));
 });
 
 test("a lone refused bundle is sent again once it holds back a call", async (t) => {

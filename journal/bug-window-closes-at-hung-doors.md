@@ -1,0 +1,11 @@
+# A client held calls back while it left hung doors
+
+**Found by** a model, when `TestClientsAndAFollowerLeaveAFailedDoorInOrder` failed in one run of twelve.
+
+**How it showed.** All of a maker's doors were paused. Some of its calls ended as not sent, although the other doors were idle.
+
+**Cause.** The window took the wait for a queue in the network. It closed after about 1.2 s, and leaving the doors takes about as long.
+
+**Fix.** Go and TypeScript count as cut off while more than f operators are silent or down, and one of those has another door. They then keep 10,000 calls, as in any outage. That does not apply in an overload, where silence may be a real queue. Python has no window.
+
+**Tests.** `client/sender/window_test.go`, and its twin in `shedding.test.js`.
