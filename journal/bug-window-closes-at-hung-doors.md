@@ -8,4 +8,6 @@
 
 **Fix.** Go and TypeScript count as cut off while more than f operators are silent or down, and one of those has another door. They then keep 10,000 calls, as in any outage. That does not apply in an overload, where silence may be a real queue. Python has no window.
 
+That alone still failed 3 of 20 runs on busy cores. When the doors were left one by one, the wait at the old ones counted again at once. The window now counts a wait only from when the client was last cut off.
+
 **Tests.** `client/sender/window_test.go`, and its twin in `shedding.test.js`.

@@ -100,11 +100,12 @@ type Sender struct {
 	regrouped bool      // all but f have been up since writes were last held
 	heldUntil time.Time // no link writes before then
 
-	polled   time.Time // when nodes were last asked for their advice
-	throttle advice.Throttle
-	lots     rand.PCG // for calls that have no ID yet
-	lastLot  uint32   // of evenLot
-	window   advice.Window
+	polled    time.Time // when nodes were last asked for their advice
+	throttle  advice.Throttle
+	lots      rand.PCG // for calls that have no ID yet
+	lastLot   uint32   // of evenLot
+	window    advice.Window
+	unreached time.Time // when the window last found the client cut off; no earlier wait shows a queue
 	// resends pays for further copies, and watches for asking further nodes for receipts.
 	resends, watches advice.Budget
 }

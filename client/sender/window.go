@@ -90,9 +90,9 @@ func (s *Sender) withinWindow(calls int, now time.Time) bool {
 	s.setAside(now)
 	open, waited := s.open-s.aside, time.Duration(0)
 	if cutOff := s.source == nil || now.Before(s.heldUntil) || s.changingDoors(now); cutOff && open < outageCalls {
-		open = 0
+		open, s.unreached = 0, now
 	} else if first := s.queue.counted; first != nil {
-		waited = now.Sub(first.awaited)
+		waited = min(now.Sub(first.awaited), now.Sub(s.unreached))
 	}
 	return s.window.Admit(now.Sub(s.began), calls, open, waited) || now.Sub(s.queue.joined) > scoutEvery
 }

@@ -29,3 +29,26 @@ func TestAMakerLosesNothingWhileItLeavesHungDoors(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitAtHungDoorsDoesNotCountOnceTheyAreLeft(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.transport = twoDoors{}
+	s.window.Receipts(0, 1, 20*time.Millisecond)
+	const moved = 220
+	for i, call := range s.calls(moved+200, 1) {
+		s.now = s.now.Add(5 * time.Millisecond)
+		s.start(call)
+		for node := range s.links {
+			if i == moved+node {
+				s.Down(node, Silent, s.now)
+				s.Up(node, Greeting{Head: *s.head(), Heard: s.now}, s.now)
+			}
+			if s.read(node); i > moved+node {
+				s.Spoke(node, s.now)
+			}
+		}
+	}
+	if s.heldBack > 0 {
+		t.Errorf("%d calls were held back within a second of the move", s.heldBack)
+	}
+}

@@ -35,6 +35,8 @@ export class Restraint {
   /** When the newest flight with a receipt was made, and when the window last let one out. */
   #answeredAt = 0;
   #admittedAt = 0;
+  /** No wait before then shows a queue. */
+  #cutOffAt = -Infinity;
   readonly #stalls = new Map<Flight, number>();
 
   /** `flights` are in the order of the calls. */
@@ -149,7 +151,8 @@ export class Restraint {
     const now = performance.now();
     this.#window.setTick(this.nodes.genesis.latest.tickMs);
     open -= aside;
-    if (cutOff && open < OUTAGE_CALLS) [open, waitedMs] = [0, 0];
+    if (cutOff && open < OUTAGE_CALLS) [open, this.#cutOffAt] = [0, now];
+    waitedMs = Math.min(waitedMs, now - this.#cutOffAt);
     if (!this.#window.admit(now, calls, open, waitedMs) && now - this.#admittedAt <= SCOUT_MS) return false;
     this.#admittedAt = now;
     return true;
