@@ -106,14 +106,25 @@ func upcoming(header *types.Header, at *rpc.BlockNumberOrHash, next bool) *types
 }
 
 // simulate is like read, but limits how many callers run the EVM at once.
-func simulate[T any](ctx context.Context, a stateAPI, at *rpc.BlockNumberOrHash, run func(*state.StateDB, *types.Header) (T, error)) (none T, err error) {
+func simulate[T any](ctx context.Context, a stateAPI, at *rpc.BlockNumberOrHash, run func(*state.StateDB, *types.Header) (T, error)) (value T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
-	if err := a.g.simulating.Acquire(ctx, 1); err != nil {
-		return none, errors.New("the gateway is too busy with other calls; try again later")
+	work := func() error {
+		if a.g.simulating.Acquire(ctx, 1) != nil {
+			return errBusy
+		}
+		defer a.g.simulating.Release(1)
+		value, err = read(a, at, run)
+		return err
 	}
-	defer a.g.simulating.Release(1)
-	return read(a, at, run)
+	b, ok := ctx.Value(batchKey{}).(*batch)
+	if !ok {
+		err = work()
+		return value, err
+	}
+	defer b.rest()()
+	err = inLine(ctx, b.caller.simulations, work)
+	return value, err
 }
 
 func (a stateAPI) Call(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {

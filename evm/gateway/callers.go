@@ -31,7 +31,8 @@ type callers struct {
 // caller is an address that holds some room.
 type caller struct {
 	bytes int
-	turns chan struct{}
+	// An eth_call waits for the EVM in a line of its own, so that it holds up no other request.
+	turns, simulations chan struct{}
 }
 
 type sourceKey struct{}
@@ -60,7 +61,7 @@ func (h *claim) grow(bytes int) error {
 	defer c.mu.Unlock()
 	own := c.bySource[h.source]
 	if own == nil {
-		own = &caller{turns: make(chan struct{}, turnsOfCaller)}
+		own = &caller{turns: make(chan struct{}, turnsOfCaller), simulations: make(chan struct{}, turnsOfCaller)}
 	}
 	if own.bytes+bytes > roomBytes-c.bytes-bytes {
 		return errNoRoom
@@ -81,11 +82,15 @@ func (h *claim) release() {
 
 // inTurn runs work in one of the caller's turns. So one address is never more than a few places ahead of another.
 func (h *claim) inTurn(ctx context.Context, work func() error) error {
+	return inLine(ctx, h.caller.turns, work)
+}
+
+func inLine(ctx context.Context, line chan struct{}, work func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
 	select {
-	case h.caller.turns <- struct{}{}:
-		defer func() { <-h.caller.turns }()
+	case line <- struct{}{}:
+		defer func() { <-line }()
 		return work()
 	case <-ctx.Done():
 		return errBusy

@@ -47,12 +47,14 @@ func TestOneCallersSlowCallsLetAnothersThrough(t *testing.T) {
 			group.Go(func() { r.postFrom("192.0.2.1", "eth_call", "{}") })
 		}
 		synctest.Wait()
-		if waiting := len(r.callers.bySource[netip.MustParseAddr("192.0.2.1")].turns); waiting != turnsOfCaller {
+		if waiting := len(r.callers.bySource[netip.MustParseAddr("192.0.2.1")].simulations); waiting != turnsOfCaller {
 			t.Errorf("%d of one caller's calls wait for the EVM", waiting)
 		}
 		began := time.Now()
-		if answer := r.postFrom("192.0.2.2", "eth_chainId", ""); answer.Code != http.StatusOK || time.Since(began) > 0 {
-			t.Errorf("another caller got %v after %v", answer, time.Since(began))
+		for _, address := range []string{"192.0.2.1", "192.0.2.2"} {
+			if answer := r.postFrom(address, "eth_chainId", ""); answer.Code != http.StatusOK || time.Since(began) > 0 {
+				t.Errorf("%s got %v after %v", address, answer, time.Since(began))
+			}
 		}
 	})
 }

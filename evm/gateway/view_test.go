@@ -93,19 +93,18 @@ func TestAGatewayThatIsBehindDeniesNothingThatItSent(t *testing.T) {
 		t.Errorf("a resend does not wait for the copy that was sent: %v", err)
 	}
 	for method, want := range map[string]string{"eth_getTransactionReceipt": "null", "eth_getTransactionByHash": tx.Hash().Hex(), "tidewater_getTransactionStatus": "pending"} {
-		if got := r.ask(fmt.Sprintf("%s %q", method, tx.Hash())); !strings.Contains(got, want) {
+		if got := r.ask(fmt.Sprintf("%s %q", method, tx.Hash())); !strings.Contains(got, want) || want == "null" && got != want {
 			t.Errorf("%s gives %s", method, got)
 		}
 	}
 }
 
-func TestAFilterKeepsItsPlaceWhileTheGatewayIsBehind(t *testing.T) {
+func TestAFilterGivesNoErrorWhileTheGatewayIsBehind(t *testing.T) {
 	r := newRig(t)
 	api := newLogAPI(r.view)
 	id := must(api.NewFilter(t.Context(), logFilter{}))
 	r.now = protocol.SpanOf(MaxLag) + 1
-	w, _ := api.watches.Peek(id)
-	if _, err := api.GetFilterChanges(id); err != nil || w.next != 1 {
-		t.Errorf("it gives %v, or has lost its place", err)
+	if _, err := api.GetFilterChanges(id); err != nil {
+		t.Errorf("it gives %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -23,7 +24,10 @@ func (g *Gateway) serveSocket(server http.Handler, w http.ResponseWriter, upgrad
 	conn.SetReadLimit(maxRequestBytes)
 	ctx, cancel := context.WithCancel(upgrade.Context())
 	defer cancel()
+	var writing sync.Mutex
 	write := func(do func(context.Context) error) {
+		writing.Lock()
+		defer writing.Unlock()
 		limited, done := context.WithTimeout(ctx, socketPatience)
 		defer done()
 		if do(limited) != nil {

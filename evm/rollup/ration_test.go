@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -107,4 +109,13 @@ func TestAFolderThatTheReleaseTookPastItsRationIsRefused(t *testing.T) {
 			must(0, chain.Close())
 		}
 	}
+}
+
+func TestJunkCostsFewChecksInAChainWithNoRation(t *testing.T) {
+	const count = 1000
+	var seen error
+	if _, checks := block(t, t.TempDir(), nil, count, junk(count, oneKey)); checks > count/2 {
+		seen = fmt.Errorf("%d senders were recovered for %d unpaid payloads", checks, count)
+	}
+	knownbug.Always(t, seen)
 }
