@@ -89,9 +89,13 @@ func (s *Sender) withinWindow(calls int, now time.Time) bool {
 	s.window.SetTick(s.genesis.Latest().Params.Tick.Duration())
 	s.setAside(now)
 	open, waited := s.open-s.aside, time.Duration(0)
-	if cutOff := s.source == nil || now.Before(s.heldUntil) || s.changingDoors(now); cutOff && open < outageCalls {
+	switch cutOff, first := s.source == nil || now.Before(s.heldUntil) || s.changingDoors(now), s.queue.counted; {
+	case cutOff && open < outageCalls:
 		open, s.unreached = 0, now
-	} else if first := s.queue.counted; first != nil {
+	case first == nil:
+	case cutOff:
+		waited = now.Sub(first.awaited)
+	default:
 		waited = min(now.Sub(first.awaited), now.Sub(s.unreached))
 	}
 	return s.window.Admit(now.Sub(s.began), calls, open, waited) || now.Sub(s.queue.joined) > scoutEvery

@@ -152,7 +152,7 @@ export class Restraint {
     this.#window.setTick(this.nodes.genesis.latest.tickMs);
     open -= aside;
     if (cutOff && open < OUTAGE_CALLS) [open, this.#cutOffAt] = [0, now];
-    waitedMs = Math.min(waitedMs, now - this.#cutOffAt);
+    if (!cutOff || open === 0) waitedMs = Math.min(waitedMs, now - this.#cutOffAt);
     if (!this.#window.admit(now, calls, open, waitedMs) && now - this.#admittedAt <= SCOUT_MS) return false;
     this.#admittedAt = now;
     return true;
