@@ -106,6 +106,11 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 				traders = append(traders, tr)
 				trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
 			}
+			eventually(t, "all have been told of the other doors", func() bool {
+				return !slices.ContainsFunc(traders, func(tr *trader) bool {
+					return slices.ContainsFunc(tr.Status(), func(node client.NodeStatus) bool { return node.Err != nil })
+				})
+			})
 			time.Sleep(time.Second)
 			n.eachOperator(func(operator int) { fail(n, operator) })
 			time.Sleep(3 * time.Second)
