@@ -59,3 +59,14 @@ The search for the cleared time took 0.1% of the ordering stage in `BenchmarkCro
 The reference order and the ledger's model state the rule. The simulator's judge checks the guarantee in every run whose reports it can read whole. Without the rule, 7 of 12 seeds failed it. `hidden_test.go` has a leader that stalls and the laggards, and `lab/races` has twins under both editions.
 
 One run of `workloads/delay.json` on 21 real processes, at 800 tx/s on a busy machine, passed. Twins took the lower position 16 times, and beat no cancel.
+
+## A trial of a hold with no end
+
+The trial let the digits' last value mean "no news of the settled time", and dropped the 9 s. Stages still ran by the order's own time, so nothing waited and nothing deadlocked. The test at 15 s then passed. It was not kept:
+
+- Edition 6 uses all 10,000 values, and that one after every long stall. An entry does not name its edition. So a new reader replayed such history with a lower time than its certificates had given, and `TestAnEntryAfterALongStallClaimsNoMoreThanWasSettled` failed in all five cases.
+- A released reader would still release the taker, and a new one would not. Two copies of one venue would then differ for good, in silence.
+
+The second point holds for any cure that changes how readers decide. A cure that leaves readers alone must keep each entry's time within 10 s of the settled time. So it must hold the cancel's entry back, which does not help once that is out, or date it before its arrival. Venues judge expiries by that date, and it would fall below an earlier certificate's time.
+
+So a cure needs a new form of entry that released readers refuse, and that ends their support.

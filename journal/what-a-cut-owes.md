@@ -6,7 +6,7 @@ A cut owed each lane what 2f+1 of its tips at or above the watermark acknowledge
 
 ## Options
 
-Only the last was built here.
+Only the last was built at first. [Later trials](#trials) are below.
 
 | Option | Verdict |
 |---|---|
@@ -44,3 +44,26 @@ By reading, f liars and one operator that has not yet put a lane Out can now for
 ## More than f laggards
 
 At most f tips are then both honest and current, so a lane can be hidden again. And a cancel that only f+1 to 2f lanes list has no key. Edition 7 [holds the settled time](holding-the-settled-time.md) for both.
+
+### Trials
+
+Three stronger rules were built as trials, and none was kept. The laggards either hear all lanes 1 s late, or miss only the hidden ones. The attacks come from one liar of five that withholds its votes under an honest leader. Each figure is the median and longest wait of one simulated run.
+
+| Rule | Hidden beside 2f laggards | Beside 2f+1 | The liar gives its lane to one operator | It acknowledges what does not exist |
+|---|---|---|---|---|
+| Today's | Yes | Yes | 100, 125 ms | 90, 120 ms |
+| Each voter demands what its own tip acknowledges | Yes | Yes | 400, 700 ms | 95 ms, 1.6 s |
+| A cut owes what any one tip acknowledges | No | Yes | 145, 265 ms | 5.7, 10.7 s |
+| The same, and an operator acknowledges a segment only once it holds all that the segment acknowledges | No | Yes | 150, 250 ms | 95, 125 ms |
+
+**The last is the cure to try for up to 2f laggards.** It also passed 300 seeds. It was left out because reading shows three risks, each worse than the bug, and there was no time to close them or to measure it under load:
+
+- A cut that is full of one lane excuses any ack of it. So a lying leader can leave a tip that no later cut can pay for. Only newly taken tips should owe singly.
+- Acks name heights. A liar can give one honest operator a sound segment, and the leader a twin with false acks. Nobody proposes the twin, so nothing is sure to expose the fork. One attempt to play this stalled nothing.
+- One liar's ack would force cuts to take another's lane that is Out for flooding.
+
+### More than 2f laggards
+
+No rule can cover these. Take f liars and 2f+1 honest operators that have not heard the other f lanes. They are n-f, and see just what they would if those f were dead and nobody lied. In that world promise 4 demands blocks, so they make the same blocks in this one.
+
+If they refuse a cancel too, only the hidden lanes have it, and a taker beats it. That is outside every promise, since at most f honest operators received it.

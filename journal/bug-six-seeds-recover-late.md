@@ -1,0 +1,23 @@
+# Six simulated surges recovered late (one is open)
+
+Model testers found them. Each fails at 5e0f9c8c, and its trace was read there. A seed moves with any change of timing, so each story was also played with eight draws of its randomness, once [the limit on the backlog](one-limit-on-the-backlog.md) was in.
+
+| Seeds | What the trace shows | Draws that fail now |
+|---|---|---|
+| 131001430, 131001462, 132005458, 132007439 | A quorum of doors is open again, but for 2 to 4 s more Streams send nothing, since earlier calls of the surge are overdue. Those then expire. | 0 of 32 |
+| 97007320 | Doors go on refusing for 3 s after the lag has first gone. | 0 of 8 |
+| 21001139 | The quorum needs operators that must join first. | 3 of 8 |
+
+Which change cured the first five was not isolated.
+
+## Several joiners
+
+Six of nine operators start at once, on cores 40 times slower than real ones. A joiner has its checkpoint after 1 to 2 s, and then needs over 2.5 s for the 37 blocks beyond it. Its core is full all the while:
+
+- A quarter to a third goes to reading and checking clients' frames, which it refuses.
+- Over half goes to reading peers, behind a queue of up to 1,600 messages.
+- Of that, about 0.5 s is second copies of segments, and 0.1 to 0.6 s is segments from before the checkpoint.
+
+`TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners` shows it.
+
+One trial cut both kinds of waste. It lowered `spareSpan` from 16 to 2, and asked for no segments while it sought a checkpoint in its first second. All eight draws then passed, in 2.8 to 4.4 s. It was not kept: the second is a timer for one case, and neither was tried beside liars or under load. It is the fix to try next.
