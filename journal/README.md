@@ -6,7 +6,7 @@ Commits between 87afc58 and 42c9e56 are in the history only as the latter.
 
 ## Bugs
 
-Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. Those that are open are the [known issues](../docs/known-issues.md).
+Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. Those that are open are the [known issues](../README.md#known-issues).
 
 | Entry | Subject |
 |---|---|

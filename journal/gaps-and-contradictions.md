@@ -1,7 +1,7 @@
 # Gaps and contradictions
 
 A model listed where the manual of release 87afc58 promised less than the brief, excused a loss, or contradicted itself. Each is settled here by reading today's manual and tests; none had a run of its own.
-**Open** means that it is among the [known issues](../docs/known-issues.md). A **limit** is outside the brief's promises, and stays in the manual.
+**Open** means that it is among the [known issues](../README.md#known-issues). A **limit** is outside the brief's promises, and stays in the manual.
 
 | | The caveat | Today |
 |---|---|---|
