@@ -167,7 +167,9 @@ func (w *Window) State() State {
 	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
 	if w.hold == Straggler || w.straggled > 0 {
-		least, earned = Least, min(earned, rate*(2*w.usual+slack).Duration().Seconds())
+		// A long wait is mostly its queue by now, and must not be doubled.
+		wait := max(min(2*w.usual, 2*slack), w.usual) + slack
+		least, earned = Least, min(earned, rate*wait.Duration().Seconds())
 	}
 	s := State{Waiting: w.listed - w.final, Limit: float64(least) + earned, Rate: rate, Mean: mean}
 	if oldest := w.waiting.First(); oldest != nil {

@@ -128,3 +128,12 @@ func TestAStragglerThatHasJustCaughtUpIsGivenNoBurst(t *testing.T) {
 		t.Errorf("the limit rose from %.0f to %.0f", before, l.State().Limit)
 	}
 }
+
+func TestAQueueThatAStragglerKeepsUpDoesNotDoubleTheLimit(t *testing.T) {
+	l := newLane(5000)
+	l.run(30*second, 50_000, 5000, Straggler)
+	l.usual = 11 * second / 10
+	if limit := l.State().Limit; limit > Least+5000*1.6 {
+		t.Errorf("%.0f may wait", limit)
+	}
+}
