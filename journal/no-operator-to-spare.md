@@ -15,7 +15,7 @@ A profile of the slow operator was flat: a fifth each for peers' messages and fo
 - While f operators are out, the load may grow by only half in one usual wait. That needs no news of a slowdown. Only the doors keep to this limit, since what one has admitted must be relayed anyway.
 - An operator that hears 2f+1 lanes on time relays what f+1 list for 4 s after its last block. One that was paused hears old segments first, and so still waits.
 - A straggler goes on counting for as long as it trailed, up to 2.5 s.
-- Its queue soon passes for the usual wait, so that wait is doubled only up to 0.8 s. Before this, one run of three listed 15,000 again, 14 s into the burst, and broke the promise by 80 ms.
+- Its queue soon passes for the usual wait, so that wait is doubled only up to 0.8 s. Before this, one run of three listed 15,000 again, 14 s into the burst, and broke the promise by 80 ms. With it, no bundle was late in six runs.
 
 ## What was tried
 
