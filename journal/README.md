@@ -12,7 +12,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 |---|---|
 | [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
 | [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
-| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md) and [sixth](changed-tests-6.md) part | A second reading of every test that a fix changed. |
+| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md) and [latest](changed-tests-9.md) part | A second reading of every test that a fix changed. |
+| Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
+| [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
 | [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |
@@ -137,6 +139,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Cutting chains](cutting-chains.md) | Doors serve some chains whole and refuse the rest, and what still falls short. |
 | [Lots for chains](lots-for-chains.md) | One lot for a chain replaces pacing and the cut, and trouble makes no handshakes. The targets are still missed. |
 | [One limit on the backlog](one-limit-on-the-backlog.md) | Listing no more than has just become final, and the limits that it could not replace. |
+| [No operator to spare](no-operator-to-spare.md) | Letting the load grow only step by step while f are out. |
 | [Keeping promise 4 in a flood of chains](keeping-promise-4.md) | Eight causes of a breach, a purse for each connection, and why Streams with no window still get little. |
 | [Cutting back](cutting-back.md) | Why the level swung, and one agreed signal in place of a window for chains. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
