@@ -6,7 +6,7 @@ The model that made these changes wrote this list. Its verdicts need a second re
 
 | Test | Now | Verdict |
 |---|---|---|
-| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` | Default clients again, after [a fix of the window](bug-window-closes-at-hung-doors.md). It now first waits until all are connected. In one of 25 runs on very busy cores a client never left, probably because it had not yet got the list of doors. That was not traced. | A call that is held back is an expected failure. That happened in one of 45 runs, at a load of about 180, and 7 s or more into the run. Two tests in virtual time allow none. |
+| `TestClientsAndAFollowerLeaveAFailedDoorInOrder/paused` | Its eight traders still ignore advice, and need every receipt. A ninth is a default maker, added after [a fix of the window](bug-window-closes-at-hung-doors.md). It now first waits until all are connected. In one of 25 runs on very busy cores a client never left, probably because it had not yet got the list of doors. That was not traced. | A call that the ninth holds back is an expected failure. With eight default traders, that happened in one of 45 runs, at a load of about 180, and 7 s or more into the run. Two tests in virtual time allow none. |
 | `TestAChainInAQueueKeepsMostOfItsPace` | A twin runs with no cutback, and has the same limits. | An expected failure |
 | Eleven tests of a chain's window | They tested code that is gone. One Go test now demands that a chain holds nothing back when its rate rises, or from 1 s after a queue or an outage. Holding a chain to its pace is the expected failure above. The light chain's test was back already. | The demands are back in Go. TypeScript and Python have no twin of the new test. |
 | TypeScript's forged statements | It runs with silent nodes again, and also with pruned ones. The silent case skips the two minutes that a client allows for a held horizon. | Restored, but for that wait |

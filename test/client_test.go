@@ -102,8 +102,16 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			defer trading.Wait()
 			defer stop()
 			var traders []*trader
-			for _, every := range []time.Duration{5, 20, 100, 400, 400, 700, 700, 700} { // makers, and clients that get no Heads
-				tr := &trader{Client: dial(t, n.Genesis)}
+			paces := []time.Duration{5, 20, 100, 400, 400, 700, 700, 700} // makers, and clients that get no Heads
+			strict := len(paces)
+			if name == "paused" { // those have no window, and one more maker has
+				paces = append(paces, 5)
+			}
+			for i, every := range paces {
+				c, err := client.Dial(within(t), client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused" && i < strict})
+				must(t, err)
+				t.Cleanup(c.Close)
+				tr := &trader{Client: c}
 				traders = append(traders, tr)
 				trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
 			}
@@ -125,9 +133,9 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			stop()
 			trading.Wait()
-			for _, tr := range traders {
+			for i, tr := range traders {
 				// On starved cores the network itself can stall. client/sender has the strict demand, in virtual time.
-				held := func(o client.Outcome) bool { return name == "paused" && errors.Is(o.Err, client.ErrNotSent) }
+				held := func(o client.Outcome) bool { return i >= strict && errors.Is(o.Err, client.ErrNotSent) }
 				if at := slices.IndexFunc(tr.outcomes, held); at >= 0 {
 					knownbug.Sometimes(t, tr.outcomes[at].Err)
 					tr.outcomes = slices.DeleteFunc(tr.outcomes, held)
