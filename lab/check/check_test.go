@@ -270,7 +270,8 @@ func TestADroppedConnectionExcusesSilenceOnlyOnWhatHasNoPosition(t *testing.T) {
 	for placed, failure := range map[bool]string{false: "", true: "neither a receipt nor a refusal"} {
 		s := newStory(t, smallPlot)
 		fault := workload.ClientFault{Kind: workload.Reconnect}
-		fault.At, fault.For = 7, 1
+		fault.At, fault.For, fault.Share = 7, 1, 1
+		s.run.Faults = []record.Window{{Kind: workload.Pause, Operators: []int{4}, From: 6 * time.Second, To: 8 * time.Second, Faulty: true}}
 		if s.run.Workload.ClientFaults = []workload.ClientFault{fault}; !placed {
 			s.silence(700)
 			s.sort()

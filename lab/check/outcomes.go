@@ -15,8 +15,10 @@ const (
 	neverBound = 3 * time.Second
 	// recoveryBound is how long after an outage the network may take to be healthy.
 	recoveryBound = 10 * time.Second
-	// inStepWithin is how late the feed of a network that has caught up may be.
-	inStepWithin = 2 * time.Second
+	// caughtUpWithin is how late the feed may be, if a proof is to come in time after a grace of 2 s.
+	caughtUpWithin = time.Second
+	// In an overload, more than one call in shedShare gets no receipt.
+	shedShare = 20
 )
 
 // judgeOutcomes checks the outcomes that clients reported. A call that ended as
@@ -24,7 +26,7 @@ const (
 // of those ways, or with a receipt. A proof of never must come in time.
 func (c *checker) judgeOutcomes() {
 	var otherwise, late, trailed tally
-	outages, trailing := c.outages(), c.trailing()
+	outages, trailing := c.outages(), c.overloads(c.trailing())
 	for i := range c.rows {
 		switch r := &c.rows[i]; {
 		case r.never && i < c.placed:
@@ -53,18 +55,18 @@ func (c *checker) judgeOutcomes() {
 		c.fail("%d proofs of never came over %v after the expiry; the first of those expiries was at %v", late.count, c.neverWithin(), brief(late.first))
 	}
 	if trailed.count > 0 {
-		c.note("%d proofs of never were late while the feed trailed by over %v; the first of their expiries was at %v", trailed.count, inStepWithin, brief(trailed.first))
+		c.note("%d proofs of never were late while an overloaded feed trailed by over %v; the first of their expiries was at %v", trailed.count, caughtUpWithin, brief(trailed.first))
 	}
 }
 
-// trailing lists the times at which the newest certificate that any client had was older than inStepWithin.
+// trailing lists the times at which the newest certificate that any client had was older than caughtUpWithin.
 // Each period starts at that certificate's own time.
 func (c *checker) trailing() (periods []period) {
 	seen := c.certificates.seen
 	var newest record.Time
 	for _, commit := range slices.SortedFunc(maps.Keys(seen), func(a, b protocol.Commit) int { return cmp.Compare(seen[a], seen[b]) }) {
 		switch at, last := seen[commit], len(periods)-1; {
-		case at == record.Never || at-newest <= inStepWithin:
+		case at == record.Never || at-newest <= caughtUpWithin:
 		case last >= 0 && periods[last].to >= newest:
 			periods[last].to = at
 		default:
@@ -75,9 +77,20 @@ func (c *checker) trailing() (periods []period) {
 	return periods
 }
 
+// overloads keeps the periods in which the network shed load.
+func (c *checker) overloads(periods []period) []period {
+	excess := make([]int, len(c.report.Timeline)) // by second, of the shed calls over their share
+	for i := range c.rows {
+		if r := &c.rows[i]; r.wellBehaved() {
+			excess[c.second(r.sent)] += shedShare*int(one(i >= c.placed)) - 1
+		}
+	}
+	return slices.DeleteFunc(periods, func(p period) bool { return slices.Max(excess[c.second(p.from):c.second(p.to)+1]) <= 0 })
+}
+
 func (c *checker) neverWithin() time.Duration { return cmp.Or(c.run.NeverWithin, neverBound) }
 
-// neverDue is when a row with no position must have its proof. The wait restarts once a feed that trailed has caught up.
+// neverDue is when a row with no position must have its proof. The wait restarts once an overloaded feed has caught up.
 func (c *checker) neverDue(r *row, outages, trailing []period) record.Time {
 	limit := afterCalm(c.expiry(r), c.neverWithin(), trailing)
 	for _, outage := range outages {

@@ -54,13 +54,19 @@ func TestAProofOfNeverIsDueThreeSecondsAfterTheExpiry(t *testing.T) {
 	}
 }
 
-func TestTheWaitForAProofRestartsOnceTheFeedHasCaughtUp(t *testing.T) {
+func TestTheWaitForAProofRestartsOnceAnOverloadedFeedHasCaughtUp(t *testing.T) {
 	for _, test := range []struct {
 		stall, after time.Duration
+		shed         int // bundles
 		failure      string
-	}{{time.Second, 4 * time.Second, "came over"}, {3 * time.Second, 5 * time.Second, ""}, {3 * time.Second, 6 * time.Second, "came over"}} {
+	}{{700 * ms, 4 * time.Second, 5, "came over"}, {3 * time.Second, 5 * time.Second, 5, ""},
+		{3 * time.Second, 5 * time.Second, 0, "came over"}, {3 * time.Second, 6 * time.Second, 5, "came over"}} {
 		s := newStory(t, bundlePlot).unchain()
 		s.stall = period{6 * time.Second, 6*time.Second + test.stall}
+		for i := range test.shed {
+			s.silence(135 + i)
+			s.drop(135+i, s.notSent)
+		}
 		s.silence(lone)
 		s.drop(lone, func(tx *record.Tx) {
 			never(tx)

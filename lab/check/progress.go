@@ -117,7 +117,7 @@ func (c *checker) judgeWaits() {
 // because it covers only what some lane listed.
 //
 // Silence is excused round an outage, which can lose a first copy, so that the refusal of the next says nothing.
-// If the transaction took no position, so is silence while clients drop their connections.
+// If the transaction took no position, so is silence round a fault while all clients drop their connections.
 // judgeOutcomes is stricter with a Stream's calls.
 func (c *checker) judgeAnswers() {
 	if c.run.Solo { // most receipts are not asked for
@@ -126,7 +126,7 @@ func (c *checker) judgeAnswers() {
 	var silent tally
 	var drops []period
 	for _, fault := range c.run.Workload.ClientFaults {
-		if fault.Kind == workload.Reconnect {
+		if fault.Kind == workload.Reconnect && fault.Share >= 1 {
 			drops = append(drops, period{fault.Start(), fault.End()})
 		}
 	}
@@ -137,7 +137,9 @@ func (c *checker) judgeAnswers() {
 			continue
 		}
 		near := func(p period) bool { return p.from < r.sent+orderBound && r.sent-orderBound < p.to }
-		if !slices.ContainsFunc(outages, near) && (i < c.placed || !slices.ContainsFunc(drops, near)) {
+		faulty := func(s spell) bool { return s.Faulty && near(period{s.From, s.caughtUp}) }
+		dropped := i >= c.placed && slices.ContainsFunc(drops, near) && slices.ContainsFunc(c.honesty.spells, faulty)
+		if !dropped && !slices.ContainsFunc(outages, near) {
 			silent.add(r.sent)
 		}
 	}

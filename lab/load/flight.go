@@ -243,7 +243,7 @@ func (f *flight) hear(tx *traffic.Tx, t *tries, outcome *client.Outcome, now tim
 }
 
 func refusal(err error) bool {
-	return errors.Is(err, client.ErrOvertaken) || !errors.Is(err, client.ErrNoReceipt) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, sender.ErrUnknown)
+	return !errors.Is(err, client.ErrNoReceipt) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, sender.ErrUnknown)
 }
 
 func placeOf(entry protocol.Entry) record.Place {
