@@ -25,8 +25,8 @@ const (
 // not sent or never must have no position. A call on a Stream must end in one
 // of those ways, or with a receipt. A proof of never must come in time.
 func (c *checker) judgeOutcomes() {
-	var otherwise, late, trailed tally
-	outages, trailing := c.outages(), c.overloads(c.trailing())
+	var otherwise, late, excused tally
+	outages, unhealthy := c.outages(), c.unhealthy()
 	for i := range c.rows {
 		switch r := &c.rows[i]; {
 		case r.never && i < c.placed:
@@ -36,15 +36,15 @@ func (c *checker) judgeOutcomes() {
 			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", i)
 		case !r.streamed || r.outcome == record.Receipted || r.notSent:
 		case r.never:
-			if r.answered > c.neverDue(r, outages, trailing) {
+			if r.answered > c.neverDue(r, outages, unhealthy) {
 				late.add(c.expiry(r))
 			} else if r.answered > c.neverDue(r, outages, nil) {
-				trailed.add(c.expiry(r))
+				excused.add(c.expiry(r))
 			}
 		case r.outcome == record.Refused:
 			otherwise.add(r.sent)
 		case c.run.Solo:
-		case i >= c.placed && c.neverDue(r, outages, trailing) < c.ended, due(c.expiry(r), outages) < c.ended:
+		case i >= c.placed && c.neverDue(r, outages, unhealthy) < c.ended, due(c.expiry(r), outages) < c.ended:
 			otherwise.add(r.sent)
 		}
 	}
@@ -54,8 +54,8 @@ func (c *checker) judgeOutcomes() {
 	if late.count > 0 {
 		c.fail("%d proofs of never came over %v after the expiry; the first of those expiries was at %v", late.count, c.neverWithin(), brief(late.first))
 	}
-	if trailed.count > 0 {
-		c.note("%d proofs of never were late while an overloaded feed trailed by over %v; the first of their expiries was at %v", trailed.count, caughtUpWithin, brief(trailed.first))
+	if excused.count > 0 {
+		c.note("%d proofs of never were late in an overload or as a fault began; the first of their expiries was at %v", excused.count, brief(excused.first))
 	}
 }
 
@@ -77,22 +77,37 @@ func (c *checker) trailing() (periods []period) {
 	return periods
 }
 
-// overloads keeps the periods in which the network shed load.
-func (c *checker) overloads(periods []period) []period {
+// unhealthy lists, by their start, each second in which load was shed, the onset of
+// each fault that is no lie, and the times for which the feed trailed round those.
+func (c *checker) unhealthy() []period {
 	excess := make([]int, len(c.report.Timeline)) // by second, of the shed calls over their share
 	for i := range c.rows {
 		if r := &c.rows[i]; r.wellBehaved() {
 			excess[c.second(r.sent)] += shedShare*int(one(i >= c.placed)) - 1
 		}
 	}
-	return slices.DeleteFunc(periods, func(p period) bool { return slices.Max(excess[c.second(p.from):c.second(p.to)+1]) <= 0 })
+	var causes []period
+	for second, calls := range excess {
+		if from := time.Duration(second) * time.Second; calls > 0 {
+			causes = append(causes, period{from, from + time.Second})
+		}
+	}
+	for _, w := range c.run.Faults {
+		if w.Faulty && !w.Lying {
+			causes = append(causes, period{w.From, w.From + faultMargin})
+		}
+	}
+	explained := slices.DeleteFunc(c.trailing(), func(p period) bool {
+		return !slices.ContainsFunc(causes, func(cause period) bool { return cause.from <= p.to && p.from <= cause.to })
+	})
+	return byStart(append(explained, causes...))
 }
 
 func (c *checker) neverWithin() time.Duration { return cmp.Or(c.run.NeverWithin, neverBound) }
 
-// neverDue is when a row with no position must have its proof. The wait restarts once an overloaded feed has caught up.
-func (c *checker) neverDue(r *row, outages, trailing []period) record.Time {
-	limit := afterCalm(c.expiry(r), c.neverWithin(), trailing)
+// neverDue is when a row with no position must have its proof. The wait restarts once the network is healthy again.
+func (c *checker) neverDue(r *row, outages, unhealthy []period) record.Time {
+	limit := afterCalm(c.expiry(r), c.neverWithin(), unhealthy)
 	for _, outage := range outages {
 		if outage.from < limit {
 			limit = max(limit, min(outage.to, record.Never-recoveryBound)+recoveryBound)

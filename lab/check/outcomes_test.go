@@ -33,7 +33,9 @@ func TestAProofOfNeverIsDueThreeSecondsAfterTheExpiry(t *testing.T) {
 	}{
 		{"in time", lone, 2990 * ms, nil, ""},
 		{"late", lone, 3010 * ms, nil, late},
-		{"late beside a fault", lone, 3010 * ms, pause(false), late},
+		{"in time after a fault began", lone, 4 * time.Second, pause(false), ""},
+		{"late after a fault began", lone, 4500 * ms, pause(false), late},
+		{"late beside an older fault", lone, 3010 * ms, []record.Window{{Kind: workload.Pause, Operators: []int{4}, To: 12 * time.Second, Faulty: true}}, late},
 		{"in time after an outage", lone, 11 * time.Second, pause(true), ""},
 		{"late after an outage", lone, 12 * time.Second, pause(true), late},
 		{"overdue at the end", 200, record.Never, nil, "did not end"},
