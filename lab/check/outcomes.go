@@ -80,15 +80,15 @@ func (c *checker) trailing() (periods []period) {
 // unhealthy lists, by their start, each second in which load was shed, the onset of
 // each fault that is no lie, and the times for which the feed trailed round those.
 func (c *checker) unhealthy() []period {
-	excess := make([]int, len(c.report.Timeline)) // by second, of the shed calls over their share
+	excess := map[time.Duration]int{} // by second, of the shed calls over their share
 	for i := range c.rows {
 		if r := &c.rows[i]; r.wellBehaved() {
-			excess[c.second(r.sent)] += shedShare*int(one(i >= c.placed)) - 1
+			excess[r.sent.Truncate(time.Second)] += shedShare*int(one(i >= c.placed)) - 1
 		}
 	}
 	var causes []period
-	for second, calls := range excess {
-		if from := time.Duration(second) * time.Second; calls > 0 {
+	for from, calls := range excess {
+		if calls > 0 {
 			causes = append(causes, period{from, from + time.Second})
 		}
 	}
