@@ -21,6 +21,7 @@ type exchange struct {
 
 	inbox   inbox
 	wants   wants
+	detour  detour
 	served  [protocol.MaxOperators]budget.Meter
 	outlets [protocol.MaxOperators]outlet
 	// namedUntil is how long each peer gets whole names, since short ones have misled it.

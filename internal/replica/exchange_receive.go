@@ -97,6 +97,9 @@ func (xc *exchange) accept(from int, w *waiting) {
 	if s.Txs > 0 {
 		xc.lastWork = xc.now.Since
 	}
+	if from == s.Lane {
+		xc.passOn(s)
+	}
 	// What the others make final without this node needs no relay. The sweep takes what is left.
 	if s.Lane != xc.Self && !xc.execution.trailing() {
 		xc.listing.noteEntries(s.Lane, unusual)

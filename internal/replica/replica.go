@@ -202,6 +202,7 @@ func (r *Replica) Tick() {
 	r.listing.confirmListed()
 	status := r.machine.Status()
 	r.view = status.View
+	r.exchange.noteLeader(status)
 	r.listing.noteStale(status.Stale)
 	r.noteHalt(status)
 	r.forecast.behind.Store(r.execution.isJoining() || r.following() && (!r.execution.current() || r.behind() != ""))

@@ -63,8 +63,15 @@ func TestACutLinkDeposesNoLeaderThatIsFarFromEveryPeer(t *testing.T) {
 	}
 }
 
-// Voters allow only for the round trip that they would need themselves.
+// Voters allow only for the round trip that they would need themselves, so the lane takes a detour.
 func TestACutLinkDeposesNoLeaderThatAloneIsFar(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, cutFromLeader(t, 5, 150*ms, 5*ms))
+	if err := cutFromLeader(t, 5, 150*ms, 5*ms); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACutLinkDeposesNoLeaderThatAloneIsVeryFar(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, cutFromLeader(t, 5, 190*ms, 5*ms))
 }
