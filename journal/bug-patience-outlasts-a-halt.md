@@ -5,12 +5,20 @@
 | Found by | A model developer, tracing a model tester's [slow restart](bug-liar-stretches-a-start.md). |
 | How it showed | f liars kept their lanes going and withheld their votes, while an honest operator was away. When it came back, a liar that led kept its seat for 16 s, and so did each one after it. |
 | Cause | A quorum of lanes was heard, so the halt passed for slow leaders, and patience doubled up to five times. Only a final block could undo that, and a lying leader makes none. |
-| Fix | Each failure in a halt notes who is away: silent, behind on the lanes, or not saying that it is in this view. When one of those returns, the failures that the lanes' delay does not explain are forgotten. |
+| Fix | Each failure in a halt notes who is away: silent, or not saying that it is in this view. When one of those returns, patience falls to what the lanes' delay explains. |
 | Tried and failed | Ending the halt at any final block. The returning operator's commit made one old block final, and liars can do the same with commits that they kept back. A halt now ends only with a final block of the present view. |
 | Rejected | Not counting failures while anyone is away: a slow network with one dead operator would never gain patience. |
 | Cost | Liars can come and go to reset the patience that slow votes need. So only three returns of each operator count in one halt. |
 | Test | `TestLiarsThatLeadAfterAHaltGetNoneOfItsPatience`, `TestALiarThatComesAndGoesCannotKeepPatienceDown` |
 | Left | The patience stays if the honest operator is on its fourth return in one halt, or seemed well throughout but could not vote. Both take more than f faults at once. |
+
+## Lanes that rest
+
+The first fix passed its tests, and one run on real processes in which no liar happened to lead. The next run waited 6.3 s. In a halt, real lanes rest for a sixteenth of its length, and the tests' stand-ins did not. That rest passed for a slow network, which justified the patience. It also froze the watermark against which a leader's lag is measured, so a liar kept its seat until the lanes next sealed.
+
+The delay now leaves out the rest of a halt or of an idle network, and that rest counts against a leader that has had no block certified. `TestLiarsThatWithheldVotesThroughAHaltLeadOnlyBrieflyAfterIt` shows both. The cost is that an honest leader can be replaced after a long outage, while a voter catches up.
+
+**Left.** If liars let blocks be certified all through a halt of minutes, operators then commit only checkpoints, and the next may wait for the lanes to end their rest. That took 6 s after a halt of 200 s, in one of two such seeds among six, and grows with the halt. The same test marks it as expected. Waking the lanes at each certified block was not built, since liars could then fill them.
 
 ## The halts of 79 and 110 s
 

@@ -63,6 +63,8 @@ func (h host) SupportedBy(operator int) protocol.Stamp { return h.lanes.Supporte
 
 func (h host) Delay() time.Duration { return (h.now.Clock - h.lanes.Supported()).Duration() }
 
+func (h host) Rested() time.Duration { return h.lanes.Rested().Duration() }
+
 func (h host) Nearest() time.Duration {
 	nearest := time.Duration(math.MaxInt64)
 	for operator := range h.Genesis.N() {

@@ -75,9 +75,8 @@ func (m *Machine) halted() bool { return m.chain.final().View != m.view.number }
 
 // away returns the operators that cannot be voting. It is for a halt, in which all keep saying how far they have come.
 func (m *Machine) away() (away set.Set) {
-	fit := m.fitToLead()
 	for operator := range m.peers {
-		if operator != m.self && (!fit.Has(operator) || m.now-m.peers[operator].abreastAt > 2*(m.resendInterval()+m.pace.rest)) {
+		if operator != m.self && (m.silence(operator) > m.silenceLimit() || m.now-m.peers[operator].abreastAt > 2*(m.resendInterval()+m.pace.rest)) {
 			away.Add(operator)
 		}
 	}
@@ -105,11 +104,11 @@ func (m *Machine) noteReturns() (returned bool) {
 func (m *Machine) relax(elapsed time.Duration) {
 	b, least := &m.pace.backoff, m.leastAllowance()
 	b.delay -= b.delay / 1024 * (1024 * min(elapsed, delayMemory) / delayMemory)
-	b.delay = max(b.delay, min(m.host.Delay(), least<<maxDoublings/lagPerDelay))
+	b.delay = max(b.delay, min(m.host.Delay()-m.host.Rested()-m.pace.rest, least<<maxDoublings/lagPerDelay))
 	b.failures = slices.DeleteFunc(b.failures, func(f failure) bool { return lagPerDelay*f.delay > least && b.delay < f.delay/2 })
 	// If liars withhold their votes, no leader succeeds while one more operator is away. Patience was not what they lacked.
 	if m.noteReturns() {
-		b.failures = slices.DeleteFunc(b.failures, func(f failure) bool { return lagPerDelay*f.delay <= least })
+		b.failures = b.failures[:min(m.doublings(), m.justified()-1)*(m.genesis.F()+1)]
 	}
 	// While nothing becomes final there may be a cause that no lane shows, and only more patience can outlast it.
 	if most := m.justified(); m.doublings() > most && !m.halted() {

@@ -96,7 +96,7 @@ func (m *Machine) votersLag() bool {
 	}
 	lateAcks := m.attainable() < m.host.Supported() || m.now-m.pace.lackedAt <= m.leastAllowance()/2
 	timely := (m.pace.due - last.Watermark()).Duration() <= m.allowance()/2
-	stuck := (m.host.Supported() - next.Watermark()).Duration() > stuckFinality*m.leastAllowance()
+	stuck := (m.host.Supported()-next.Watermark()).Duration()+m.host.Rested() > stuckFinality*m.leastAllowance()
 	return lateAcks && timely && !stuck && m.stillWorking(next, (*peerState).prepared)
 }
 

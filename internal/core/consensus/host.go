@@ -43,6 +43,8 @@ type Host interface {
 	SupportedBy(operator int) protocol.Stamp
 	// Delay returns how far Supported trails the clock.
 	Delay() time.Duration
+	// Rested returns the part of Delay for which lanes have rested on purpose, because no block takes them.
+	Rested() time.Duration
 	// Nearest returns the round trip to the nearest peer.
 	Nearest() time.Duration
 	// Silent returns how long ago another operator's lane was last known here to be

@@ -244,6 +244,8 @@ func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() 
 func (n *node) Delay() time.Duration              { return n.now - n.Supported().Duration() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
 
+func (*node) Rested() time.Duration { return 0 }
+
 func (n *node) Certifiable() protocol.Stamp {
 	n.acked[n.operator] = n.Supported()
 	return slices.Sorted(slices.Values(n.acked[:n.genesis.N()]))[n.genesis.N()-n.genesis.Quorum()]

@@ -35,3 +35,19 @@ func (l *Lanes) Hear(lane int, p Pulse) {
 		c.advanced = l.now.Since
 	}
 }
+
+// Rested returns how much further the lanes would take the watermark if each pulse were a segment.
+func (l *Lanes) Rested() protocol.Stamp {
+	heard := highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
+		switch c := &l.chains[lane]; {
+		case l.out(lane):
+			return c.final.Frontier
+		case lane == l.self && l.Resting():
+			return l.now.Clock
+		case lane != l.self && c.announced > 0 && c.announced == c.acked.Height:
+			return l.now.Clock - protocol.SpanOf(l.Silent(lane))
+		}
+		return l.chains[lane].acked.Frontier
+	})
+	return max(heard-l.reach(), 0)
+}
