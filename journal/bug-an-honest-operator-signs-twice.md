@@ -7,7 +7,7 @@
 | Cause | A start went on in its old view and on its old chain unless somebody proved the disk stale, and liars can withhold that proof. Nothing remembered a commit once its block had been undone. |
 | Fix | Every start restarts the lane, and votes only after the last view that it can have entered. It still signs timeouts, so all can restart at once. A renewal is not rationed if those who ask for it leave no quorum. Each view remembers its commits. |
 | Test | `ROLLBACKS` in the model, `TestAnOldDiskThatNoAnswerExposesSignsNoConflict`, `TestAnOldDiskThatNoAnswerExposesDoesNotForkItsLane`, `TestConflictingQuorumsOfPreparesGetOneCommitForEachRank` |
-| Cost | Each restart costs a renewal, which pauses output for a few round trips. Restarting over ten operators in ten minutes raises `TidewaterLeadersChurn`. A third start within a minute may wait 20 s for its vote. Peers of 5e0f9c8c ration it even when the quorum needs it, so with f dead it costs them a healthy leader and up to 2.1 s. |
+| Cost | Each restart costs a renewal, which pauses output for a few round trips. A model tester found that a rolling upgrade then raised `TidewaterLeadersChurn`, so that now counts only changes of leader. A third start within a minute may wait 20 s for its vote. Peers of 5e0f9c8c ration it even when the quorum needs it, so with f dead it costs them a healthy leader and up to 2.1 s. |
 | Tried and failed | Waiting n views, as a stale disk does, often took a second renewal, since a new leader's view did not count. A leader that kept restarting then used up its ration. |
 
 ## What is left

@@ -40,6 +40,6 @@ This is how old the final watermark grew under five liars of 21 round the world,
 
 ## What is left
 
-**No fixed time holds for every f.** Agreement without chance needs f+1 rounds in the worst case. Among 125 operators, 32 one-way delays of 163 ms pass 5 s. Here a liar's turn costs about five such delays: three in which an honest leader would have had a block certified, and two to agree on leaving. So eight liars already pass 5 s on links of 120 ms, and `TestEightEmptyLeadersInARowStopOutputForUnderFiveSecondsOnLongLinks` is expected to fail. Leaders drawn by lot would make a long row unlikely. That needs a lot that no leader can choose, such as a threshold signature, and was not built.
+**No fixed time holds for every f.** Agreement without chance needs f+1 rounds in the worst case. Among 125 operators, 32 one-way delays of 163 ms pass 5 s. Here a liar's turn costs about five such delays: three in which an honest leader would have had a block certified, and two to agree on leaving. So eight liars already pass 5 s on links of 120 ms. The bound does not excuse that case, whose cure is just not built, and `TestEightEmptyLeadersInARowStopOutputForUnderFiveSecondsOnLongLinks` is expected to fail. Leaders drawn by lot would make a long row unlikely. That needs a lot that no leader can choose, such as a threshold signature, and was not built.
 
-**A proof of never waits for the same leaders.** It needs a final block past the expiry, or the call might yet be ordered. So a row of liars that stops output for 4 s puts it off by as long, and it misses its 3 s. The same test shows that stop.
+**A proof of never waits for the same leaders.** It needs a final block past the expiry, or the call might yet be ordered. So a row of liars that stops output for 4 s puts it off by as long, and it misses its 3 s. `TestFiveEmptyLeadersInARowLeaveTimeForAProofOfNever` is expected to fail.

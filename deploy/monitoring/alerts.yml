@@ -79,10 +79,10 @@ groups:
           description: "The network is over its capacity. Look at the work by stage to see whether this node is the slow one."
 
       - alert: TidewaterLeadersChurn
-        expr: increase(tidewater_view_changes_total[10m]) > 10
+        expr: increase(tidewater_leader_changes_total[10m]) > 10
         labels: {severity: warn}
         annotations:
-          summary: "The view changed more than 10 times in 10 minutes."
+          summary: "The leader changed more than 10 times in 10 minutes."
           description: "Look for an overloaded machine or a bad link among the leaders."
 
       - alert: TidewaterPeerLagging

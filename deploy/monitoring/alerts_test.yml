@@ -120,8 +120,9 @@ tests:
   - name: LeadersChurn
     interval: 30s
     input_series:
-      - {series: 'tidewater_view_changes_total{instance="ill"}', values: '0+1x20'}
-      - {series: 'tidewater_view_changes_total{instance="well"}', values: '7x10 8x9'}
+      - {series: 'tidewater_leader_changes_total{instance="ill"}', values: '0+1x20'}
+      - {series: 'tidewater_leader_changes_total{instance="well"}', values: '7x10 8x9'}
+      - {series: 'tidewater_view_changes_total{instance="well"}', values: '0+1x20'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TidewaterLeadersChurn",alertstate="firing"})
         eval_time: 10m

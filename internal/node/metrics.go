@@ -123,6 +123,7 @@ func (g gauges) collect(out monitor.Scrape) {
 	gauge("wall_clock_ahead_seconds", "How far this machine's clock is ahead of the operators'.", g.clock.Status().WallAhead.Seconds())
 	counter("batches", "Batches begun.", s.Result.Batches)
 	counter("view_changes", "Views entered.", s.Consensus.ViewChanges)
+	counter("leader_changes", "Views entered that had another leader than the last.", s.Consensus.Deposed)
 	for _, c := range []struct {
 		name  string
 		value uint64

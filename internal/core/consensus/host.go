@@ -131,8 +131,8 @@ type Status struct {
 	Lag, Allowance time.Duration
 	// Blame is why this operator would replace the leader, by its own judgement.
 	Blame Blame
-	// ViewChanges counts the views entered since Start.
-	ViewChanges uint64
+	// ViewChanges counts the views entered since Start, and Deposed those of them with another leader.
+	ViewChanges, Deposed uint64
 	// Conflicts has the first proof of double voting seen from each operator.
 	Conflicts []Conflict
 	// Err is set if two final blocks conflict. The machine has then stopped.

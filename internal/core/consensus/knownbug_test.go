@@ -19,3 +19,13 @@ func TestEightEmptyLeadersInARowStopOutputForUnderFiveSecondsOnLongLinks(t *test
 	}
 	knownbug.Always(t, seen)
 }
+
+// A proof of never needs a final block past the expiry, and is promised within 3 s.
+func TestFiveEmptyLeadersInARowLeaveTimeForAProofOfNever(t *testing.T) {
+	t.Parallel()
+	var seen error
+	if pause := newWorld(t, 100*ms, 0).startAll().pauseUnderEmptyLeaders(); pause > 3*time.Second {
+		seen = fmt.Errorf("no block passed an expiry for %v", pause)
+	}
+	knownbug.Always(t, seen)
+}

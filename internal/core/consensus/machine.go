@@ -55,6 +55,7 @@ type Machine struct {
 
 	renewableAt time.Duration // when few enough disks were last stale
 	viewChanges uint64
+	deposed     uint64
 	conflicts   []Conflict
 	err         error
 	// changed is set by whatever may let the machine order, finalize or vote.
@@ -307,6 +308,7 @@ func (m *Machine) Status() Status {
 		Allowance:   m.allowance(),
 		Blame:       m.pace.blame,
 		ViewChanges: m.viewChanges,
+		Deposed:     m.deposed,
 		Conflicts:   m.conflicts[:len(m.conflicts):len(m.conflicts)],
 		Err:         m.err,
 	}

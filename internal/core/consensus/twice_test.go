@@ -178,7 +178,7 @@ func TestStartsBesideLiarsAreQuickAndDeposeNobody(t *testing.T) {
 			w.run(100 * ms)
 			w.settle(time.Second)
 			w.run(time.Second)
-			if w.wantViewChanges(start + 1); w.leader().operator != 0 {
+			if w.wantViewChanges(start + 1); w.nodes[0].machine.Status().Deposed > 0 {
 				t.Fatalf("%d operators: the leader is gone after start %d", n, start+1)
 			}
 		}
