@@ -8,6 +8,9 @@ import (
 	"tidewater/internal/net/peer"
 )
 
+// detourRate bounds the bytes of the copies that an operator sends the leader.
+var detourRate = budget.Rate{PerSecond: 1 << 19, Burst: 1 << 18}
+
 // A leader whose link to a lane is cut must fetch that lane, and then trails by two and a half round trips. If that would
 // cost it its seat, the lane takes a detour to it too, by way of the next operator. That cannot wait for the cut: news of it comes too late.
 type detour struct {
@@ -31,7 +34,7 @@ func (xc *exchange) passOn(s *lane.Segment) {
 	if !d.needed || next != xc.Self || s.Lane == d.leader || xc.execution.trailing() {
 		return
 	}
-	if s.Txs <= maxSpelledTxs && d.sent.Take(refsRate, xc.now.Since, 512+s.Txs*pool.StubSize) {
+	if s.Txs <= maxSpelledTxs && d.sent.Take(detourRate, xc.now.Since, 512+s.Txs*pool.StubSize) {
 		xc.Env.Send(d.leader, peer.Lane, s.Pack([]byte{TagSegment}, func(int) pool.Form { return s.Spelling() }))
 	}
 }
