@@ -7,7 +7,15 @@
 | Cause | Only a start asks which views the key can have voted in. |
 | Test | `TestAProcessThatWakesVotesInNoViewThatAStandInCanHaveUsed` is expected to fail. |
 | Tried and undone | After a gap of over a second in its clock, a process polled its peers, and skipped every view that their answers allowed to have opened. A model tester broke that twice on real processes. One liar that claimed a late timeout turned each ordinary pause into a halt of up to 14 s, or 19 s with two liars of nine. And it missed a suspended machine, whose monotonic clock stands still, and a stand-in that voted within 0.6 s. The old bug takes a breach of the runbook and a lying leader, so it is the lesser. |
-| Left to try | A stand-in replaces the links to a quorum less one, so a link that was made anew is a sign that needs no clock. The poll would have to go on listening, and lower its bound as honest answers outnumber the liars'. That touches every reconnection, and was not built. |
+| Rejected | Polling only when a link is made anew. A lying leader keeps its own link open, and so reaches a suspended machine before that has seen any link end. |
+
+## Built, and not yet merged: leases
+
+A process claims each link as it is made. The peer remembers the last process that claimed it, and vouches for another only in views that it has yet to reach. A process votes in a view once 2f peers have vouched for it there, which their timeouts do. This needs no clock, and no liar's word can put off a vote. It takes two new messages, and so an edition.
+
+On real processes it prevented the second vote in three runs of three, and liars that withheld votes caused no halt by it. But the new messages shift the simulator's draws, and `TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem` then orders 597 bundles of the 600 that it demands. Twelve seeds give 595 to 694 with leases, and 600 to 691 without. So that margin must be widened first.
+
+A gap would remain if both processes run, or if 2f peers lie, did not vouch for the stand-in, or have restarted since. In a model, three vouchers of four close it, restarts apart. But five operators with one dead and one link cut would then halt at their next change of view, where now they carry on.
 
 ## What has no cure
 
