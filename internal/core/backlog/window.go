@@ -74,6 +74,7 @@ type Window struct {
 	// The rate is the lower of two, so it falls quickly in a stall, and one large block does not raise it.
 	brief, long recent
 	peak        float64 // of brief
+	pulse       float64 // the deepest backlog that was final in time, less what its delay explains. It fades as peak does.
 
 	watermark protocol.Stamp
 	block     protocol.Stamp // when that came
@@ -86,6 +87,7 @@ type Window struct {
 type tally struct {
 	at, worked protocol.Stamp
 	cost       float64
+	depth      float64 // all that waited then
 }
 
 // List adds an entry.
@@ -95,7 +97,7 @@ func (w *Window) List(cost float64) { w.listed += cost }
 func (w *Window) Mark(now protocol.Stamp) {
 	if w.listed > w.marked {
 		w.marked = w.listed
-		w.waiting.Push(tally{now, w.worked, w.listed})
+		w.waiting.Push(tally{now, w.worked, w.listed, w.listed - w.final})
 	}
 }
 
@@ -118,7 +120,8 @@ func (w *Window) Tick(now protocol.Stamp, hold Hold, bare bool) {
 	}
 	w.brief.forget(w.worked - protocol.Second)
 	w.long.forget(w.worked - span)
-	w.peak = max(w.peak*float64(peakMemory)/float64(peakMemory+elapsed), w.proven-w.brief.before)
+	kept := float64(peakMemory) / float64(peakMemory+elapsed)
+	w.peak, w.pulse = max(w.peak*kept, w.proven-w.brief.before), w.pulse*kept
 	if oldest := w.waiting.First(); oldest != nil && w.worked-oldest.worked > min(cmp.Or(w.usual, protocol.Second)+slack, span) {
 		w.wary = maxDoublings * protocol.Second
 	}
@@ -138,9 +141,12 @@ func (w *Window) Pass(watermark, now protocol.Stamp) {
 		t := w.waiting.Pop()
 		w.proven += (t.cost - w.final) * float64(span) / float64(max(w.worked-t.worked, span))
 		w.final = t.cost
+		if waited := w.worked - t.worked; waited <= w.usual+slack {
+			w.pulse = max(w.pulse, t.depth-w.mean()*(waited-w.usual).Duration().Seconds())
+		}
 	}
-	w.brief.Push(tally{now, w.worked, w.proven})
-	w.long.Push(tally{now, w.worked, w.proven})
+	w.brief.Push(tally{at: now, worked: w.worked, cost: w.proven})
+	w.long.Push(tally{at: now, worked: w.worked, cost: w.proven})
 }
 
 // Oldest returns the stamp of the first entry that waits, or zero.
@@ -161,9 +167,11 @@ func (w *Window) HasRoom() bool {
 // Shallow reports whether less waits than became final in the last second.
 func (w *Window) Shallow() bool { return w.listed-w.final < w.proven-w.brief.before }
 
+func (w *Window) mean() float64 { return (w.proven - w.long.before) / span.Duration().Seconds() }
+
 // State returns the present one.
 func (w *Window) State() State {
-	mean := (w.proven - w.long.before) / span.Duration().Seconds()
+	mean := w.mean()
 	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
 	if w.hold == Straggler || w.straggled > 0 {
@@ -188,7 +196,7 @@ func (w *Window) growth() (limit, pace float64) {
 	if oldest := w.waiting.First(); oldest != nil {
 		wait = max(wait, min(wait+w.paused, w.now-oldest.at+blockGap))
 	}
-	limit = max(w.peak*wait.Duration().Seconds(), firstBurst)
+	limit = max(w.peak*wait.Duration().Seconds(), w.pulse*3/2, firstBurst)
 	return limit, limit / max(w.usual, blockGap).Duration().Seconds()
 }
 

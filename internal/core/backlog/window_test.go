@@ -137,3 +137,15 @@ func TestAQueueThatAStragglerKeepsUpDoesNotDoubleTheLimit(t *testing.T) {
 		t.Errorf("%.0f may wait", limit)
 	}
 }
+
+func TestWithFDeadPulsesThatWereFinalInTimeAreAdmittedAgain(t *testing.T) {
+	l := newLane(6000)
+	l.lacksF = true
+	for pulse := range 12 {
+		l.refused = 0
+		l.run(second/10, 200_000, 500_000, Work)
+		if l.run(19*second/10, 6000, 500_000, Work); pulse >= 4 && l.refused > 0 {
+			t.Fatalf("%.0f were refused at pulse %d", l.refused, pulse)
+		}
+	}
+}
