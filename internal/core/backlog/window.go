@@ -74,7 +74,7 @@ type Window struct {
 	// The rate is the lower of two, so it falls quickly in a stall, and one large block does not raise it.
 	brief, long recent
 	peak        float64 // of brief
-	pulse       float64 // the deepest backlog that was final in time, less what its delay explains. It fades as peak does.
+	pulse       float64 // the deepest backlog that was final in time, less what the mean rate explains. It fades as peak does.
 
 	watermark protocol.Stamp
 	block     protocol.Stamp // when that came
@@ -142,7 +142,7 @@ func (w *Window) Pass(watermark, now protocol.Stamp) {
 		w.proven += (t.cost - w.final) * float64(span) / float64(max(w.worked-t.worked, span))
 		w.final = t.cost
 		if waited := w.worked - t.worked; waited <= w.usual+slack {
-			w.pulse = max(w.pulse, t.depth-w.mean()*(waited-w.usual).Duration().Seconds())
+			w.pulse = max(w.pulse, t.depth-w.mean()*waited.Duration().Seconds())
 		}
 	}
 	w.brief.Push(tally{at: now, worked: w.worked, cost: w.proven})
@@ -196,7 +196,7 @@ func (w *Window) growth() (limit, pace float64) {
 	if oldest := w.waiting.First(); oldest != nil {
 		wait = max(wait, min(wait+w.paused, w.now-oldest.at+blockGap))
 	}
-	limit = max(w.peak*wait.Duration().Seconds(), w.pulse*3/2, firstBurst)
+	limit = max(w.peak*wait.Duration().Seconds(), w.pulse*3/2+w.mean()*w.usual.Duration().Seconds(), firstBurst)
 	return limit, limit / max(w.usual, blockGap).Duration().Seconds()
 }
 

@@ -19,9 +19,25 @@ type overdraft struct {
 	// unordered is the weight that was admitted here, and that the feed has yet to show.
 	unordered float32
 	refused   time.Duration // when it last was
-	// floods says that it has been further over its limit than luck explains. It then has no usual rate, and gets nothing while
+	// floods says that it has been further over its limit than luck explains. It then has no usual rate, and only a light one while
 	// work queues. No level could steer it: doors stop reading it for seconds, so it comes in lumps, and other lumps to each.
 	floods bool
+	// paid is when a light rate will have covered what it has still sent.
+	paid time.Duration
+}
+
+// light reports whether a frame keeps an account that floods within a light rate, as its cancels do. If so, it charges for that.
+func (o overdrawn) light(account uint64, frame []claim, now time.Duration) bool {
+	d := o[account]
+	paid := max(d.paid, now)
+	for i := range frame {
+		paid += time.Duration(frame[i].weight * float32(time.Second/minRate))
+	}
+	if paid > now+smoothing {
+		return false
+	}
+	d.paid = paid
+	return true
 }
 
 func (o overdrawn) floods(claim *claim) bool {

@@ -56,3 +56,15 @@ func TestOnlyAnAccountFarOverItsLimitGetsNothingWhileWorkQueues(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAccountThatHasFloodedCanStillCancelInAStall(t *testing.T) {
+	b, tx := newBench(open), body(1, 200)
+	b.config.Agree = func(Level) Level { return open }
+	b.admits(b.frame(2*AccountLimit, tx))
+	for ; b.now < 5*time.Second; b.now += Interval {
+		b.Observe(b.now, Load{Lag: calmLag, Strain: Strain{Queueing: targetWait}})
+		if count := b.admits(b.frame(3, tx)); b.now > time.Second && count < 3 {
+			t.Fatalf("%v after its burst, it got %d calls of 3 in", b.now, count)
+		}
+	}
+}
