@@ -9,7 +9,7 @@
 - The account's limit was admitted in calm moments, and so became its usual rate. When the lane's window filled, all usual rates shrank alike, to as little as 6%.
 - Each door stops reading a stream that wastes bytes. So the flood came in lumps, and its measured rate swung between 100 and 300,000. The level is a share of that rate, so it opened fully before each lump.
 
-**Fix.** An account that has been a quarter over its limit has no usual rate, and is held to 1,000 a second whenever work waits 100 ms longer than usual. That needs no estimate of its rate. It lasts until the account has kept within its limit for 6 s. Nobody else can bring it about, since repeats are not charged.
+**Fix.** An account that has been a quarter over its limit has no usual rate, and is held to 200 a second whenever work waits 100 ms longer than usual. That needs no estimate of its rate. It lasts until the account has kept within its limit for 6 s. Nobody else can bring it about, since repeats are not charged.
 
 | Alternating runs | Calls lost | p99, in ms |
 |---|---|---|

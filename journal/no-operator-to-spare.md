@@ -30,7 +30,7 @@ The first design cut the late bundles to about a third. With the second, the lon
 
 More failed.
 
-- A model tester saw a light load that came in pulses lose a fifth for good, since the limit went only by a whole second's rate. A pulse that was final in time may now come again, half as large again. Counting any deep backlog as a pulse raised the limit from 14,000 to over 19,000 on a disturbed host, and all three runs broke the promise. So a pulse is only what the mean rate does not explain.
+- A model tester saw a light load that came in pulses lose a fifth for good, since the limit went only by a whole second's rate. A pulse that was final in time may now come again, half as large again. Counting any deep backlog as a pulse raised the limit from 14,000 to over 19,000 on a disturbed host, and all three runs broke the promise. So a pulse is only what the mean rate does not explain. Three of five runs still broke the promise then. The host was slower, so that the network ordered only 1,100 to 2,000 calls a second, but the limit reached 20,000 in two runs.
 - At first an operator counted as out once it trailed by 120 ms. One of five often does on a disturbed host, and healthy networks then refused up to two thirds of a light load. Now its connections must have ended, or its lane be 2 s behind the watermark. The table's runs came before that change.
 - A straggler's limit of one usual wait and 0.4 s, in place of two and 0.4 s, shed at every hiccup. With one dead it ordered 26,000 and 31,000 of 57,000 calls a second, against 39,000 and 43,000 without any change.
 

@@ -12,6 +12,9 @@ import (
 // maxOverdrawn bounds those accounts. So many at their limit are far more than any network carries, and the level sheds them.
 const maxOverdrawn = 1024
 
+// floodRate is what an account that floods keeps while work queues. It leaves most of minRate to others.
+const floodRate = minRate / 5
+
 // overdrawn has the accounts that met their limit in the last recall, by their hashes.
 type overdrawn map[uint64]*overdraft
 
@@ -31,9 +34,9 @@ func (o overdrawn) light(account uint64, frame []claim, now time.Duration) bool 
 	d := o[account]
 	paid := max(d.paid, now)
 	for i := range frame {
-		paid += time.Duration(frame[i].weight * float32(time.Second/minRate))
+		paid += time.Duration(frame[i].weight * float32(time.Second/floodRate))
 	}
-	if paid > now+smoothing {
+	if paid > now+response {
 		return false
 	}
 	d.paid = paid
