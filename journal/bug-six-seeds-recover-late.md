@@ -1,4 +1,4 @@
-# Six simulated surges recovered late (one is open)
+# Six simulated surges recovered late (partly open)
 
 Model testers found them. Each fails at 5e0f9c8c, and its trace was read there. A seed moves with any change of timing, so each story was also played with eight draws of its randomness, once [the limit on the backlog](one-limit-on-the-backlog.md) was in.
 
@@ -8,7 +8,7 @@ Model testers found them. Each fails at 5e0f9c8c, and its trace was read there. 
 | 97007320 | Doors go on refusing for 3 s after the lag has first gone. | 0 of 8 |
 | 21001139 | The quorum needs operators that must join first. | 3 of 8 |
 
-Which change cured the first five was not isolated.
+Which change helped the first five was not isolated. **The first kind is not gone:** seed 88101941 shows it at 5a0fb3e5, as one of 4,000 fresh seeds.
 
 ## Several joiners
 
