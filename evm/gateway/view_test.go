@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -107,4 +109,17 @@ func TestAFilterGivesNoErrorWhileTheGatewayIsBehind(t *testing.T) {
 	if _, err := api.GetFilterChanges(id); err != nil {
 		t.Errorf("it gives %v", err)
 	}
+}
+
+// An error would be true, but ends ethers programs.
+func TestAGatewayThatIsBehindGivesNoNullReceipt(t *testing.T) {
+	r := newRig(t)
+	tx := r.transfer(alice, 0)
+	must(r.submit(t.Context(), tx))
+	r.now = protocol.SpanOf(MaxLag) + 1
+	var seen error
+	if r.ask(fmt.Sprintf("eth_getTransactionReceipt %q", tx.Hash())) == "null" {
+		seen = errors.New("it calls a transaction pending that may be final")
+	}
+	knownbug.Always(t, seen)
 }

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -116,6 +117,14 @@ func TestJunkCostsFewChecksInAChainWithNoRation(t *testing.T) {
 	var seen error
 	if _, checks := block(t, t.TempDir(), nil, count, junk(count, oneKey)); checks > count/2 {
 		seen = fmt.Errorf("%d senders were recovered for %d unpaid payloads", checks, count)
+	}
+	knownbug.Always(t, seen)
+}
+
+func TestJunkGetsNoFirstTransactionSkipped(t *testing.T) {
+	var seen error
+	if executed, _ := block(t, t.TempDir(), new(uint64), 4000, junk(4000, freshKeys), carried('a', 0, 1)); executed != 1 {
+		seen = errors.New("a new carrier's transaction must be sent again, behind later ones")
 	}
 	knownbug.Always(t, seen)
 }

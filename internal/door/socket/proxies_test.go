@@ -3,6 +3,7 @@ package socket
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/pires/go-proxyproto"
+
+	"tidewater/internal/knownbug"
 )
 
 var localProxy = []net.IPNet{{IP: net.IP{127, 0, 0, 1}, Mask: net.CIDRMask(32, 32)}}
@@ -138,4 +141,18 @@ func FuzzACallerCannotChooseItsAddress(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOneCallerBehindAnUnlistedProxyShutsOutNoOther(t *testing.T) {
+	f := serve(t, kind{}, Config{MaxStreams: 4})
+	open := func(caller string) int { return request(f.connect(1), upgradeWith("X-Forwarded-For: "+caller+"\r\n")) }
+	for range 4 {
+		open("192.0.2.1")
+	}
+	eventually(t, "it has every stream", func() bool { return f.Stats().Streams == 4 })
+	var seen error
+	if status := open("192.0.2.2"); status != http.StatusSwitchingProtocols {
+		seen = fmt.Errorf("another caller gets %d", status)
+	}
+	knownbug.Always(t, seen)
 }
