@@ -20,8 +20,8 @@ On another machine three runs lost 1, 0 and 0, against 68, 0 and 0 without the f
 
 **Cost.** A maker that overshoots so far gets little in an overload. Accounts with reserved rates are exempt.
 
-At first such an account got nothing. A model tester then saw it lose cancels in a stall of an idle network, seconds after its burst.
+At first such an account got nothing. A model tester then saw it lose cancels in a stall of an idle network, seconds after its burst. Another then used up its light rate by replaying one of its bundles, so repeats have a ration of their own. Only a call that the door still remembers counts as one: counting all that might be repeats gave a flood both rations.
 
-**Tests.** `TestAnAccountThatHasFloodedCanStillCancelInAStall`, `TestAnAccountFarOverItsLimitCostsALightTraderNothingAfterItsFirstLump` and `TestOnlyAnAccountFarOverItsLimitGetsNothingWhileWorkQueues`.
+**Tests.** `TestReplaysCostAnAccountThatHasFloodedNoCancel`, `TestAnAccountThatHasFloodedCanStillCancelInAStall`, `TestAnAccountFarOverItsLimitCostsALightTraderNothingAfterItsFirstLump` and `TestOnlyAnAccountFarOverItsLimitGetsNothingWhileWorkQueues`.
 
 **Left.** The first 5 MB still get in, and so does an account that keeps just within its limit. On a network that carries less, others then wait or are refused: `TestOneAccountsLargePayloadsHoldNobodyUpOnStarvedMachines`.

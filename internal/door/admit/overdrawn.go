@@ -25,21 +25,28 @@ type overdraft struct {
 	// floods says that it has been further over its limit than luck explains. It then has no usual rate, and only a light one while
 	// work queues. No level could steer it: doors stop reading it for seconds, so it comes in lumps, and other lumps to each.
 	floods bool
-	// paid is when a light rate will have covered what it has still sent.
-	paid time.Duration
+	// paid is when a light rate will have covered what it has still sent. Anybody can send repeats, so they have their own.
+	paid, repeatsPaid time.Duration
 }
 
 // light reports whether a frame keeps an account that floods within a light rate, as its cancels do. If so, it charges for that.
-func (o overdrawn) light(account uint64, frame []claim, now time.Duration) bool {
-	d := o[account]
-	paid := max(d.paid, now)
+// The frame is given from that account's first claim on.
+func (o overdrawn) light(frame []claim, now time.Duration) bool {
+	d := o[frame[0].account]
+	ration := &d.paid
+	if !frame[0].fresh {
+		ration = &d.repeatsPaid
+	}
+	paid := max(*ration, now)
 	for i := range frame {
-		paid += time.Duration(frame[i].weight * float32(time.Second/floodRate))
+		if frame[i].open && o.floods(&frame[i]) {
+			paid += time.Duration(frame[i].weight * float32(time.Second/floodRate))
+		}
 	}
 	if paid > now+response {
 		return false
 	}
-	d.paid = paid
+	*ration = paid
 	return true
 }
 

@@ -68,3 +68,20 @@ func TestAnAccountThatHasFloodedCanStillCancelInAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestReplaysCostAnAccountThatHasFloodedNoCancel(t *testing.T) {
+	b, tx := newBench(open), body(1, 200)
+	b.config.Agree = func(Level) Level { return open }
+	replayed := b.frame(1, tx)
+	b.admits(replayed)
+	b.admits(b.frame(2*AccountLimit, tx))
+	for ; b.now < 5*time.Second; b.now += Interval {
+		b.Observe(b.now, Load{Lag: calmLag, Strain: Strain{Queueing: targetWait}})
+		for range 100 {
+			b.admits(replayed)
+		}
+		if count := b.admits(b.frame(3, tx)); b.now > time.Second && count < 3 {
+			t.Fatalf("%v after its burst, it got %d calls of 3 in", b.now, count)
+		}
+	}
+}
