@@ -50,3 +50,7 @@ The limit on growth therefore helps only if the slowdown comes within a second o
 ## Tests
 
 `TestABurstIsFinalInTimeThoughFDieAndAnotherSlowsUnseen` fails without the limit. The other parts have `TestWhatTheOrderNeedsIsRelayedThroughALongWaitForABlock`, `TestAStragglerThatHasJustCaughtUpIsGivenNoBurst` and `TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare`.
+
+## With no quorum
+
+At first the limit also held with more than f out. The outside check `restarted-lane-drops-backlog` then saw two survivors admit 12,000 calls of 150,000, where the release admits all and orders them on the others' return. It now holds only while exactly f are out.

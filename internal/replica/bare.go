@@ -2,7 +2,8 @@ package replica
 
 import "tidewater/internal/net/peer"
 
-// bare reports whether f operators are out: their connections have ended, or blocks have left their lanes far behind.
+// bare reports whether the quorum needs every operator that is not out. Those are out whose connections
+// have ended, or whose lanes the blocks have left far behind. With no quorum, there is no pace to keep to.
 func (r *Replica) bare() bool {
 	out := 0
 	for operator, down := range r.down[:r.Genesis.N()] {
@@ -10,5 +11,5 @@ func (r *Replica) bare() bool {
 			out++
 		}
 	}
-	return out >= max(r.Genesis.F(), 1)
+	return out == max(r.Genesis.F(), 1)
 }

@@ -57,7 +57,8 @@ func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 func TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare(t *testing.T) {
 	t.Parallel()
 	const from, to = 4 * second, 7 * second
-	s := story(to, Fault{Kind: Kill, Who: []int{4}, At: from, For: to - from})
+	const end = to + 2*second
+	s := story(end, Fault{Kind: Kill, Who: []int{4}, At: from, For: end - from}, Fault{Kind: Kill, Who: []int{3}, At: to, For: end - to})
 	direct(t, s, func(w *world) {
 		limitedBy := func(end time.Duration) (seen bool) {
 			for ; w.now < end; w.runUntil(w.now + 10*ms) {
@@ -68,6 +69,9 @@ func TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare(t *testing.T) {
 		w.runUntil(from - second)
 		if healthy, bare := limitedBy(from), limitedBy(to); healthy || !bare {
 			t.Errorf("limited with all up: %v, and with one dead: %v", healthy, bare)
+		}
+		if w.runUntil(to + second); limitedBy(end) {
+			t.Error("it is limited with no quorum")
 		}
 	})
 }
