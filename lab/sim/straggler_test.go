@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/knownbug"
+	"tidewater/internal/net/peer"
 )
 
 // straggle has a surge begin as one operator dies, and another keeps a ninth of its core. The rest have no queue,
@@ -69,6 +70,11 @@ func TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare(t *testing.T) {
 		w.runUntil(from - second)
 		if healthy, bare := limitedBy(from), limitedBy(to); healthy || !bare {
 			t.Errorf("limited with all up: %v, and with one dead: %v", healthy, bare)
+		}
+		w.runUntil(to + 500*ms)
+		for _, class := range []peer.Class{peer.Urgent, peer.Lane} { // The model tells of only half the connections that end.
+			p := w.machines[0].process
+			p.post(p.replica.Disconnected(3, class))
 		}
 		if w.runUntil(to + second); limitedBy(end) {
 			t.Error("it is limited with no quorum")
