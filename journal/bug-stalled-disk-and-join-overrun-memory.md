@@ -31,3 +31,21 @@ It then took 464 MiB, in one run.
 **Single calls.** They and format 1 still cost 88 bytes each, so 30 s of 150,000 a second took 400 MB. Past 11 MiB the window now waits in scratch files with no name (`spill.go`), under a checksum. That costs one write and one read of the window. The test is `TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls`.
 
 **A disk that cannot take it.** At first the window then stayed in memory, with no bound, as a model reviewer saw. Now the operator stops and says why, as for any other write that fails. Waiting for room would have hidden the fault in a join that never ends. The cost is that so long a window needs 256 MiB free. The test is `TestAJoinWhoseWindowTheDiskCannotTakeStopsTheNode`.
+
+## The blocks after a join
+
+**How it showed.** The same case still took up to 660 MiB at times. In heap profiles, the live heap went from 129 to 373 MB within two seconds of the join.
+
+**Cause.** Consensus kept the 255 oldest waiting certificates and the newest one. After a long join, the 5 s of blocks above the checkpoint thus shared one certificate. All stayed in memory until the last was sealed, and were then copied into one page and hashed again.
+
+| Fix | Test |
+|---|---|
+| Consensus also keeps the newest certificates, as many as the blocks that peers keep. | `TestALongJoinKeepsTheCertificatesThatFollowItsCheckpoint` |
+| A node that was cut off never saw them. So blocks under one certificate become a page each, which share the sealed entries and hashes. | `TestBlocksUnderOneCertificateAreArchivedWithoutACopy` |
+| If such blocks would fill a quarter of `memory`, the node takes a later checkpoint. It goes on ordering until a peer offers one, since the network may need its vote. | `TestANodeJoinsRatherThanHoldTooMuchThatLacksACertificate` |
+
+The live heap then stayed at about 200 MB.
+
+**Cost.** About 1,000 more certificates in memory during a join. The log has the shared certificate once for each such block.
+
+**Left.** With five operators on four busy cores, this join takes 15 to 20 s, of which 4 s rebuild the ledger. If its checkpoint is then 6 s old, a second join fetches the whole window again, and the operator is not back within 30 s.

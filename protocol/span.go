@@ -3,6 +3,7 @@ package protocol
 import (
 	"math/bits"
 	"slices"
+	"sort"
 )
 
 // Span holds the hashes that prove any of the positions [Start, End) against the
@@ -54,6 +55,33 @@ func newSpan(before Edge, leaves []Hash, size uint64, after []Hash) *Span {
 		s.buildRim(0, size, &after)
 	}
 	return s
+}
+
+// ExtendSpans takes consecutive spans from NewSpan or Edge.Extend. It returns spans of the
+// same positions that all prove against the last one's root. They share the originals' memory.
+func ExtendSpans(spans []*Span) []*Span {
+	extended := slices.Clone(spans)
+	for i, s := range spans {
+		if size := spans[len(spans)-1].size; s.size < size {
+			after := appendSubtrees(nil, spans[i+1:], 0, size)
+			extended[i] = &Span{start: s.start, end: s.end, size: size, levels: s.levels}
+			extended[i].buildRim(0, size, &after)
+		}
+	}
+	return extended
+}
+
+// appendSubtrees appends the hashes of the largest subtrees within [low, high) that lie wholly in the tree's last spans.
+func appendSubtrees(hashes []Hash, last []*Span, low, high uint64) []Hash {
+	switch {
+	case high <= last[0].start:
+		return hashes
+	case low >= last[0].start:
+		holder := sort.Search(len(last), func(i int) bool { return last[i].end >= high })
+		return append(hashes, last[holder].subtree(low, high))
+	}
+	middle := split(low, high)
+	return appendSubtrees(appendSubtrees(hashes, last, low, middle), last, middle, high)
 }
 
 // appendJoins appends the parent of each pair.

@@ -129,3 +129,30 @@ func BenchmarkExtend(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(entries)), "ns/entry")
 }
+
+func TestExtendedSpansProveAgainstTheLastRoot(t *testing.T) {
+	entries, _ := sampleEntries(70)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		ends := make([]int, 2+random.IntN(8))
+		for i := range ends {
+			ends[i] = random.IntN(1 + random.IntN(len(entries)+1))
+		}
+		slices.Sort(ends)
+		spans := make([]*Span, len(ends)-1)
+		for i := range spans {
+			spans[i], _ = spanOf(entries, ends[i], ends[i+1])
+		}
+		whole, _ := spanOf(entries, ends[0], ends[len(spans)])
+		for i, s := range ExtendSpans(spans) {
+			if s.Root() != whole.Root() || s.Start() != spans[i].Start() || s.End() != spans[i].End() {
+				t.Fatalf("%v: span %d has another root or other positions", ends, i)
+			}
+			for at := s.Start(); at < s.End(); at++ {
+				if !slices.Equal(s.Path(at), whole.Path(at)) || !slices.Equal(s.ProveRange(at, s.End()), whole.ProveRange(at, s.End())) {
+					t.Fatalf("%v: wrong proof for %d", ends, at)
+				}
+			}
+		}
+	}
+}

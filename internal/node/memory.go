@@ -5,6 +5,7 @@ import (
 	runtimemetrics "runtime/metrics"
 
 	"tidewater/internal/store/wal"
+	"tidewater/protocol"
 )
 
 // How a node's memory is shared out. The door and the desk take their parts themselves,
@@ -27,6 +28,9 @@ func (c Config) unsyncedBytes() int { return min(c.memory()/16, wal.MaxBacklogBy
 
 // retainTxs is how many usual transactions, with their records and every lane's entries, fill an eighth of the memory.
 func (c Config) retainTxs() int { return c.memory() / 8 / 512 }
+
+// unprovenCalls is how many sealed calls, each an entry and two hashes, fill a quarter of the memory.
+func (c Config) unprovenCalls() int { return c.memory() / 4 / (protocol.EntrySize + 64) }
 
 // bytesPerSecond bounds admission, given the live heap. A body stays in memory for two or
 // three seconds, so a twelfth of the memory a second fills a quarter. What else a transaction

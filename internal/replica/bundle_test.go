@@ -26,7 +26,8 @@ func TestAPageHasABodyAndAnAddressForEachCall(t *testing.T) {
 	bundle := pool.VerifiedBundle(pooltest.Bundle(t, newBench(t).Genesis, protocol.Second, protocol.ID{}, 1, 2)).Tx()
 	bundle.Loc = 7
 	single := &pool.Tx{Body: protocol.Unit{protocol.Version}, Loc: 5}
-	page := finalsOf([]*step{{work: work{sealed: &ledger.Sealed{Txs: []*pool.Tx{single, bundle, single}}}}}, nil).page()
+	final := finalsOf([]*step{{work: work{sealed: &ledger.Sealed{Txs: []*pool.Tx{single, bundle, single}}}}}, nil)
+	page := pageOf(final.blocks[0], final.locs)
 	if !slices.Equal(page.Locs, []wal.Loc{5, 7, 7, 5}) || len(page.Calls) != 4 || page.Calls[2].Index != 1 || page.Txs[2] != nil || page.Txs[3] == nil {
 		t.Errorf("the page has the addresses %v and %d calls", page.Locs, len(page.Calls))
 	}

@@ -122,6 +122,14 @@ func (c *chain) toPublish() []*step {
 	return nil
 }
 
+// unproven counts the ordered calls that are final, but must stay in memory until a later block is sealed, for lack of a certificate.
+func (c *chain) unproven() (calls int) {
+	for i := c.published; i < c.ordered && c.steps[i].final && c.steps[i].certificate == nil; i++ {
+		calls += c.steps[i].ordered.Calls
+	}
+	return calls
+}
+
 func (c *chain) takeOrdered(ordered *ledger.Ordered) {
 	c.advance(&c.ordered, c.ordering, ordered.Block).ordered = ordered
 }

@@ -130,6 +130,8 @@ func (ex *execution) tickJoining() {
 		ex.startJoining("ordering cannot keep up")
 	case waited > stuck && ex.now.Since-ex.chain.moved > stuck:
 		ex.startJoining("the peers no longer supply what a block needs")
+	case ex.UnprovenCalls > 0 && ex.chain.unproven() > ex.UnprovenCalls:
+		ex.startJoining("it has missed the certificates of more than its memory can hold")
 	case j.searching && !j.fetching && ex.chain.result.Height > j.height && !status.Behind:
 		j.searching = false
 		j.service.Cancel()
@@ -175,9 +177,9 @@ func (ex *execution) restoreJoined(joined *catchup.Joined) {
 	})
 }
 
-// unpublished returns the pages of the sealed steps that have a certificate, their own or this one. The node
+// unpublished returns the sealed steps that have a certificate, their own or this one. The node
 // may have voted for them, and if all who did were to jump past them, one peer alone would have archived them.
-func (ex *execution) unpublished(joined *protocol.Certificate) (pages []archive.Page) {
+func (ex *execution) unpublished(joined *protocol.Certificate) (runs []finals) {
 	c := &ex.chain
 	for from, i := c.published, c.published; i < c.sealed; i++ {
 		s := c.steps[i]
@@ -186,10 +188,10 @@ func (ex *execution) unpublished(joined *protocol.Certificate) (pages []archive.
 			certificate = joined
 		}
 		if certificate != nil && certificate.Result == s.sealed.Result && s.block.Height <= joined.Result.Height {
-			pages, from = append(pages, finalsOf(c.steps[from:i+1], certificate).page()), i+1
+			runs, from = append(runs, finalsOf(c.steps[from:i+1], certificate)), i+1
 		}
 	}
-	return pages
+	return runs
 }
 
 func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) {
@@ -198,7 +200,7 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.counts.Joins++
 	ex.markFolder(block)
 	ex.joining.joinedAt, ex.joining.yieldUntil = ex.now.Since, ex.now.Since+settleFor
-	pages, passed := append(ex.unpublished(certificate), archive.Page{Certificate: certificate}), ex.chain.retained
+	runs, passed := ex.unpublished(certificate), ex.chain.retained
 	ex.chain.retained = nil
 	ex.install(state)
 	ex.lanes.Prune(block)
@@ -208,9 +210,10 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.rebase(state.checkpoint, certificate, state.pending)
 	// Only after rebase has moved the floor, or backfill would fetch down to the old one, whatever is to be retained.
 	ex.store(func() {
-		for _, page := range pages {
-			ex.failOn(ex.Archive.Append(page))
+		for _, run := range runs {
+			ex.failOn(run.appendTo(ex.Archive))
 		}
+		ex.failOn(ex.Archive.Append(archive.Page{Certificate: certificate}))
 	})
 	// Only now that rebase has pinned what is still pending: this may be the only copy of a body.
 	for _, old := range passed {

@@ -45,3 +45,17 @@ func TestAJoinerFetchesNoOldDataWhileNothingBecomesFinal(t *testing.T) {
 		t.Error("old data waits for as long as the network does")
 	}
 }
+
+func TestANodeJoinsRatherThanHoldTooMuchThatLacksACertificate(t *testing.T) {
+	for _, certificate := range []*protocol.Certificate{nil, {}} {
+		ex := &newBench(t).execution
+		ex.UnprovenCalls, ex.now.Since = 2500, catchupTick
+		for range 3 {
+			ex.chain.steps = append(ex.chain.steps, &step{final: true, work: work{ordered: &ledger.Ordered{Calls: 1000}}})
+		}
+		ex.chain.ordering, ex.chain.ordered, ex.chain.steps[2].certificate = 3, 3, certificate
+		if ex.tickJoining(); ex.joining.searching != (certificate == nil) {
+			t.Errorf("with the certificate %v, searching is %v", certificate, ex.joining.searching)
+		}
+	}
+}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/archive"
@@ -10,7 +8,7 @@ import (
 	"tidewater/protocol"
 )
 
-// finals are sealed blocks under the last one's certificate. They never change, so the Store stage can make their page.
+// finals are sealed blocks under the last one's certificate. They never change, so the Store stage can make their pages.
 type finals struct {
 	certificate *protocol.Certificate
 	blocks      []*ledger.Sealed
@@ -29,31 +27,40 @@ func finalsOf(steps []*step, certificate *protocol.Certificate) finals {
 	return f
 }
 
-func (f finals) page() archive.Page {
-	first := f.blocks[0]
-	page := archive.Page{Certificate: f.certificate, Before: first.Before, Entries: first.Entries, Span: first.Span}
-	for _, later := range f.blocks[1:] {
-		if page.Span != nil {
-			page.Entries, page.Span = slices.Clone(page.Entries), nil
-		}
-		page.Entries = append(page.Entries, later.Entries...)
+// appendTo gives the archive a page for each block that has entries, and for the last. It copies no entry
+// or hash, since a node that has missed certificates can have seconds of the feed under one.
+func (f finals) appendTo(feed *archive.Archive) error {
+	spans, locs := make([]*protocol.Span, len(f.blocks)), f.locs
+	for i, block := range f.blocks {
+		spans[i] = block.Span
 	}
-	bodies, locs := protocol.Bodies{Txs: make([]protocol.Tx, 0, len(page.Entries))}, f.locs
-	page.Locs = make([]wal.Loc, 0, len(page.Entries))
-	for _, block := range f.blocks {
-		for i, tx := range block.Txs {
-			pool.WarmBodyAhead(block.Txs, i)
-			if !tx.IsBundle() {
-				bodies.AddTx(protocol.Tx(tx.Body))
-				page.Locs = append(page.Locs, locs[i])
-				continue
-			}
-			for call := range tx.Calls() {
-				bodies.AddCall(tx.Body.Bundle(), call)
-				page.Locs = append(page.Locs, locs[i])
+	for i, span := range protocol.ExtendSpans(spans) {
+		if block := f.blocks[i]; len(block.Entries) > 0 || i == len(f.blocks)-1 {
+			page := pageOf(block, locs)
+			page.Certificate, page.Span, locs = f.certificate, span, locs[len(block.Txs):]
+			if err := feed.Append(page); err != nil {
+				return err
 			}
 		}
-		locs = locs[len(block.Txs):]
+	}
+	return nil
+}
+
+// pageOf returns a block's entries with their bodies, given the address of each unit.
+func pageOf(block *ledger.Sealed, locs []wal.Loc) archive.Page {
+	page := archive.Page{Entries: block.Entries, Locs: make([]wal.Loc, 0, len(block.Entries))}
+	bodies := protocol.Bodies{Txs: make([]protocol.Tx, 0, len(page.Entries))}
+	for i, tx := range block.Txs {
+		pool.WarmBodyAhead(block.Txs, i)
+		if !tx.IsBundle() {
+			bodies.AddTx(protocol.Tx(tx.Body))
+			page.Locs = append(page.Locs, locs[i])
+			continue
+		}
+		for call := range tx.Calls() {
+			bodies.AddCall(tx.Body.Bundle(), call)
+			page.Locs = append(page.Locs, locs[i])
+		}
 	}
 	page.Txs, page.Calls = bodies.Txs, bodies.Calls
 	return page

@@ -60,7 +60,7 @@ func (ex *execution) publish(steps []*step) {
 	}
 	// The page goes first, so that no checkpoint in the log lacks its window.
 	ex.storeAfter(cmp.Or(last.committed, ex.Log.End()), func() {
-		ex.failOn(ex.Archive.Append(final.page()))
+		ex.failOn(final.appendTo(ex.Archive))
 		ex.archived.Store(int64(watermark))
 	})
 	ex.chain.publish(steps)

@@ -93,6 +93,8 @@ type Config struct {
 	UnsyncedBytes int
 	// RetainTxs, unless zero, is the pool.Pool.Load past which less is kept for slow peers.
 	RetainTxs int
+	// UnprovenCalls, unless zero, is how many final calls may await a later block's certificate before the node takes a checkpoint instead.
+	UnprovenCalls int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
 	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait

@@ -133,11 +133,11 @@ func (c *chain) trace(hash protocol.Hash, height uint64) (path []*entry, missing
 	return path, gap{}, true
 }
 
-// enqueue appends to a list of at most about maxAwaited. A full list keeps its
-// oldest items, which are the nearest to complete, and its newest.
-func enqueue[T any](list []T, item T) []T {
-	if len(list) >= maxAwaited {
-		list = list[:len(list)-1]
+// enqueue appends to a list of at most about maxAwaited+newest. A full list keeps its oldest items, which are the
+// nearest to complete, and its newest, which follow the checkpoint that the host will jump to.
+func enqueue[T any](list []T, item T, newest int) []T {
+	if len(list) >= maxAwaited+newest {
+		list = slices.Delete(list, maxAwaited, maxAwaited+1)
 	}
 	return append(list, item)
 }
@@ -157,7 +157,7 @@ func (m *Machine) adoptHigh(p *Prepared) {
 	}
 	m.setHigh(p)
 	m.host.Store(Encode(nil, p))
-	m.chain.awaited = enqueue(m.chain.awaited, p.Name)
+	m.chain.awaited = enqueue(m.chain.awaited, p.Name, 1)
 	m.changed = true
 	if p.View > m.view.number {
 		m.enter(p.View)
@@ -171,7 +171,7 @@ func (m *Machine) adoptFinal(c *protocol.Certificate) {
 	}
 	m.chain.latest = c
 	m.sharedFinal.Store(c.Result.Height)
-	m.chain.pending = enqueue(m.chain.pending, c)
+	m.chain.pending = enqueue(m.chain.pending, c, m.chain.keep) // the host holds a block in memory until one proves it
 	m.changed = true
 }
 

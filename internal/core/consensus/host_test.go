@@ -34,6 +34,7 @@ type node struct {
 	disk     disk
 
 	syncTime, executeTime time.Duration
+	joinTime              time.Duration // beyond the usual
 	// intakeTime is how long it takes to store what another lane has sent.
 	intakeTime  time.Duration
 	pausedUntil time.Duration
@@ -330,7 +331,7 @@ func (n *node) checkpoint(b *Block) {
 }
 
 func (n *node) Behind(c *protocol.Certificate) {
-	n.after(200*ms, func() {
+	n.after(200*ms+n.joinTime, func() {
 		best := n.given[0]
 		for _, peer := range n.nodes {
 			if peer.machine != nil && peer.side == n.side && peer.disk.base.Height > best.Height {

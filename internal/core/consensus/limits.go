@@ -9,7 +9,7 @@ const (
 	maxUnfinal     = 512
 	// maxVotes is how many of each operator's latest votes of each kind are counted.
 	maxVotes = 512
-	// maxAwaited is how many certificates of each kind may wait for their blocks.
+	// maxAwaited is how many certificates of each kind may wait for their blocks, besides the newest: see enqueue.
 	maxAwaited = 256
 	// maxFetchBlocks bounds one answer to a Fetch, as does MaxMessage.
 	maxFetchBlocks = 256

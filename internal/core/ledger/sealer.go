@@ -20,9 +20,8 @@ type Sealed struct {
 	// If all did, Txs is the same slice as the Ordered's.
 	Entries []protocol.Entry
 	Txs     []*pool.Tx
-	// Before is the tree's edge before Entries, and Span proves them.
-	Before protocol.Edge
-	Span   *protocol.Span
+	// Span proves Entries.
+	Span *protocol.Span
 	// Checkpoint is nil unless the block takes one.
 	Checkpoint *Checkpoint
 }
@@ -71,7 +70,7 @@ type sealState struct {
 // Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
 // each transaction must have a verdict and, if it is valid, its ID.
 func (s *Sealer) Seal(in *Ordered) *Sealed {
-	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Before: s.edge, Entries: make([]protocol.Entry, 0, in.Calls), Txs: in.Txs}
+	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Entries: make([]protocol.Entry, 0, in.Calls), Txs: in.Txs}
 	s.leaves = s.leaves[:0]
 	units := 0
 	for from := 0; from < len(in.Txs); {

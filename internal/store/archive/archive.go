@@ -78,17 +78,15 @@ type Range struct{ From, To uint64 }
 // Page is all the entries between one certificate and the next.
 type Page struct {
 	Certificate *protocol.Certificate
-	// Entries end at the certificate's size. There may be none.
+	// Entries end at or before the certificate's size. There may be none.
 	Entries []protocol.Entry
 	// Txs and Calls are each entry's body, as in protocol.Bodies, and Locs the address in the log of its unit.
 	// Whoever gives a bundle to Append has verified its signatures.
 	Txs   []protocol.Tx
 	Calls []protocol.BundledCall
 	Locs  []wal.Loc
-	// Span covers the entries and proves against the certificate. If it is nil,
-	// Append computes it from Before, the tree's edge before the first entry.
-	Span   *protocol.Span
-	Before protocol.Edge
+	// Span covers the entries and proves against the certificate.
+	Span *protocol.Span
 }
 
 func (p *Page) bodies() *protocol.Bodies { return &protocol.Bodies{Txs: p.Txs, Calls: p.Calls} }

@@ -227,7 +227,6 @@ func TestEmptyAndReplayedPagesWriteNothing(t *testing.T) {
 	r := newRig(t, disk.NewMemory(1), Options{})
 	b := r.next(100)
 	page := pageOf(b, b.Log(r.log))
-	page.Span = nil // The edge before it is empty.
 	check(t, r.Append(page))
 	r.restart()
 	end := r.log.End()

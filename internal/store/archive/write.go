@@ -14,7 +14,8 @@ import (
 // Append adds a page made on this node, whose bodies are in the log already
 // and whose certificate the caller has verified. Positions that are held or
 // pruned are passed over, so a replay is harmless, and skipped ones become a
-// hole. An empty page only moves the head, and writes nothing. Append never
+// hole. An empty page only moves the head, and writes nothing. A page that ends before
+// its certificate leaves the head to the rest, which must come next. Append never
 // waits for the disk. It fails only for a page that contradicts itself.
 func (a *Archive) Append(page Page) error {
 	if err := page.complete(); err != nil {
@@ -26,7 +27,9 @@ func (a *Archive) Append(page Page) error {
 	a.store(&page, a.undurable(&page))
 	a.mu.Lock()
 	a.recent.add(&page, a.options.RecentBytes)
-	a.advance(page.Certificate)
+	if len(page.Entries) == 0 || page.Span.End() == page.Span.Size() {
+		a.advance(page.Certificate)
+	}
 	a.mu.Unlock()
 	a.sealIfOld()
 	return nil
@@ -40,11 +43,8 @@ func (p *Page) complete() error {
 	if count == 0 {
 		return nil
 	}
-	if p.Span == nil {
-		p.Span = protocol.NewSpan(p.Before, protocol.Leaves(p.Entries))
-	}
 	result, from := &p.Certificate.Result, p.Entries[0].Position
-	if from+uint64(count) != result.Size || p.Span.Start() > from || p.Span.End() != result.Size || p.Span.Root() != result.Root {
+	if p.Span == nil || from+uint64(count) != p.Span.End() || p.Span.Start() > from || p.Span.Size() != result.Size || p.Span.Root() != result.Root {
 		return fmt.Errorf("its %d entries from position %d do not lead to the result certified at height %d", count, from, result.Height)
 	}
 	if slices.Contains(p.Locs, 0) {
@@ -195,7 +195,7 @@ func (a *Archive) undurable(page *Page) []Range {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r := Range{max(page.Entries[0].Position, a.first), page.Certificate.Result.Size}
+	r := Range{max(page.Entries[0].Position, a.first), page.Span.End()}
 	var durable extents
 	for _, e := range a.held.tables[a.held.tables.after(r.From):] {
 		if e.From < r.To && (a.draft == nil || e.table.oldest < a.draft.file.From) {
