@@ -39,4 +39,4 @@ Tests that only gained cases or followed a new name are left out. An expected fa
 | Copy of the `outsider` judge | A pause does not count in the 2 s within which a close or crash excuses silence. | Looser, rightly | Yes. A paused process can close nothing, and the promise sets no time. |
 | Copies of `ledgerbook` and `ts-follow-held-by-one-liar` | None. | [As before](changed-tests-6.md) | Yes. |
 
-One later change has had no second reader. The check `streams-under-faults` plants an unknown outcome in any call that ended as never, and then expects its rule for Streams to catch that. Format 1 calls now end as never too, so the set-up fails whenever it picks one. Our copy picks only a Stream's call.
+One change came later. The check `streams-under-faults` plants an unknown outcome in any call that ended as never, and then expects its rule for Streams to catch that. Format 1 calls now end as never too, so the set-up fails whenever it picks one. Our copy picks only a Stream's call. A model tester who had not written it found it right and as strict: on a record that failed the set-up, it catches all 27 planted faults.

@@ -76,3 +76,23 @@ Five real operators of one core were offered 200,000 by Streams that ignore advi
 Two cures failed on paper. A level that cannot rise while the gate holds much would let anyone keep it low, by sending chains with no start. And no steering can be sure of a half, since a level fixed by hand reached only 42 to 62%. A hole itself must become cheaper.
 
 The story with no window still misses its rate at one seed of eleven, with 1,145.
+
+## Twice and five times the peak, on real operators
+
+These are checked runs of `collapse-surge.json` with `--cores 1 --tick 8ms --sessions 2 --drain 12s`, changed to the rates and sizes below, and to 10,000 calls a second after the surge. 5e0f9c8c and 376bba9b ran in turn, two networks side by side on 32 idle cores. The peak is about 100,000 among five and 90,000 among nine. Each figure is one run's thousands of calls a second in the surge's last 8 s.
+
+| Operators | Offered | Advice | 5e0f9c8c | 376bba9b |
+|---|---|---|---|---|
+| 5 | 200 | Heeded | 60, 101, 101 | 94, 103, 75 |
+| 5 | 500 | Heeded | 71, 89, 76 | 65, 74, 73 |
+| 9 | 200 | Heeded | 60, 92, 94 | 83, 93, 91 |
+| 9 | 500 | Heeded | 68, 45, 88 | 59, 76, 55 |
+| 5 | 200 | Ignored | 25, 26, 14 | 30, 43, 35 |
+| 5 | 500 | Ignored | 29, 26, 19 | 26, 20, 26 |
+| 9 | 200 | Ignored | 16, 28, 17 | 24, 19, 25 |
+| 9 | 500 | Ignored | 12, 16, 21 | 26, 25, 20 |
+
+No run broke promise 4, and every call had its outcome. **The half is missed in every run that ignores advice.**
+From 3 s after the surge, the release refused calls in three runs of 24, and 376bba9b in one.
+In eight of its twelve runs that ignore advice, 376bba9b failed the lab's 3 s for proofs of never, for calls that expired as the surge ended. The release's lab does not time those.
+In the step from 40,000 to 100,000 before the surge, the median run ordered 79,000 against the release's 90,000. That was not traced.
