@@ -17,7 +17,7 @@ import (
 func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
 	var err error
 	switch {
-	case len(message) > 0 && message[0] >= mutual.FirstOptional: // of a later release
+	case len(message) > 0 && message[0] >= mutual.FirstOptional && message[0] != replica.TagLease: // of a later release
 	case len(message) == 0 || replica.ClassOf(message[0]) != class:
 		err = fmt.Errorf("a message does not belong on the %v link", class)
 	case message[0] == replica.TagClock:

@@ -85,7 +85,12 @@ func (h host) Store(record []byte) {
 }
 
 func (h host) Send(to int, m consensus.Message) {
-	h.sendSynced(to, peer.Urgent, consensus.Encode([]byte{TagConsensus}, m))
+	tag := byte(TagConsensus)
+	switch m.(type) {
+	case *consensus.Claim, *consensus.Lease:
+		tag = TagLease
+	}
+	h.sendSynced(to, peer.Urgent, consensus.Encode([]byte{tag}, m))
 }
 
 func (h host) Broadcast(m consensus.Message) {

@@ -25,13 +25,14 @@ const (
 	TagReports   = 14 // copies of old reports; the node's own
 	tagAnswered  = 15 // ends an answer of segments
 	tagHandover  = 20
-	tagTerm      = 21 // asks for the handover that follows it
+	tagTerm      = 21  // asks for the handover that follows it
+	TagLease     = 129 // of agreement too; optional, so that 5e0f9c8c skips it
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
 func ClassOf(tag byte) peer.Class {
 	switch tag {
-	case TagClock, TagConsensus, TagLevel, tagHandover, tagTerm:
+	case TagClock, TagConsensus, TagLease, TagLevel, tagHandover, tagTerm:
 		return peer.Urgent
 	case tagCatchup, TagReports:
 		return peer.Bulk
@@ -53,7 +54,7 @@ func (r *Replica) Decode(from int, message []byte) (Event, error) {
 func (r *Replica) decode(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message)
 	switch in.Uint8() {
-	case TagConsensus:
+	case TagConsensus, TagLease:
 		return r.decodeConsensus(from, message)
 	case tagCatchup:
 		return nil, r.execution.decodeCatchup(from, message[1:])

@@ -27,6 +27,8 @@ const (
 	kindAnswer
 	kindChange
 	kindRenew
+	kindClaim
+	kindLease
 )
 
 const pledgeSize = 3*8 + len(protocol.Signature{})
@@ -46,6 +48,8 @@ func (*Fetch) kind() kind     { return kindFetch }
 func (*Blocks) kind() kind    { return kindBlocks }
 func (*Ask) kind() kind       { return kindAsk }
 func (*Answer) kind() kind    { return kindAnswer }
+func (*Claim) kind() kind     { return kindClaim }
+func (*Lease) kind() kind     { return kindLease }
 
 // Encode appends a message's binary form to b.
 func Encode(b []byte, m Message) []byte { return m.append(append(b, version, byte(m.kind()))) }
@@ -111,6 +115,10 @@ func readMessage(r *protocol.Reader, k kind) Message {
 		return &Ask{r.Uint64()}
 	case kindAnswer:
 		return readAnswer(r)
+	case kindClaim:
+		return &Claim{r.Uint64()}
+	case kindLease:
+		return &Lease{r.Uint64(), r.Uint64(), r.Uint64()}
 	case kindChange:
 		return &Change{r.Change()}
 	}
@@ -124,6 +132,11 @@ func (m *Renew) append(b []byte) []byte     { return binary.BigEndian.AppendUint
 func (m *Wish) append(b []byte) []byte      { return binary.BigEndian.AppendUint64(b, m.Next) }
 func (m *Timeout) append(b []byte) []byte   { return m.Certificate.append(m.Pledge.append(b)) }
 func (m *Ask) append(b []byte) []byte       { return binary.BigEndian.AppendUint64(b, m.Nonce) }
+func (m *Claim) append(b []byte) []byte     { return binary.BigEndian.AppendUint64(b, m.Process) }
+
+func (m *Lease) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Process), m.From), m.To)
+}
 
 func (m *Rejoin) append(b []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(b, m.View), m.Signature[:]...)

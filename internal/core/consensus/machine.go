@@ -48,6 +48,7 @@ type Machine struct {
 	// votesFrom is the first view in which no earlier process can have voted with this key.
 	votesFrom uint64
 	exchanged *startup // the exchange that gave votesFrom
+	leases    leases
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
 	knownToHaveRun  bool // see MarkHasRun
@@ -92,6 +93,10 @@ type peerState struct {
 	abreastAt time.Duration
 	word      word
 
+	tenant tenancy
+	// lease has the views in which it vouches for this process.
+	lease views
+
 	// hungUpAt is the time of the peer's last Disconnected, or zero while the
 	// peer is connected.
 	hungUpAt time.Duration
@@ -118,6 +123,7 @@ func New(config Config, host Host) *Machine {
 		m.nonce = rand.Uint64()
 	}
 	m.firstEdition = config.FirstEdition
+	m.leases = leases{process: m.nonce, edition: config.LeasesFrom}
 	m.begin(0)
 	m.chain = newChain(m.tick)
 	m.repair.wanted = map[protocol.Hash]bool{}
@@ -142,6 +148,7 @@ func (m *Machine) Start(now time.Duration, base *Block) {
 	m.startup.high = m.high.Rank
 	m.rebase(base)
 	m.advance()
+	m.host.Broadcast(&Claim{m.leases.process})
 	m.ask()
 }
 
@@ -223,6 +230,10 @@ func (m *Machine) Step(now time.Duration, from int, message Message) {
 		m.onAsk(from, message)
 	case *Answer:
 		m.onAnswer(from, message)
+	case *Claim:
+		m.onClaim(from, message)
+	case *Lease:
+		m.onLease(from, message)
 	case *Change:
 		m.Offer(now, message.Change)
 	}
@@ -242,6 +253,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.grantRenewals()
 	m.timeOutIfWanted()
 	m.advance()
+	m.claimAgain()
 	m.requestRenewal()
 	if m.tooManyStale() == nil {
 		m.renewableAt = now
@@ -278,6 +290,7 @@ func (m *Machine) CommitOnlyCheckpoints(only bool) {
 // advance does all that the state allows. Handlers only record what they learn,
 // so no step here runs inside another.
 func (m *Machine) advance() {
+	m.vouch()
 	for m.changed && m.err == nil {
 		m.changed = false
 		m.follow()

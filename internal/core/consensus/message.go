@@ -145,3 +145,10 @@ type Answer struct {
 	// Taken is the height to which the sender's last final block takes the asker's lane.
 	Taken uint64
 }
+
+// Claim names the process that now speaks for the sender's seat.
+type Claim struct{ Process uint64 }
+
+// Lease says that in the views From to To the sender vouches for one process of the receiver's seat, and for no other.
+// If From is above To, it has reached To and vouches for nothing yet.
+type Lease struct{ Process, From, To uint64 }

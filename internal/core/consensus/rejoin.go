@@ -24,7 +24,7 @@ const (
 // requestRenewal asks for a later view when this node may not vote in a view that
 // nobody else means to leave.
 func (m *Machine) requestRenewal() {
-	if m.startup != nil || !m.seated() || m.mayVote() || m.catchingUp() {
+	if m.startup != nil || !m.seated() || m.mayVote() || m.awaitsLeases() || m.catchingUp() {
 		return
 	}
 	if m.askedInVain() {

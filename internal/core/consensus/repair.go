@@ -202,6 +202,7 @@ func (m *Machine) Connected(peer int) {
 	if m.err != nil || peer == m.self || len(m.chain.finals) == 0 {
 		return
 	}
+	m.host.Send(peer, &Claim{m.leases.process})
 	if s := m.startup; s != nil && m.now >= s.begins && s.awaits(peer) {
 		m.host.Send(peer, &Ask{m.nonce})
 	}

@@ -14,11 +14,12 @@ import "tidewater/protocol"
 // has an honest committer, who names a certificate of that rank or higher. Every
 // later view starts from such a certificate, and so descends from the block.
 //
-// Two more rules keep an honest operator from voting twice at one rank, even on an
+// Three more rules keep an honest operator from voting twice at one rank, even on an
 // old disk that nobody exposes, or among enough liars to certify two chains:
 //
 //  4. A process votes in no view that an earlier one can have entered.
 //  5. It signs one commit at each rank.
+//  6. It votes only where 2f peers vouch for it, and so for no later process: see lease.go.
 //
 // Each promise is stored before its message is handed over, and the host sends
 // nothing until the store is durable.
@@ -39,7 +40,10 @@ func (m *Machine) trusted() bool {
 	return m.startup == nil && m.err == nil && m.view.number >= m.promises.amnesia && m.seated()
 }
 
-func (m *Machine) mayVote() bool {
+func (m *Machine) mayVote() bool { return m.unbound() && m.leased() }
+
+// unbound reports whether nothing that this operator signed, or may have signed before this start, keeps it from voting in this view.
+func (m *Machine) unbound() bool {
 	return m.trusted() && m.view.number >= max(m.promises.timedOut, m.votesFrom)
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -39,8 +40,15 @@ func (s *script) answer(answer *Answer, peers ...int) {
 	if answer.High == nil {
 		answer.High = s.certify(GenesisBlock(5))
 	}
+	s.vouch(0, math.MaxUint64, peers...)
 	for _, peer := range peers {
 		s.step(peer, answer)
+	}
+}
+
+func (s *script) vouch(from, to uint64, peers ...int) {
+	for _, peer := range peers {
+		s.node.machine.Step(s.now, peer, &Lease{s.node.machine.leases.process, from, to})
 	}
 }
 

@@ -118,20 +118,6 @@ func TestAStartThatTheQuorumNeedsTimesOutBeforeTheLeaderCanBeBlamed(t *testing.T
 	}
 }
 
-// A stand-in starts during the pause, and so votes from the next view on.
-func TestAProcessThatWakesVotesInNoViewThatAStandInCanHaveUsed(t *testing.T) {
-	s := newScript(t)
-	s.node.pausedUntil = s.now + time.Minute
-	s.run(time.Minute + 100*ms)
-	s.open(5, origin)
-	s.propose(child(origin, 5, 2))
-	var seen error
-	if s.node.machine.promises.prepared.View == 5 {
-		seen = errors.New("it voted in a view that opened while it was paused")
-	}
-	knownbug.Always(t, seen)
-}
-
 // lieToStarts has f liars say that they have timed out a whole round ahead. They sign nothing, but their lanes are heard.
 // It returns an honest operator. Nobody gets the answers of the unheard.
 func (w *network) lieToStarts(unheard ...int) (starter *node) {

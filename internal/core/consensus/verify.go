@@ -131,3 +131,5 @@ func (*Wish) verify(*protocol.Genesis, int) error     { return nil }
 func (*Progress) verify(*protocol.Genesis, int) error { return nil }
 func (*Fetch) verify(*protocol.Genesis, int) error    { return nil }
 func (*Ask) verify(*protocol.Genesis, int) error      { return nil }
+func (*Claim) verify(*protocol.Genesis, int) error    { return nil }
+func (*Lease) verify(*protocol.Genesis, int) error    { return nil }

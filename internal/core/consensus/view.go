@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
@@ -11,6 +12,8 @@ import (
 type viewState struct {
 	number    uint64
 	enteredAt time.Duration
+	// vouchers have given this process a lease of the view.
+	vouchers set.Set
 	// anchor is the certified block that the leader opened the view on.
 	anchor *Name
 	// proposed has the blocks admitted without a certificate, up to height top, which came at topAt.
@@ -49,6 +52,7 @@ func (m *Machine) begin(number uint64) {
 		next.quietSince = m.view.quietSince
 	}
 	m.view = next
+	m.countLeases()
 }
 
 // renewal returns the next view that has the same leader as this one.

@@ -6,6 +6,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/protocol"
@@ -36,6 +37,8 @@ type Rules struct {
 	CapsFloor bool
 	// CapsTick keeps the tick within LongestTick.
 	CapsTick bool
+	// Leases lets a process vote only in views in which its peers vouch for it.
+	Leases bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
@@ -72,7 +75,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, DataVersion: 6},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true, DataVersion: 6},
 }
 
 func (k Book) rows() Book {
@@ -84,6 +87,14 @@ func (k Book) rows() Book {
 
 // Newest returns the edition on which a new network starts.
 func (k Book) Newest() protocol.Edition { return protocol.Edition(len(k.rows())) }
+
+// LeasesFrom returns the first edition with Leases, or one beyond the book.
+func (k Book) LeasesFrom() protocol.Edition {
+	if row := slices.IndexFunc(k.rows(), func(r Rules) bool { return r.Leases }); row >= 0 {
+		return protocol.Edition(row + 1)
+	}
+	return k.Newest() + 1
+}
 
 // Newer reports whether the book has an edition after this one.
 func (k Book) Newer(than protocol.Edition) bool { return k.Newest() > than }

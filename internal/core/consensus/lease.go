@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+// A process cannot tell that it was paused while another used its key, but its peers can. Each vouches
+// for the last process that claimed a seat, in views that it had yet to reach at that claim. So it
+// vouches for one process in each view. A process votes in a view only once 2f peers have vouched for it there.
+
+// views is a range, which is empty if from is above to.
+type views struct{ from, to uint64 }
+
+// tenancy is what this node knows of the process that last claimed a peer's seat.
+type tenancy struct {
+	process uint64 // or zero
+	// from is the first view in which this node has vouched for no other.
+	from uint64
+}
+
+// leases is this process's part in them.
+type leases struct {
+	process uint64
+	// From this edition on, every peer grants them.
+	edition protocol.Edition
+	// vouched is what peers were last told of vouchable.
+	vouched   views
+	claimedAt time.Duration
+}
+
+// vouchable returns the views that this node has entered or timed out to, without those
+// in which its own earlier process can have vouched. It has no vote in those either.
+func (m *Machine) vouchable() views {
+	return views{m.votesFrom, max(m.view.number, m.promises.timedOut)}
+}
+
+func (m *Machine) onClaim(from int, c *Claim) {
+	switch tenant := &m.peers[from].tenant; {
+	case tenant.process == 0:
+		tenant.process = c.Process
+	case tenant.process != c.Process:
+		*tenant = tenancy{c.Process, m.vouchable().to + 1}
+	}
+	if m.serves(from) {
+		m.vouchFor(from)
+	}
+}
+
+// vouch tells every peer of the views that this node has reached since the last call.
+func (m *Machine) vouch() {
+	if span := m.vouchable(); m.startup == nil && span != m.leases.vouched {
+		m.leases.vouched = span
+		for peer := range m.peers {
+			m.vouchFor(peer)
+		}
+	}
+}
+
+func (m *Machine) vouchFor(peer int) {
+	if tenant, span := m.peers[peer].tenant, m.leases.vouched; tenant.process != 0 && span.to > 0 {
+		m.host.Send(peer, &Lease{tenant.process, max(tenant.from, span.from), span.to})
+	}
+}
+
+func (m *Machine) onLease(from int, l *Lease) {
+	if l.Process == m.leases.process {
+		m.peers[from].lease = views{l.From, l.To}
+		m.countLeases()
+	}
+}
+
+// countLeases notes what peers have said of this view. None can take back its word.
+func (m *Machine) countLeases() {
+	for peer := range m.peers {
+		if lease := m.peers[peer].lease; lease.from <= m.view.number && m.view.number <= lease.to {
+			m.view.vouchers.Add(peer)
+			m.changed = true
+		}
+	}
+}
+
+// leased reports whether this view is this process's to vote in. Only a network's founders vote in view 0.
+func (m *Machine) leased() bool {
+	return m.view.number == 0 || m.view.vouchers.Len() >= 2*m.genesis.F() || m.editionAfter(m.chain.tip().Block, m.view.number) < m.leases.edition
+}
+
+// awaitsLeases reports whether this node lacks only leases for its vote, and too few peers have spoken to tell whether they will come.
+func (m *Machine) awaitsLeases() bool {
+	spoken := 0
+	for peer := range m.peers {
+		if m.peers[peer].lease.to >= m.view.number {
+			spoken++
+		}
+	}
+	return m.unbound() && !m.leased() && spoken < 2*m.genesis.F()
+}
+
+// claimAgain repeats the claim while leases are missing, since either may have been lost.
+func (m *Machine) claimAgain() {
+	if m.unbound() && !m.leased() && m.now-max(m.leases.claimedAt, m.view.enteredAt) >= askInterval {
+		m.leases.claimedAt = m.now
+		m.host.Broadcast(&Claim{m.leases.process})
+	}
+}
