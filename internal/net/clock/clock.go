@@ -201,9 +201,20 @@ func (c *Clock) Status() Status {
 	return status
 }
 
+// estimate falls back on slow answers only while the clock is out of step. One that is in step is better left alone.
+func (c *Clock) estimate(now protocol.Stamp) (estimate, bool) {
+	samples := c.estimator.samples(now)
+	e, ok := c.estimator.estimate(samples)
+	if r := c.read(); !ok && !r.inStep {
+		e, ok = c.estimator.estimate(append(samples, c.estimator.slowSamples(now, r.offset+r.unproven)...))
+		e.disputed = true // so that a start first waits for quicker ones
+	}
+	return e, ok
+}
+
 func (c *Clock) steer() {
 	asked := c.monotonic()
-	e, ok := c.estimator.estimate(asked)
+	e, ok := c.estimate(asked)
 	if !ok {
 		c.last.peers = e.peers
 		return

@@ -25,7 +25,9 @@ type world struct {
 	random *rand.Rand
 	now    time.Duration
 	jitter time.Duration
-	nodes  [operators]*node
+	// out and back are added to the paths from and to the first operator.
+	out, back time.Duration
+	nodes     [operators]*node
 	// lie, if set, rewrites the answers of the last five operators.
 	lie func(asker int, answer *probe)
 }
@@ -72,6 +74,11 @@ func (w *world) run(d time.Duration) {
 	send := func(from, to int, message []byte) {
 		if from != to && !w.nodes[from].cut && !w.nodes[to].cut {
 			delay := time.Duration(1+(from*to+from+to)*37%150)*time.Millisecond + time.Duration(w.random.Int64N(int64(w.jitter)))
+			if from == 0 {
+				delay += w.out
+			} else if to == 0 {
+				delay += w.back
+			}
 			flights = append(flights, flight{w.now + delay, from, to, message})
 		}
 	}

@@ -11,7 +11,7 @@ const (
 	window = 32
 	// maxAge is how long a peer counts after its last answer.
 	maxAge = 3 * protocol.Second
-	// maxRoundTrip keeps the error of any one probe within half of Tolerance.
+	// maxRoundTrip keeps the error of a probe that steers within half of Tolerance.
 	maxRoundTrip = Tolerance
 
 	// pullDivisor is the share of the way from the peers' clocks to UTC that
@@ -31,6 +31,8 @@ const (
 type estimator struct {
 	faulty int
 	peers  []history
+	// slow has each peer's last answer that took longer than maxRoundTrip.
+	slow []history
 }
 
 // history measures a peer's monotonic clock against ours, because neither is
@@ -59,15 +61,18 @@ type estimate struct {
 }
 
 func newEstimator(operators int) *estimator {
-	return &estimator{faulty: (operators - 1) / 4, peers: make([]history, operators)}
+	return &estimator{faulty: (operators - 1) / 4, peers: make([]history, operators), slow: make([]history, operators)}
 }
 
 func (e *estimator) observe(peer int, p probe, now protocol.Stamp) {
-	if p.sent > now || now-p.sent > maxRoundTrip {
+	if p.sent > now || now-p.sent > maxAge {
 		return
 	}
 	h := &e.peers[peer]
-	if len(h.bounds) == window {
+	if now-p.sent > maxRoundTrip {
+		h = &e.slow[peer]
+		h.bounds = h.bounds[:0]
+	} else if len(h.bounds) == window {
 		h.bounds = slices.Delete(h.bounds, 0, 1)
 	}
 	h.bounds = append(h.bounds, bounds{p.monotonic - now, p.monotonic - p.sent})
@@ -88,23 +93,51 @@ func (h *history) tightest() bounds {
 	return best
 }
 
+func (h *history) recent(now protocol.Stamp) bool { return len(h.bounds) > 0 && now-h.heard <= maxAge }
+
+// sample is where one peer's clocks are taken to stand.
+type sample struct {
+	clock, wall, doubt protocol.Stamp
+	started            bool
+}
+
+// samples has one for each peer that has lately answered within maxRoundTrip.
+func (e *estimator) samples(now protocol.Stamp) (samples []sample) {
+	for i := range e.peers {
+		if h := &e.peers[i]; h.recent(now) {
+			b := h.tightest()
+			doubt := (b.high - b.low) / 2
+			samples = append(samples, sample{b.low + doubt + h.clock, b.low + doubt + h.wall, doubt, h.started})
+		}
+	}
+	return samples
+}
+
+// slowSamples has one for each peer that has answered only slowly. Such an answer confirms any
+// guess that it cannot refute. Otherwise it is read early, since a step forward cannot be undone.
+func (e *estimator) slowSamples(now, guess protocol.Stamp) (samples []sample) {
+	const doubt = maxRoundTrip / 2
+	for i := range e.slow {
+		if h := &e.slow[i]; h.recent(now) && !e.peers[i].recent(now) {
+			clock, low, high := guess, h.bounds[0].low+h.clock, h.bounds[0].high+h.clock
+			if guess < low-doubt || guess > high+doubt {
+				clock = low + doubt
+			}
+			samples = append(samples, sample{clock, clock, doubt, h.started})
+		}
+	}
+	return samples
+}
+
 // estimate needs 2f+1 peers, so that each median lies between honest values.
 // The operator's own clock has no vote: it may be the one that is wrong.
-func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
+func (e *estimator) estimate(samples []sample) (estimate, bool) {
 	var clocks, started, walls, doubts []protocol.Stamp
-	for i := range e.peers {
-		h := &e.peers[i]
-		if len(h.bounds) == 0 || now-h.heard > maxAge {
-			continue
+	for _, s := range samples {
+		clocks, walls, doubts = append(clocks, s.clock), append(walls, s.wall), append(doubts, s.doubt)
+		if s.started {
+			started = append(started, s.clock)
 		}
-		b := h.tightest()
-		doubt := (b.high - b.low) / 2
-		clocks = append(clocks, b.low+doubt+h.clock)
-		if h.started {
-			started = append(started, b.low+doubt+h.clock)
-		}
-		walls = append(walls, b.low+doubt+h.wall)
-		doubts = append(doubts, doubt)
 	}
 	if len(clocks) <= 2*e.faulty {
 		return estimate{peers: len(clocks)}, false
