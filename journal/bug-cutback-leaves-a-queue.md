@@ -25,3 +25,9 @@ Late doors had a threshold of their own, 90% busy, for no longer waiting for a c
 **Cost.** Streams hold back more in a surge's first seconds.
 
 **Test.** `TestNoDoorRefusesAStreamOnceItsSurgeHasSettled`, which was expected to fail.
+
+## A queue that came back
+
+A model developer traced the draws that ordered under 600. In the worst, a queue of 0.7 s was excused 6.6 s into the surge, and then grew to 1.4 s while the feed's rate fell by a third. The governor had compared the queue at two instants 3 s apart. In between it had drained to 0.3 s and come back, which no disk's delay does.
+
+A delay is now excused only if it stayed level throughout. Sixteen seeds of `TestStreamsInASurgeCutBackSoThatNoDoorRefusesThem` ordered 582 to 691 bundles before, and 642 to 691 after. A disk whose delay swings by over 150 ms and 30% may be excused later. A queue that load holds level can still be excused.

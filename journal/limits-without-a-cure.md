@@ -21,7 +21,7 @@ A quorum is q operators: 4 of 5, 7 of 9, or 15 of 21.
 | [Liars win close races](bug-w6-r9-tilt.md) | In a ring of single dissents, every order overturns a lead. | Holds | None for zero. It does not show that the figures for five liars or slow relays are the least possible. |
 | [A batch stays open](bug-r5-long-batches.md) | Promise 3 puts a whole cycle in one batch. | Holds | None. The valve's further 4 to 7 times is a trade for speed. |
 | [A quorum that is rolled back whole gives a position twice](bug-l6-old-disk.md) | It looks just like a long loss of power, which must end unaided. | Holds | Only state outside the snapshot, such as a remote signer. |
-| [A snapshot with memory, or two running processes, sign twice](bug-waking-beside-a-stand-in.md) | Each copy sees what a lone process would. | Holds | The same. The process that wakes after its stand-in is open, and is not said to be incurable. |
+| [A snapshot with memory, or two running processes, sign twice](bug-waking-beside-a-stand-in.md) | Each copy sees what a lone process would. | Holds | The same. Leases cover the process that wakes after its stand-in. |
 | [All operators mark their keys again](bug-backups-hold-the-marker.md) | A network that lost everything looks like one that never ran. | Holds | Only a record off their machines. A deadline in new genesis files would narrow the window. |
 | [A blackout leaves the handover with the leaver](bug-leaver-cannot-restart.md) | With one more dead, the rest are no quorum. | Holds | None. They cannot know whether the seam became final. |
 | [Time that n-f frozen machines lost returns slowly](bug-small-wrong-answers.md) | It looks like a bad time server, and a step forward cannot be undone. | Holds | Only a person's word, or a second source of time. |

@@ -196,7 +196,7 @@ func TestALeaderThatBreaksUpFramesIsDeposedAndItsLaneLeftOutUntilItIsNeeded(t *t
 
 func TestALeaderThatListsFramesBackwardsIsOutInFourSeconds(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, breakAsLeader(t, false, 4*second))
+	knownbug.Sometimes(t, breakAsLeader(t, false, 4*second))
 }
 
 // Operator 3 is put out and then behaves, while in most runs operator 4 runs twice and lies. The

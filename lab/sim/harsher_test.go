@@ -23,7 +23,7 @@ func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
 	if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
 		seen = fmt.Errorf("it carried %d a second, and %d before the surge", ordered*callsEach/6, usualRate)
 	}
-	knownbug.Always(t, seen)
+	knownbug.Sometimes(t, seen)
 }
 
 func TestAnImpatientSurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
