@@ -8,8 +8,8 @@ import (
 	"tidewater/protocol"
 )
 
-func (w *world) errorOf(operator int) time.Duration {
-	return w.nodes[operator].Now().Time().Sub(epoch.Add(w.now))
+func (w *world) firstAhead() time.Duration {
+	return w.nodes[0].Now().Time().Sub(epoch.Add(w.now))
 }
 
 func TestAStartSetsItsClockOverSlowPaths(t *testing.T) {
@@ -23,12 +23,12 @@ func TestAStartSetsItsClockOverSlowPaths(t *testing.T) {
 				w.boot(0, wrong)
 				w.run(6 * time.Second)
 				// To be behind is soon mended, and to be ahead is not.
-				if off := w.errorOf(0); !w.nodes[0].InStep() || off > 500*ms || off < -3*time.Second || wrong == 0 && off.Abs() > 5*ms {
+				if off := w.firstAhead(); !w.nodes[0].InStep() || off > 500*ms || off < -3*time.Second || wrong == 0 && off.Abs() > 5*ms {
 					t.Fatalf("the clock is %v ahead: %+v", off, w.nodes[0].Status())
 				}
 				w.out, w.back = 0, 0
-				if w.run(time.Second); !w.nodes[0].InStep() || w.errorOf(0).Abs() > time.Second {
-					t.Errorf("on quick paths the clock is %v ahead: %+v", w.errorOf(0), w.nodes[0].Status())
+				if w.run(time.Second); !w.nodes[0].InStep() || w.firstAhead().Abs() > time.Second {
+					t.Errorf("on quick paths the clock is %v ahead: %+v", w.firstAhead(), w.nodes[0].Status())
 				}
 			})
 		}
@@ -46,8 +46,8 @@ func TestSlowPathsTellAPauseFromAJump(t *testing.T) {
 			w.nodes[0].born -= time.Minute
 		}
 		w.run(2 * time.Second)
-		if !w.nodes[0].InStep() || w.errorOf(0).Abs() > Interval {
-			t.Errorf("paused %t: the clock is %v ahead: %+v", paused, w.errorOf(0), w.nodes[0].Status())
+		if !w.nodes[0].InStep() || w.firstAhead().Abs() > Interval {
+			t.Errorf("paused %t: the clock is %v ahead: %+v", paused, w.firstAhead(), w.nodes[0].Status())
 		}
 	}
 }
