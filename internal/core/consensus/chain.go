@@ -189,7 +189,7 @@ func (m *Machine) follow() {
 			break
 		}
 		if !ok {
-			m.err = fmt.Errorf("the final block at height %d does not descend from the one at height %d", certificate.Result.Height, c.final().Height)
+			m.err = fmt.Errorf("the other operators' block %d is final, but does not descend from this one's final block %d; keep this disk, since theirs may be empty or old", certificate.Result.Height, c.final().Height)
 			return
 		}
 		m.order(path)
