@@ -95,4 +95,4 @@ These are checked runs of `collapse-surge.json` with `--cores 1 --tick 8ms --ses
 No run broke promise 4, and every call had its outcome. **The half is missed in every run that ignores advice.**
 From 3 s after the surge, the release refused calls in three runs of 24, and 376bba9b in one.
 In eight of its twelve runs that ignore advice, 376bba9b failed the lab's 3 s for proofs of never, for calls that expired as the surge ended. The release's lab does not time those.
-In the step from 40,000 to 100,000 before the surge, the median run ordered 79,000 against the release's 90,000. That was not traced.
+In the step from 40,000 to 100,000 before the surge, the median run ordered 79,000 against the release's 90,000. That step alone, played 24 times each among five, gave 87,000 against 90,000.
