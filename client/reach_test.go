@@ -1,12 +1,10 @@
 package client_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidewater/client"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -120,9 +118,7 @@ func TestACallerIsToldAtOnceOfLinesThatHaveDiedSilently(t *testing.T) {
 	c := f.dial(t, client.Config{})
 	source := client.HoldSource(c)
 	f.set(conduct{frozen: true}, (source+1)%5, (source+2)%5)
-	var seen error
 	if !reachedTooFew(t, c, f.tx(t)) {
-		seen = errors.New("two of five operators read nothing, and the receipt has no mark")
+		t.Error("two of five operators read nothing, and the receipt has no mark")
 	}
-	knownbug.Sometimes(t, seen)
 }

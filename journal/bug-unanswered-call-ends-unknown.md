@@ -8,8 +8,6 @@
 
 **Fix.** Any format 1 call gets a [sequel](bug-format-1-ends-on-a-refusal.md) once the agreed time passes its expiry, or 5 s later if it was sent. A first draft waited 2 s, and a test of late receipts then asked about each call nine times.
 
-**Cost.** A receipt that comes only after that is marked `ReachedTooFew`, perhaps needlessly.
-
 **What has no cure.** A proof needs a running network. The manual promises an end 10 s after the expiry, so a call ends as unknown if outages fill those seconds. That answer is true, and `Await` gives the outcome later.
 
 **Tests.** `TestACallThatExpiresUnansweredGetsItsProof`, and its twin in `sequel.test.js`.

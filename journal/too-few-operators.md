@@ -16,11 +16,7 @@ Promise 4 needs f+1 honest operators, so 2f+1 in all. Promises 3 and 7 speak of 
 | Send nothing until n-f are connected | A trader on a bad line could not cancel at all. |
 | Return an error | The position is final. A caller who sees an error may sign again, and trade twice. |
 | Mark the receipt | Chosen. A program must read the mark, and `submit` warns. |
-| Have every operator acknowledge every frame | Exact, but it would undo [quiet clients](quiet-clients.md). Not built. |
-
-So the client goes by what it knows when the receipt comes: whom it wrote to, who refused, and who owes the answer to a probe. A connection that has died silently counts until a probe finds it. So does an operator whose refusal comes after the receipt.
-
-No cheaper sign exists. An operator that owes no receipt says nothing, so until the client asks, a dead line and a live one look the same. An exact mark needs an answer from each operator for each write, and each receipt must wait for those answers. For light clients that doubles the frames of every door. It was not built, since it could not be tried with a crowd.
+| Have every operator confirm every call | Added [later](bug-wrong-marks-of-too-few.md), since a dead line and a live one look the same until the client asks. |
 
 ## False alarms
 
@@ -34,7 +30,7 @@ The trial had 21 real operators on 12 busy cores. Each row had 20 runs of `submi
 | Far, and five paused | 0 | 0 |
 
 The first rule left out every operator that was late with any probe, and that was a wrong guess. When the client's own line stalls, the late receipt makes it probe everyone. When the line moves again, the nearest operator's receipt comes before the others' answers.
-Two more far runs had no alarm, but stalling the proxies for 900 ms just after a send gave 17 of 20. Now a probe counts only if it went out by the time of the call, and the same trial gave none.
+Two more far runs had no alarm, but stalling the proxies for 900 ms just after a send gave 17 of 20. So the wait for answers counts from the receipt.
 
 ## Also found
 

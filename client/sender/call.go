@@ -107,7 +107,7 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 
 // full reports whether so many more calls and bytes would be over the limits.
 func (s *Sender) full(calls, bytes int) bool {
-	return s.open+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+bytes > maxQueueBytes
+	return s.open+len(s.unmarked)+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+bytes > maxQueueBytes
 }
 
 func (f *Flight) begin(now time.Time, clock protocol.Stamp) {

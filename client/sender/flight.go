@@ -111,6 +111,8 @@ type item struct {
 	holders set
 	// delayers are the nodes at which it has waited behind an earlier call.
 	delayers set
+	// hearers are the nodes that an earlier copy reached.
+	hearers set
 	// refusers are the nodes that refused their last copy. contested means that a
 	// forwarder that refused the item seems to have admitted a later call of its
 	// account. passed means that the item will not be sent again.
@@ -221,26 +223,30 @@ func (s *Sender) find(id *protocol.ID, last *item) *item {
 }
 
 func (s *Sender) end(it *item, outcome Outcome) {
-	f := it.flight
 	undecided := s.undecided(it, outcome.Err)
 	if undecided {
 		s.awaitInSequel(it, outcome.Err)
 	}
+	if s.retire(it, outcome.Err); !undecided {
+		s.ended.add(it, outcome)
+	}
+}
+
+// retire ends the sending of an item, which has a receipt if err is nil.
+func (s *Sender) retire(it *item, err error) {
+	f := it.flight
 	it.ended, it.newest = true, false
 	s.count(f, -1)
 	s.leaveTurn(it)
 	s.releaseHolders(it)
-	if outcome.Err != nil {
+	if err != nil {
 		f.frame = submitFrame{}
 	}
 	if f.open--; f.open == 0 && f.call != 0 {
 		s.leave(f)
 	}
 	if f.bundle != nil && f.bundle.chained {
-		f.bundle.chain.end(f, outcome.Err)
-	}
-	if !undecided {
-		s.ended.add(it, outcome)
+		f.bundle.chain.end(f, err)
 	}
 }
 

@@ -190,6 +190,8 @@ func (s *Sender) survey(now time.Time) {
 
 func (s *Sender) onHead(l *link, head *protocol.Head, now time.Time) {
 	l.hear(head, now)
+	l.confirming = false
+	s.settleMarks(now)
 	// A Head that comes after a probe may be a heartbeat that was on its way already.
 	if l.asked = l.heard.Add(-l.lastTrip); !l.probed.IsZero() && l.probed.Before(l.asked) {
 		l.asked = l.probed

@@ -15,6 +15,7 @@ type link struct {
 	woken       bool      // Transport.Wake was called, and Take not since
 	lost        time.Time // when the last connection or dial ended
 	mustProbe   bool
+	confirming  bool          // a Head has been asked for since the last: see askToConfirm
 	patience    time.Duration // of the last probe
 	misses      int           // connections in a row that a probe ended
 	replaying   bool          // the cursor has not reached the end since it was put back
@@ -58,7 +59,7 @@ func (s *Sender) Up(node int, greeting Greeting, now time.Time) {
 	l.hear(&greeting.Head, greeting.Heard)
 	l.asked, l.spoke, l.probed, l.mustProbe, l.unanswered = greeting.Dialled, greeting.Heard, time.Time{}, false, 0
 	l.advice, l.cutback, l.roamed, s.upset = 0, protocol.Cutback{}, 0, now
-	l.woken = false
+	l.woken, l.confirming = false, false
 	l.replay()
 	if !greeting.Dialled.IsZero() && greeting.Heard.Sub(greeting.Dialled) > maxBreak {
 		l.probe(now) // the first Head may have waited out a pause

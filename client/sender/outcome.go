@@ -20,7 +20,7 @@ type Outcome struct {
 	// OutOfOrder means that its position breaks the order of the client's calls, of whatever accounts. The positions
 	// without it are in that order. Batches that name their operators take no part.
 	OutOfOrder bool
-	// ReachedTooFew means that more than f operators could not be reached, refused it or held it back. Its position is final,
+	// ReachedTooFew means that more than f operators did not confirm it in time, refused it or held it back. Its position is final,
 	// but may not be fair: the rest saw it first, and could delay it. It is never set for a batch that is
 	// forwarded or names its operators.
 	ReachedTooFew bool

@@ -134,6 +134,7 @@ func (l *link) noteWrite(w *Load, now time.Time) {
 	}
 	if l.mustProbe {
 		l.mustProbe = false
+		l.unanswered++
 		w.add(probeFrame)
 	}
 }

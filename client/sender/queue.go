@@ -228,6 +228,9 @@ func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
 		return true
 	}
 	s.noteAttempt(f, l, now)
+	if !s.queue.busy() && f.forAll() && !f.unasked && !asks && !l.strained(now) { // a busy client gets Heads unasked
+		l.askToConfirm()
+	}
 	if asks {
 		f.looked.add(l.number)
 		w.addCall(frame.asking, f.written)

@@ -16,14 +16,13 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		s.Refresh(now) // the client's clock is behind
 	}
 	var last *Flight
-	var audience set
+	var sentTo audience
 	fresh, quickest := 0, time.Duration(math.MaxInt64)
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]
 		for it := s.awaited[entry.ID]; it != nil; it = it.twin {
 			delete(s.awaited, entry.ID)
-			refused := it.flight.sequel != nil && it.flight.sequel.fair
-			s.end(it, Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(it, entry), ReachedTooFew: refused, proof: shared, proofIndex: i})
+			s.endWithReceipt(it, Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(it, entry), proof: shared, proofIndex: i}, audience{}, now)
 		}
 		it := s.pending[entry.ID]
 		if it == nil || !provesAll(proven.Entries[i:], it.flight.width()) {
@@ -60,10 +59,9 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(first, entry), proof: shared, proofIndex: i}
 		for ; it != nil; it = it.twin {
 			if it.flight != last {
-				last, audience = it.flight, s.audience(it.flight, from, now)
+				last, sentTo = it.flight, s.audience(it.flight, from, now)
 			}
-			outcome.ReachedTooFew = s.reachedTooFew(it, audience)
-			s.end(it, outcome)
+			s.endWithReceipt(it, outcome, sentTo, now)
 		}
 	}
 	if fresh > 0 {

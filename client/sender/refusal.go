@@ -158,7 +158,8 @@ func (s *Sender) forgetRefusals(f *Flight, l *link) {
 // items that it did not refuse.
 func (s *Sender) noteTaker(f *Flight, l *link) {
 	for i := range f.items {
-		if it := &f.items[i]; !f.roaming && (f.refusals == nil || s.refusalsOf(it)[l.number] == 0) {
+		it := &f.items[i]
+		if it.noteReach(l); !f.roaming && (f.refusals == nil || s.refusalsOf(it)[l.number] == 0) {
 			it.takers.add(l.number)
 			it.taken = it.taken || it.takers.count() >= s.enough(f)
 		}
@@ -171,6 +172,9 @@ func (s *Sender) noteTaken(f *Flight) {
 		it, silent := &f.items[i], f.reached.count()
 		if f.refusals != nil {
 			silent -= it.answers.count()
+		}
+		for _, l := range f.targets {
+			it.noteReach(l)
 		}
 		it.taken, it.silent = it.taken || !f.roaming && silent >= s.enough(f), s.keepers(it)
 	}

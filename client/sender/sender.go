@@ -80,6 +80,7 @@ type Sender struct {
 	jammer   *Flight               // a flight that jammed when it was last swept
 	backlog  backlog
 	outage   outage
+	unmarked []unmarked // oldest first; MaxPending counts them
 	ended    Reports
 	heldBack int       // how many outcomes in ended are of calls that Start held back
 	upset    time.Time // when something last happened that any open flight may have to act on
@@ -134,7 +135,7 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 
 // Pending returns how many transactions await an outcome. Transactions that
 // were held back count until the next call of Ended.
-func (s *Sender) Pending() int { return s.open + s.heldBack }
+func (s *Sender) Pending() int { return s.open + len(s.unmarked) + s.heldBack }
 
 // Ended hands over the outcomes that have come about since it was last called.
 func (s *Sender) Ended() Reports {
@@ -145,6 +146,10 @@ func (s *Sender) Ended() Reports {
 
 // Abandon ends every open transaction with err. For a bundle or an awaited ID, that is the cause of an UnknownError, or of ErrNotSent.
 func (s *Sender) Abandon(err error) {
+	for _, u := range s.unmarked {
+		s.ended.add(u.item, u.outcome)
+	}
+	s.unmarked = nil
 	for s.queue.oldest != nil {
 		s.Forget(s.queue.oldest, err)
 	}

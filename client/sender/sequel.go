@@ -21,8 +21,8 @@ type sequel struct {
 	origin uint64 // the call that sent them
 	// floor was the oldest open call as it began. The positions from there on are kept, to tell whether its own are in order.
 	floor uint64
-	// fair means that they were meant for all operators.
-	fair   bool
+	// forAll means that they were meant for all operators.
+	forAll bool
 	causes map[int32]error // by index
 }
 
@@ -62,12 +62,15 @@ func (s *Sender) awaitInSequel(it *item, cause error) {
 	if next == nil || next.open == 0 || len(next.items) == cap(next.items) {
 		next = &Flight{
 			awaiting: true, aside: true, done: f.done, items: make([]item, 0, min(f.open, sequelItems)), firstExpiry: f.firstExpiry, lastExpiry: f.lastExpiry,
-			sequel: &sequel{origin: f.call, floor: s.queue.oldest.call, fair: !f.forward && !f.named, causes: map[int32]error{}},
+			sequel: &sequel{origin: f.call, floor: s.queue.oldest.call, forAll: f.forAll(), causes: map[int32]error{}},
 		}
 		next.begin(f.created, f.born)
 		f.lastSequel, s.sequels = next, append(s.sequels, next)
 	}
-	next.items = append(next.items, item{flight: next, index: it.index, id: it.id, account: it.account})
+	for _, l := range s.links {
+		it.noteReach(l)
+	}
+	next.items = append(next.items, item{flight: next, index: it.index, id: it.id, account: it.account, hearers: it.hearers})
 	next.sequel.causes[it.index] = cause
 	if next.open++; it.account != nil {
 		it.account.open++

@@ -33,7 +33,8 @@ func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
 	s.resumeWatches(now)
 	q, more := &s.queue, s.settleDoubts(now)
-	more = s.sweepSequels(now) || more
+	s.settleMarks(now)
+	more = s.sweepSequels(now) || more || len(s.unmarked) > 0
 	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}
 		return q.oldest != nil || more

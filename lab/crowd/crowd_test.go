@@ -213,6 +213,9 @@ func TestAnOverdueClientAsksOneMoreThanCanLieAndKeepsToWhoAnswers(t *testing.T) 
 	member, streams := s.join(0)
 	batch := s.send(member, 1, 10)
 	s.hearSubmit(streams[1])
+	if probe, ok := s.hear(streams[1]).(*protocol.Watch); !ok || len(probe.IDs) > 0 {
+		t.Fatalf("the call came with %+v, and no probe", probe)
+	}
 	if watch, ok := s.hear(streams[1]).(*protocol.Watch); !ok || !slices.Equal(watch.IDs, batch.IDs) {
 		t.Fatalf("the next operator got %+v", watch)
 	}

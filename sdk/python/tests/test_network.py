@@ -180,6 +180,11 @@ class ProxiedTest(NetworkCase):
             proxy.to_client = without()
         self.assertTrue((await ticket)[0].reached_too_few)
 
+    async def test_lines_that_have_just_died_silently_are_not_reached(self) -> None:
+        for proxy, marked in zip(self.nearest[-2:], (False, True), strict=True):
+            proxy.to_node = proxy.to_client = lambda _: []
+            self.assertEqual((await sent(self.stream))[0].reached_too_few, marked)
+
     async def test_a_refused_chain_is_sent_again_and_stops_growing(self) -> None:
         self.refuse_all()
         tickets = [sent(self.stream), sent(self.stream)]

@@ -6,7 +6,7 @@ import type { Genesis } from "./genesis.js";
 import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 
 // Silence is counted in beats and not read off a clock, so that a busy or suspended program does not blame the node.
-const BEAT_MS = 50;
+export const BEAT_MS = 50;
 // A browser cannot stop reading a WebSocket. Past this much unread, the connection is closed and what came is kept.
 const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
 /**
@@ -24,8 +24,6 @@ export class Connection {
   connectMs = 0;
   /** The frames written since the node last spoke. */
   unanswered = 0;
-  /** When the last probe was sent. */
-  probedAt = 0;
   readonly #socket: Socket;
   readonly #decoder: Decoder;
   readonly #unread: Uint8Array[] = [];
@@ -88,7 +86,6 @@ export class Connection {
    */
   probe(limitMs: number): void {
     if (this.#timer !== undefined) return;
-    this.probedAt = performance.now();
     this.#expect(limitMs);
     this.send(watchFrame([]));
   }

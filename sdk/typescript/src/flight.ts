@@ -49,6 +49,8 @@ export interface Pending {
   holders?: Set<Link>;
   /** The nodes at which it has waited behind an earlier call. */
   delayers?: Set<Link>;
+  /** The nodes that an earlier copy reached. */
+  hearers?: Set<Link>;
   /** Set only if `Order` tracks it: see `Order.join`. */
   account?: Account;
   /** The nodes that refused to admit their last copy. */

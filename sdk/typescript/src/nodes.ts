@@ -2,7 +2,7 @@ import { Address } from "./address.js";
 import { BREAK_MS, Clock, Reading } from "./clock.js";
 import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
-import type { ClientFrame, Head, NodeFrame } from "./frames.js";
+import { type ClientFrame, type Head, type NodeFrame, watchFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
 import { Outage } from "./outage.js";
 import { Seats } from "./seats.js";
@@ -20,6 +20,8 @@ const PROBE_FRAMES = 16, PROBE_AFTER_MS = 30_000;
 const BUSY_GAP_MS = 125, IDLE_GAP_MS = 1000;
 /** How long a probe's answer may take if a busy client has another door, and if not. A handshake costs a door as much as dozens of calls. */
 const MOVE_MS = 300, DEAD_MS = 3000;
+/** A node cannot delay receipts by seeming further away than this. */
+const MAX_TRIP_MS = 1000;
 /** Advice lapses, or one that was lifted unheard could hold a client back for ever. */
 export const ADVICE_LIFE_MS = 3000;
 /** A node that has been silent for so long sends this client no heartbeats, so its cutback may have ended. */
@@ -52,7 +54,8 @@ export class Link {
   /** Set from the node's first Head until the connection ends. */
   connection: Connection | undefined;
   head: Head | undefined;
-  /** When a Head or advice last came. */
+  /** When a Head last came, and when a Head or advice did. */
+  headAt = 0;
   heardAt = 0;
   /** The transactions a second that it asks of each account, on this connection. */
   advice = Infinity;
@@ -67,6 +70,7 @@ export class Link {
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
   #restUntil = 0;
+  #confirming = false;
   /** When the last connection or dial ended. */
   #lostAt = Infinity;
   /** The connections in a row that ended soon, with a probe unanswered. */
@@ -101,9 +105,20 @@ export class Link {
     return this.connection !== undefined && this.connection.overdueMs <= LATE_MS + this.doors.connectMs;
   }
 
-  /** It is late with an answer that it has owed since about that time, or longer. */
-  silentSince(time: number): boolean {
-    return this.connection !== undefined && !this.speaking && this.connection.probedAt - time < LATE_MS;
+  /** It has sent a Head since then. An overloaded node's word of a few seconds ago will do, since a crowd's questions would add to its load. */
+  confirms(sentAt: number): boolean {
+    return this.headAt >= sentAt || this.strained;
+  }
+
+  /** Asks for that Head. Unlike `refresh`, it sets the connection no deadline. */
+  askToConfirm(): void {
+    if (!this.#confirming) this.connection?.send(watchFrame([]));
+    this.#confirming = true;
+  }
+
+  /** How long a receipt waits for it. */
+  get confirmMs(): number {
+    return MOVE_MS + Math.min(this.doors.connectMs, MAX_TRIP_MS);
   }
 
   /** Its last Head is too old to act on. A quiet stream gets none unless it awaits a receipt. */
@@ -122,7 +137,8 @@ export class Link {
   }
 
   hear(head: Head): void {
-    this.heardAt = performance.now();
+    this.headAt = this.heardAt = performance.now();
+    this.#confirming = false;
     if (!this.head?.ready) this.readyAt = this.heardAt;
     this.head = head;
     this.clock.hear(Number(head.clock) / STAMPS_PER_MS, head.ready);
@@ -196,6 +212,8 @@ export interface Listener {
   /** A rejection ends the connection, and counts against the node. */
   frame(link: Link, frame: NodeFrame): Promise<void>;
   lost(link: Link): void;
+  /** Some node has sent a Head. */
+  heard?(): void;
 }
 
 /** A connection to each node, kept up until `closing` aborts, and the choice of whom to ask. */
@@ -408,6 +426,7 @@ export class Nodes {
         link.hear(frame);
         this.clock.measure();
         this.lastOutage.note(this);
+        listener.heard?.();
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {

@@ -5,6 +5,7 @@ import type { Flight } from "./flight.js";
 import { type ClientFrame, MAX_FRAME_ITEMS, submitBundleFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
 import { Order } from "./order.js";
+import { noteReach } from "./reach.js";
 import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP_MS } from "./replay.js";
 
 /** How many operators are asked for the receipts at first. */
@@ -191,6 +192,7 @@ export class Outbox {
     if (!frames) return;
     made.set(flight, frames);
     link.send(asks ? frames.asking : frames.plain);
+    if (!this.nodes.relayed && !this.nodes.pace.busy && !link.strained) link.askToConfirm(); // A busy client gets Heads unasked.
     flight.looked[asks ? "add" : "delete"](link);
     this.order.copied(flight, link);
   }
@@ -222,10 +224,11 @@ export class Outbox {
   /** Rewinds a flight that the node may have admitted. */
   #recall(flight: Flight, link: Link): void {
     if (!flight.carriers.has(link)) return;
-    this.rewind(flight, link);
     for (const pending of flight.pending) {
+      noteReach(link, pending);
       if (!pending.passed && !pending.refusals?.has(link)) (pending.takers ??= new Set()).add(link);
     }
+    this.rewind(flight, link);
   }
 }
 

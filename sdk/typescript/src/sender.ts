@@ -10,7 +10,7 @@ import { Outbox } from "./outbox.js";
 import type { Parcel } from "./parcel.js";
 import { marked, openReceipts, type Proven, type Receipt } from "./proof.js";
 import { Quest } from "./quest.js";
-import { noteHeld, reachedTooFew } from "./reach.js";
+import { Marks, noteHeld, noteReach } from "./reach.js";
 import { Releases, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
 import { Restraint } from "./restraint.js";
@@ -28,6 +28,10 @@ const FAR_MS = 10_000;
 /** The most that the open calls of all streams may hold. */
 const MAX_RESERVED_BYTES = 256 << 20;
 
+function markAll(receipts: Receipt[], mark: "outOfOrder" | "reachedTooFew"): void {
+  for (const [index, receipt] of receipts.entries()) receipts[index] = marked(receipt, mark);
+}
+
 export class Sender implements Listener, Swept {
   readonly outbox: Outbox;
   readonly releases = new Releases();
@@ -38,6 +42,7 @@ export class Sender implements Listener, Swept {
   readonly sequels = new Set<Flight>();
   /** The first parcel of each ID. Two streams can make the very same bundle. */
   readonly linked = new Map<string, Parcel>();
+  readonly #marks: Marks;
   #reservedBytes = 0;
   readonly #pending = new Map<string, Pending>();
   /** Awaited IDs are kept apart from `#pending`, because a refusal of the same ID must not end the wait. */
@@ -50,6 +55,7 @@ export class Sender implements Listener, Swept {
 
   constructor(private readonly nodes: Nodes, readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean; endOnRefusal: boolean }) {
     this.outbox = new Outbox(nodes);
+    this.#marks = new Marks(nodes);
     this.restraint = new Restraint(nodes, this.outbox.flights, limits.ignoreAdvice);
   }
 
@@ -64,7 +70,7 @@ export class Sender implements Listener, Swept {
 
   /** Reports whether there is no room for so many more calls. */
   full(calls: number, bytes: number): boolean {
-    return this.open + this.#awaited.size + calls > this.limits.maxPending || this.#reservedBytes + bytes > MAX_RESERVED_BYTES;
+    return this.open + this.#awaited.size + this.#marks.size + calls > this.limits.maxPending || this.#reservedBytes + bytes > MAX_RESERVED_BYTES;
   }
 
   /** Counts a stream's calls, from before they are signed. Negative numbers give the room back. */
@@ -86,6 +92,7 @@ export class Sender implements Listener, Swept {
 
   close(): void {
     clearInterval(this.#timer);
+    this.#marks.settle();
     const closed = new TidewaterError("closed", "the client was closed before a receipt came");
     for (const pending of [...this.#pending.values(), ...this.#awaited.values()]) {
       const { id, transaction, flight } = pending, unsent = flight.bundle && flight.wrote.size === 0;
@@ -106,6 +113,11 @@ export class Sender implements Listener, Swept {
   lost(link: Link): void {
     this.outbox.lost(link);
     this.releases.lost(link);
+    this.#marks.settle();
+  }
+
+  heard(): void {
+    this.#marks.settle();
   }
 
   judge(pending: Pending, behind: Link[], late: boolean): boolean {
@@ -130,13 +142,14 @@ export class Sender implements Listener, Swept {
   awaitOutcome(pending: Pending, unproven: TidewaterError, refusal?: TidewaterError["code"]): void {
     const { id, callers } = pending, { order } = this.outbox;
     this.releases.withdraw(pending);
+    for (const link of pending.flight.carriers) noteReach(link, pending);
     const leave = order.linger(pending);
     this.#forget(pending);
     (this.#awaited.get(id) ?? this.#awaitInSequel(pending)).callers.add({
       resolve: ([receipt]) => {
         if (!order.place(pending, receipt.entry.position)) receipt = marked(receipt, "outOfOrder");
         leave();
-        for (const caller of callers) caller.resolve([this.nodes.relayed ? receipt : marked(receipt, "reachedTooFew")]);
+        this.#resolveMarked(pending, [receipt]);
       },
       reject: (error) => {
         leave();
@@ -270,14 +283,20 @@ export class Sender implements Listener, Swept {
   /** `leadMs` turns this machine's stopwatch into the nodes' time. */
   #deliver(link: Link, pending: Pending, receipts: [Receipt, ...Receipt[]], leadMs: number): void {
     const { flight } = pending, { firstAsked, watchers } = flight, [{ entry }] = receipts;
-    const mark = (name: "outOfOrder" | "reachedTooFew") => { for (const [index, receipt] of receipts.entries()) receipts[index] = marked(receipt, name); };
     // A node that was asked later answered first, so prefer it to the nodes that were asked first.
     if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
     const repeat = Number(entry.time) / STAMPS_PER_MS < flight.madeAt + leadMs - REPEAT_SLACK_MS;
     if (!repeat) this.restraint.receipt(flight, link, receipts.length);
-    if (!repeat && !this.outbox.order.place(pending, entry.position)) mark("outOfOrder");
-    if (reachedTooFew(this.nodes, pending, link)) mark("reachedTooFew");
-    this.#resolve(pending, receipts);
+    if (!repeat && !this.outbox.order.place(pending, entry.position)) markAll(receipts, "outOfOrder");
+    this.#forget(pending);
+    this.#resolveMarked(pending, receipts, link);
+  }
+
+  #resolveMarked(pending: Pending, receipts: [Receipt, ...Receipt[]], from?: Link): void {
+    this.#marks.add(pending, from, (tooFew) => {
+      if (tooFew) markAll(receipts, "reachedTooFew");
+      for (const caller of pending.callers) caller.resolve(receipts);
+    });
   }
 
   #resolve(pending: Pending, receipts: [Receipt, ...Receipt[]]): void {

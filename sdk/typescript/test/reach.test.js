@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
 import { Link } from "../dist/nodes.js";
-import { reachedTooFew } from "../dist/reach.js";
+import { Marks, noteReach } from "../dist/reach.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
 const SUBMIT = 1, BUSY = 8;
@@ -63,11 +63,23 @@ test("operators that hold a transaction back are not reached", { timeout: HANG_M
   }
 });
 
-test("an unanswered probe counts only if it was sent by the time of the call", () => {
-  const told = (probedAt) => {
-    const links = [0, 0, 0, 500, 500].map((overdueMs) => Object.assign(new Link({ connectMs: 1 }), { connection: { overdueMs, probedAt } }));
-    const flight = { madeAt: 1000, wrote: new Map(links.map((link, copy) => [link, copy])) };
-    return reachedTooFew({ relayed: false, links, faulty: 1 }, { flight }, links[0]);
+test("lines that have just died silently are not reached", { timeout: HANG_MS }, async (t) => {
+  for (const dead of [1, 2]) {
+    const { client, proxies } = await connect(t, {});
+    for (const proxy of proxies.slice(-dead)) proxy.toNode = proxy.toClient = () => [];
+    const receipt = await client.submit(await client.sign(key, `${dead} are dead`, { lifetimeMs: 25_000 }));
+    assert.equal(receipt.reachedTooFew, dead > 1 || undefined);
+  }
+});
+
+test("operators that confirmed a copy stay reached through an outage", () => {
+  const told = (headAt) => {
+    const links = Array.from({ length: 5 }, () => Object.assign(new Link({ connectMs: 1 }), { headAt }));
+    const pending = { flight: { attemptAt: 1000, carriers: new Set(links) } }, marks = [];
+    for (const link of links) noteReach(link, pending);
+    pending.refusers = new Set(links);
+    new Marks({ relayed: false, links, faulty: 1 }).add(pending, undefined, (tooFew) => marks.push(tooFew));
+    return marks;
   };
-  assert.deepEqual([told(0), told(1001), told(1300)], [true, true, false]);
+  assert.deepEqual([told(999), told(1001)], [[true], [false]]);
 });

@@ -22,6 +22,7 @@ class Flight:
         self.made_at = self.tried_at = 0.0
         self.tries = 0
         self.wrote: set[Link] = set()
+        self.hearers: set[Link] = set()  # those that an earlier copy reached
         self.queued: set[Link] = set()
         self.watchers: set[Link] = set()  # those that owe the receipts
         self.first_asked: list[Link] = []
@@ -61,6 +62,11 @@ class Flight:
     def needed(self) -> bool:
         """It is a cancel, others follow it, or calls were offered since its last copy. Only then is another copy worth its cost in an overload."""
         return self.chain is not None and (self is not self.chain.last or self.chain.asked_at > self.tried_at)
+
+    def note_reach(self, link: Link) -> None:
+        """Records that a node was reached, if it was, before the copy that it has is replaced or forgotten."""
+        if link in self.wrote and link not in self.queued and link not in self.refusals and link.head_at >= self.tried_at:
+            self.hearers.add(link)
 
     async def wait(self) -> list[Receipt]:
         await self.ended.wait()

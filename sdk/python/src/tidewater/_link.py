@@ -19,6 +19,7 @@ _PROBE_FRAMES, _PROBE_AFTER_MS = 16, 30_000
 _BUSY_GAP_MS, _IDLE_GAP_MS = 125, 1000
 # How long a probe's answer may take if a busy client has another door, and if not.
 _MOVE_MS, _DEAD_MS = 300, 3000
+_MAX_TRIP_MS = 1000  # a node cannot delay receipts by seeming further away
 # Silence is counted in beats and not read off a clock, so that a program that blocks its loop does not blame the node.
 BEAT_MS = 50
 ADVICE_LIFE_MS = 3000
@@ -63,10 +64,10 @@ class Link:
         self.asks: dict[bytes, None] = {}  # the IDs of the next Watch
         self.wake = asyncio.Event()  # there may be something to write
         self._advice, self._cutback = inf, Cutback()
-        self._heard_at = self._spoke_at = self._probed_at = self._paused_at = 0.0
+        self.head_at = self._heard_at = self._spoke_at = self._paused_at = 0.0
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
-        self._probe_due = False
+        self._probe_due = self._confirming = False
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
@@ -90,8 +91,20 @@ class Link:
         """It answers when it should."""
         return self.head is not None and self._overdue_ms <= _LATE_MS + self.doors.connect_ms
 
-    def silent_since(self, time: float) -> bool:
-        return self.head is not None and not self.speaking and self._probed_at - time < _LATE_MS
+    def confirms(self, sent_at: float) -> bool:
+        """It has sent a Head since then. An overloaded node's word of a few seconds ago will do, since a crowd's questions would add to its load."""
+        return self.head_at >= sent_at or self.strained
+
+    def ask_to_confirm(self) -> None:
+        """Asks for that Head. Unlike `probe`, it sets the connection no deadline."""
+        if not self._confirming:
+            self._confirming = self._probe_due = True
+            self.wake.set()
+
+    @property
+    def confirm_ms(self) -> float:
+        """How long a receipt waits for it."""
+        return _MOVE_MS + min(self.doors.connect_ms, _MAX_TRIP_MS)
 
     def advice(self, now: float) -> float:
         """Advice lapses, or one that was lifted unheard could hold a client back for ever."""
@@ -118,7 +131,7 @@ class Link:
     def probe(self) -> None:
         """Asks a connected node for a Head, unless one is on its way."""
         if self.head and not self._beat:
-            self._probe_due, self._probed_at, self._overdue_ms = True, stopwatch(), -BEAT_MS
+            self._probe_due, self._overdue_ms = True, -BEAT_MS
             self._count_silence()
             self.wake.set()
 
@@ -207,7 +220,7 @@ class Link:
                 if not self.ready:
                     self.ready_at = now
                 self.clock.hear(frame.clock_ms, frame.ready)
-                self.head, self._heard_at = frame, now
+                self.head, self.head_at, self._heard_at, self._confirming = frame, now, now, False
             case Advice(rate):
                 self._advice, self._heard_at = rate, now
             case Cutback():

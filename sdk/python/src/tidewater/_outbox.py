@@ -74,6 +74,8 @@ class Outbox:
                     flight.queued.remove(link)
                 flight.wrote.add(link)
                 flight.refusals.pop(link, None)
+                if not self._nodes.pace.busy and not link.strained:  # a busy client gets Heads unasked
+                    link.ask_to_confirm()
                 return submit_frame(flight.data, link in flight.watchers)
         return None
 
@@ -93,6 +95,7 @@ class Outbox:
         self._backlogs.pop(link, None)
         self._cancels.pop(link, None)
         for flight in self.flights.values():
+            flight.note_reach(link)
             flight.queued.discard(link)
             flight.watchers.discard(link)
         self.flush()

@@ -13,6 +13,7 @@ from ._never import NeverError, Statement, assemble
 from ._nodes import Nodes
 from ._outbox import Outbox
 from ._page import open_receipts
+from ._reach import Marks
 from ._receipt import Receipt
 from ._restraint import Restraint
 from ._sweep import Sweep
@@ -21,7 +22,7 @@ from ._sweep import Sweep
 class Sender:
     def __init__(self, nodes: Nodes) -> None:
         self.nodes, self.outbox = nodes, Outbox(nodes)
-        self.restraint = Restraint(nodes)
+        self.restraint, self._marks = Restraint(nodes), Marks(nodes)
         self._by_id: dict[bytes, list[Flight]] = {}
         self._timer: asyncio.TimerHandle | None = None  # runs only while something is open
 
@@ -39,8 +40,11 @@ class Sender:
             self._sweep_later()
 
     def end(self, flight: Flight, outcome: Outcome) -> None:
-        if flight.outcome is not None:
-            return
+        if flight.outcome is None:
+            self._retire(flight, outcome)
+            flight.ended.set()
+
+    def _retire(self, flight: Flight, outcome: Outcome) -> None:
         flight.outcome, flight.data = outcome, b""
         del self.outbox.flights[flight.turn]
         self._by_id[flight.id].remove(flight)
@@ -52,10 +56,10 @@ class Sender:
         self.restraint.size -= flight.size
         if flight.chain:
             flight.chain.end(flight)
-        flight.ended.set()
 
     def close(self) -> None:
         self.nodes.closed = True
+        self._marks.settle()
         if self._timer:
             self._timer.cancel()
         for flight in list(self.outbox.flights.values()):
@@ -66,12 +70,14 @@ class Sender:
 
     def lost(self, link: Link) -> None:
         self.outbox.lost(link)
+        self._marks.settle()
 
     async def take(self, link: Link, frame: Frame) -> None:
         nodes = self.nodes
         match frame:
             case Head():
                 nodes.measure_clock()
+                self._marks.settle()
             case Proof(Kind.BUNDLE_RECEIPTS | Kind.RECEIPTS) as proof:
                 self._take_receipts(link, await nodes.verified(link, lambda: open_receipts(nodes.genesis, proof, self._by_id)))
             case Statement() as statement if any(id in self._by_id for id in statement.ids):
@@ -97,12 +103,9 @@ class Sender:
                     self._deliver(link, flight, own)
 
     def _deliver(self, source: Link, flight: Flight, receipts: list[Receipt]) -> None:
-        links = self.nodes.links
-        if sum(it not in flight.wrote or it in flight.refusals or it.silent_since(flight.made_at) for it in links) > self.nodes.faulty:
-            for receipt in receipts:
-                receipt.reached_too_few = True
         self.restraint.receipt(flight)
-        self.end(flight, receipts)
+        self._retire(flight, receipts)
+        self._marks.add(flight, source, receipts)
         # A node that was asked later has beaten the first. They may only have lost a race, but then it is as good a choice.
         if source in flight.watchers and source not in flight.first_asked and flight.late:
             for slow in flight.first_asked:

@@ -77,6 +77,8 @@ class Sweep:
         else:
             due = rested and (flight.needed or not flight.shed)
         if flight.refusal != "not_enabled" and (due or age > _RESEND_MS) and self._restraint.pay_resend(flight):
+            for link in flight.wrote:
+                flight.note_reach(link)
             flight.tries, flight.tried_at = flight.tries + 1, self._now
             self._outbox.queue(flight, self._connected)
 
