@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // startDesks returns real doors and desks, behind which nothing is ordered until the test seals it.
@@ -190,6 +191,18 @@ func TestACancelComesAfterItsOrderEvenIfThatIsStillGathering(t *testing.T) {
 	}
 	if _, linked := cancel(1); linked {
 		t.Error("a cancel waits for an order that has its position")
+	}
+}
+
+func TestOnlyACancelIsMarkedUrgent(t *testing.T) {
+	_, _, s := openStream(t, patient)
+	for range 40 {
+		order := post(t, s, quotes(1, 0)...)
+		cancel, err := s.SendAfter(nil, nil, quotes(1, 0)...)
+		if err != nil || advice.Urgent(order.IDs()[0].UnitExpiry()) || !advice.Urgent(cancel.IDs()[0].UnitExpiry()) {
+			t.Fatalf("the order has the mark, or the cancel lacks it: %v", err)
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -24,7 +24,6 @@ It costs a connection up to 2,304 bytes in an overload. An account that sends on
 | Letting through a bundle whose predecessor the door does not know | Built. That predecessor may have been refused. A simulated surge then ordered 593 bundles where it had ordered 614, and failed its test. |
 | A lot for each account and turn | A bundle may have many accounts, and a resting order outlasts its turn. |
 | Counting orders from before the overload too | A whole crowd would pass as the overload began. |
-| A flag by which a client marks a cancel | It would keep new orders from spending the count. It needs a new wire format in three clients and the followers, and is the next to try. |
 
 ## On another connection
 
@@ -34,13 +33,28 @@ A door now keeps a second count for all its connections, with room for about 65,
 An account that uses two connections can so get two calls through for each that wins. That was not measured in a real overload.
 The tests are `TestAServedOrderCanBeCancelledOnANewConnection` and `TestNoOtherConnectionSpendsATradersCancel`.
 
+## Any cancel that a client marks
+
+Counts cannot serve a cancel whose order this door did not see win: one from before the overload, or one that went through another door or a follower. And a new order spends them.
+
+Clients now mark each `SendAfter` as urgent, in the last four bits of its expiry. A connection's share goes to its urgent bundles first, with no lot. They may run 16 calls ahead of that share, and in a deep overload the connection's other calls repay it.
+So a flood that marks its calls gets no higher rate. It can owe 16 more calls for each connection, where it could already owe 16 and a bundle of 1,024. A cancel lives up to 15 ms less.
+
+| Other design | Why not |
+|---|---|
+| A flag in the frame | It needs a new wire format, and released followers and HTTP would drop it. |
+| Passing urgent bundles for as long as credit lasts | Doors would pick different ones from a flood, and all that any admits is ordered. So refused ones count too, and a connection that sends too many is back to its lots. |
+| A filter of the accounts in the feed | Two million accounts do not fit the desk's message, and every account of a crowd would pass. |
+
+The tests are in `internal/door/cancel_test.go`. `TestOnlyACancelIsMarkedUrgent` has twins in the other clients.
+
 ## Left open
 
-A cancel still draws its own lot, anew at each try, if:
+A cancel goes by the counts and its own lot, anew at each try, if:
 
-- a new chain of its account has spent the count (`TestAServedOrderCanBeCancelledAfterAnotherOrder`, expected to fail);
-- it comes to another door than its order did. A follower tries one operator after another, and a model tester saw 4 to 30% of such cancels end as never, before the second count;
-- it names an order that the door has forgotten;
-- its order came before the overload.
+- its connection sends more urgent calls than its share, as a flood through the same follower can (`TestAFloodOnItsConnectionCostsARestingOrderNoCancel`, expected to fail);
+- its bundle has over 16 calls;
+- it has no mark: it is from an earlier client, or must expire with an order of the last 15 ms;
+- it names an order that the door has refused or forgotten.
 
-It also loses if its connection's purse is empty, or if it names an order whose lot the level has fallen below. No design serves every cancel at once, since more orders can rest than the network orders in a second.
+A format 1 cancel has only its lot. No design serves every cancel at once, since more orders can rest than the network orders in a second.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // Bundle is calls that are to be signed together. Done, To, Forward, Written and Unasked are as in a Call,
@@ -149,7 +150,7 @@ func (b *bundle) encode(signed protocol.Bundle, forward bool) {
 // called Sign and Signed.
 func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
 	b, c := f.bundle, f.bundle.chain
-	expiry := s.expiry(c, now)
+	expiry := advice.Expiry(s.expiry(c, now), b.alone)
 	if !b.alone {
 		b.after = c.after
 	}

@@ -8,8 +8,8 @@ import (
 	"tidewater/protocol"
 )
 
-// A cancel names no order that has its position, so a door cannot tell it from the start of a chain. Each call
-// that wins a lot therefore lets one such call of its account through, although that loses.
+// A cancel names no order that has its position, so it looks like the start of a chain. It may lack the urgent mark, or be
+// beyond what its Purse hurries. Each call that wins a lot therefore lets one such call of its account through, although that loses.
 
 const (
 	// A stream keeps count for the maxServed accounts that won last, in 2,304 bytes.

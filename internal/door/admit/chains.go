@@ -79,6 +79,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
 	tries, root := key^1<<62, rootOf(id)
 	branch, begins := chain.followed, !linked
+	urgent := advice.Urgent(id.UnitExpiry()) && (!linked || known && !chain.lost) // not if it may be behind a hole
 	if pressed && (!known || branch) {
 		if earlier, tried := c.take(tries); tried {
 			chain, known, begins, root = tip{}, false, false, earlier.root+1
@@ -95,7 +96,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	if pressed {
 		part, spared = usualOf(sieve, accountsOf(bundle))
 	} else {
-		purse.credit, purse.usual, purse.cancels = 0, 0, nil
+		purse.credit, purse.usual, purse.urgent, purse.cancels = 0, 0, 0, nil
 		c.served.forget()
 	}
 	calls := float32(header.CallCount())
@@ -104,12 +105,14 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 		return 0, 1
 	}
 	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)
-	cancel := lot >= mesh && begins && c.served.cover(&purse.cancels, bundle)
+	purse.earn(calls, part, mesh)
+	hurried := urgent && purse.hurries(calls)
+	cancel := hurried || lot >= mesh && begins && c.served.cover(&purse.cancels, bundle)
 	if cancel {
 		lot *= mesh // what follows it still goes by its root
 	}
-	if purse.earn(calls, part, mesh); lot < mesh && mesh < 1.0/doorError {
-		if chain.broke = chain.broke || !purse.pay(calls); chain.broke {
+	if lot < mesh && mesh < 1.0/doorError {
+		if chain.broke = chain.broke && !hurried || !purse.pay(calls, hurried); chain.broke {
 			lot = 1
 		}
 	}

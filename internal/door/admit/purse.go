@@ -23,6 +23,7 @@ type Purse struct {
 
 	credit float32 // in calls
 	usual  float32 // the calls within usual rates that it has sent in about a turn
+	urgent float32 // the urgent calls that it has sent beyond its share
 	read   time.Duration
 
 	cancels cancels
@@ -38,14 +39,25 @@ func (p *Purse) Advance(read time.Duration) {
 
 func (p *Purse) earn(calls, usualPart, mesh float32) {
 	p.usual += calls * usualPart
+	p.urgent = max(p.urgent-calls*mesh/(1+margin), 0)
 	if mesh < 1.0/doorError {
 		p.credit += calls * mesh / (1 + margin)
 	}
 }
 
-// pay spends a bundle's calls, if anything is left.
-func (p *Purse) pay(calls float32) bool {
-	left := p.credit+smallLoan+floodTimes*p.usual > 0
+// hurries reports whether a stream's urgent calls, with these, are within its share and smallLoan. Those that do
+// not pass count too. Otherwise each door would pick other bundles from a stream that sends too many, and all would be ordered.
+func (p *Purse) hurries(calls float32) bool {
+	if calls > smallLoan {
+		return false
+	}
+	p.urgent = min(p.urgent+calls, 2*smallLoan)
+	return p.urgent <= smallLoan
+}
+
+// pay spends a bundle's calls, if anything is left or they are hurried. The stream's other calls then repay them.
+func (p *Purse) pay(calls float32, hurried bool) bool {
+	left := hurried || p.credit+smallLoan+floodTimes*p.usual > 0
 	if left {
 		p.credit -= calls
 	}

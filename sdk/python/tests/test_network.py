@@ -142,6 +142,7 @@ class ProxiedTest(NetworkCase):
         await eventually(lambda: last.ids()[0] in map(id_of, self.proxies[0].received))
         after = {id_of(frame): [frame[58:90]] for frame in self.proxies[0].received}
         self.assertEqual([after[it.ids()[0]] for it in (other, cancel, free, last)], [order.ids(), order.ids(), [bytes(32)], other.ids()])
+        self.assertEqual([it._flight.expiry % 16 == 15 for it in (order, other, free, last)], [False, False, True, False], "the mark of urgency")
 
     async def test_bad_input_is_refused_by_name(self) -> None:
         for calls, message in (

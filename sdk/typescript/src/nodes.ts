@@ -163,12 +163,13 @@ export class Link {
     release();
   }
 
-  /** Writes a frame, and a probe with it if the node has long said nothing. */
-  send(frame: ClientFrame): void {
+  /** Writes a frame, and a probe with it if the node has long said nothing, or is to `confirm` it and sends no Heads unasked. */
+  send(frame: ClientFrame, confirm = false): void {
     const { connection } = this;
     if (!connection) return;
     connection.send(frame);
     if (connection.unanswered >= PROBE_FRAMES || connection.silenceMs > PROBE_AFTER_MS) this.refresh();
+    else if (confirm && !this.pace.busy && !this.strained) this.askToConfirm();
   }
 
   /** Notes the end of a connection. */

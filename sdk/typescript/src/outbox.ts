@@ -191,8 +191,7 @@ export class Outbox {
     const known = made.get(flight), frames = known?.passed === flight.passed ? known : framesOf(flight, this.nodes.relayed);
     if (!frames) return;
     made.set(flight, frames);
-    link.send(asks ? frames.asking : frames.plain);
-    if (!this.nodes.relayed && !this.nodes.pace.busy && !link.strained) link.askToConfirm(); // A busy client gets Heads unasked.
+    link.send(asks ? frames.asking : frames.plain, !this.nodes.relayed);
     flight.looked[asks ? "add" : "delete"](link);
     this.order.copied(flight, link);
   }

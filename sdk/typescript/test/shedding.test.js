@@ -9,6 +9,7 @@ import { Stream } from "../dist/stream.js";
 import { WINDOW_FLOOR } from "../dist/window.js";
 import { vectors } from "./support/vectors.js";
 
+const PROBE_BYTES = 5;
 const key = Key.generate(), call = { signer: key, payload: "quote" };
 
 /** A client whose nodes take every frame, and send only the Heads that `hear` makes. Time moves only by `clock.now`. */
@@ -22,7 +23,7 @@ function stage(t, firstLagMs = 0) {
   const hear = (ready = true, lagMs = 0) => {
     const spokeAt = clock.now, stamp = BigInt(Date.now() - lagMs) * BigInt(STAMPS_PER_MS);
     for (const [node, link] of nodes.links.entries()) {
-      link.connection = { overdueMs: 0, writable: true, send: (frame) => written[node].push(frame), probe() {}, get silenceMs() { return clock.now - spokeAt; } };
+      link.connection = { overdueMs: 0, writable: true, send: (frame) => frame.length > PROBE_BYTES && written[node].push(frame), probe() {}, get silenceMs() { return clock.now - spokeAt; } };
       link.doors.connectMs = 0;
       link.hear({ ready, clock: stamp, time: stamp });
     }
@@ -77,6 +78,13 @@ test("only a cancel goes to nodes that are behind, and it goes again in its turn
     assert.notDeepEqual(order, early);
     assert.deepEqual(again, early);
   }
+});
+
+test("only a cancel is marked urgent", async (t) => {
+  const stream = stage(t).newStream();
+  const parcels = [stream.send(call).seal(), stream.send(call, { after: null }).seal()];
+  for (const parcel of parcels) await parcel.linked.then(() => parcel.left);
+  assert.deepEqual(parcels.map(({ expiry }) => expiry % 16 === 15), [false, true]);
 });
 
 test("the old clocks of waking nodes neither blame nor excuse this machine's", (t) => {
