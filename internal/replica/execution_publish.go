@@ -50,8 +50,9 @@ func (ex *execution) publish(steps []*step) {
 	last := steps[len(steps)-1]
 	final, watermark := finalsOf(steps, last.certificate), last.ordered.Watermark
 	for _, s := range steps {
-		markDone(s.ordered.Txs, true)
-		markDone(s.ordered.Ignored, false)
+		pool.Reach(s.ordered.Opened, pool.Pending)
+		markDone(s.ordered.Txs, pool.Output)
+		markDone(s.ordered.Ignored, pool.Unread)
 		ex.listing.noteDecided(s.ordered)
 		ex.trace(s)
 		if ex.Published != nil {
@@ -93,9 +94,9 @@ func (ex *execution) storeFinal(block *consensus.Block, certificate *protocol.Ce
 	})
 }
 
-func markDone(txs []*pool.Tx, output bool) {
+func markDone(txs []*pool.Tx, reached pool.Stage) {
 	for _, tx := range txs {
-		tx.Done, tx.Output = true, tx.Output || output
+		tx.Done, tx.Reached = true, max(tx.Reached, reached)
 	}
 }
 
@@ -138,7 +139,7 @@ func (ex *execution) rebase(checkpoint *ledger.Checkpoint, certificate *protocol
 	})
 }
 
-// pin trades each transaction for the pool's, and keeps it there.
+// pin trades each pending transaction for the pool's, and keeps it there.
 func (ex *execution) pin(txs []*pool.Tx) {
 	const span = 512 // that stays in the cache
 	for from := 0; from < len(txs); from += span {
@@ -148,6 +149,7 @@ func (ex *execution) pin(txs []*pool.Tx) {
 			txs[i] = ex.pool.Best(txs[i])
 		}
 		ex.pool.Pin(txs[from:to])
+		pool.Reach(txs[from:to], pool.Pending)
 	}
 }
 

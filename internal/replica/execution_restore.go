@@ -37,7 +37,7 @@ func (ex *execution) restore(last *history.Checkpoint, state ledgerState) error 
 	// The blocks above the checkpoint are ordered again, but need no signature checked twice.
 	for i := range state.later {
 		tx := ex.pool.Tx(state.later[i].Ref)
-		if tx.Done, tx.Output = true, true; !state.later[i].ID.InBundle() { // a bundle's verdict comes with its body
+		if tx.Done, tx.Reached = true, pool.Output; !state.later[i].ID.InBundle() { // a bundle's verdict comes with its body
 			tx.Check.Settle(pool.Valid)
 		}
 	}

@@ -51,7 +51,7 @@ func (w *awaited) warmAhead() {
 		simd.Touch(&a.txs[0])
 	}
 	if a := w.recent.At(warmAhead); a != nil {
-		simd.TouchPointed(a.txs[:min(len(a.txs), warmAhead)], 0, unsafe.Offsetof(pool.Tx{}.Output))
+		simd.TouchPointed(a.txs[:min(len(a.txs), warmAhead)], 0, unsafe.Offsetof(pool.Tx{}.Reached))
 	}
 }
 
@@ -82,7 +82,7 @@ func (ls *listing) answer() {
 		w.warmAhead()
 		late := overdue{client: a.client}
 		for i, tx := range a.txs {
-			if (a.refused == nil || !a.refused[i]) && !tx.Output {
+			if (a.refused == nil || !a.refused[i]) && tx.Reached != pool.Output {
 				late.ids = append(late.ids, tx.ID)
 			}
 		}

@@ -50,7 +50,7 @@ func (ls *listing) outOfTurn(run *pool.Run) bool {
 // mayFollow reports whether the own lane lists a bundle, or a final block has decided it.
 func (ls *listing) mayFollow(id protocol.ID) bool {
 	tx := ls.pool.Known(protocol.Ref(id))
-	return tx != nil && (tx.Output || tx.Listed && tx.IsBundle()) || ls.execution.decided(id)
+	return tx != nil && (tx.Reached == pool.Output || tx.Listed && tx.IsBundle()) || ls.execution.decided(id)
 }
 
 // noteDeath marks a run as done if it is a bundle that has expired below the final horizon.

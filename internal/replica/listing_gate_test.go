@@ -399,7 +399,7 @@ func TestARewindKeepsNoBundleWaiting(t *testing.T) {
 	chain := c.chain("AB")
 	c.unheard(chain[0])
 	c.commitFor(500 * time.Millisecond)
-	c.pool.Known(chain[0].Ref).Output = false // as in a namesake that the pool took in later
+	c.pool.Known(chain[0].Ref).Reached = pool.Unread // as in a namesake that the pool took in later
 	c.execution.rewind()
 	c.settleDown()
 	c.send(chain[1])

@@ -62,6 +62,7 @@ func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, ski
 func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	var room [32]*pool.Tx
 	fresh, count, skipped, reserve := room[:0], 0, false, ls.reserve()
+	lives := func(tx *pool.Tx, in *pool.Run) bool { return ls.prospectOf(tx, in, stamp) == alive }
 	for i, tx := range run.Txs {
 		switch {
 		case tx.Listed || tx.Done:
@@ -69,7 +70,7 @@ func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stam
 			skipped = true
 		default:
 			tx.Listed = true // at once, since the run may have it again
-			for _, ahead := range waiting.ahead(tx, ls.own.room-reserve-len(fresh)) {
+			for _, ahead := range waiting.ahead(tx, ls.own.room-reserve-len(fresh), lives) {
 				ls.enterPart(run, fresh, stamp, form)
 				ls.enterPart(ls.pool.Revive(ahead.run), ahead.txs, stamp, ls.formAhead(ahead.run, form))
 				fresh, count = fresh[:0], count+len(fresh)+len(ahead.txs)
@@ -77,7 +78,7 @@ func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stam
 			fresh = append(fresh, tx)
 		}
 	}
-	if !skipped && len(fresh) < len(run.Txs) && 2*len(fresh) > len(run.Txs) && ls.harmless(run) {
+	if !skipped && len(fresh) < len(run.Txs) && 2*len(fresh) > len(run.Txs) && ls.harmless(run, stamp) {
 		ls.enter(run, stamp, form)
 	} else {
 		ls.enterPart(run, fresh, stamp, form)
@@ -99,8 +100,10 @@ func (ls *listing) enterPart(run *pool.Run, txs []*pool.Tx, stamp protocol.Stamp
 }
 
 // harmless reports whether this operator can answer for all of a run, even what it need not list.
-func (ls *listing) harmless(run *pool.Run) bool {
-	return !slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return tx.Body == nil || tx.Check.Verdict() != pool.Valid })
+func (ls *listing) harmless(run *pool.Run, stamp protocol.Stamp) bool {
+	return !slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool {
+		return tx.Body == nil || tx.Check.Verdict() != pool.Valid || ls.prospectOf(tx, run, stamp) != alive
+	})
 }
 
 func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {

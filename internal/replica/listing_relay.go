@@ -134,7 +134,11 @@ func (ls *listing) move(line *line, wait protocol.Stamp) progress {
 			if warmAfter(head.entries, i); e.Run.Listed() {
 				continue
 			}
-			if state := ls.takeTurn(e, head, wait); state != done {
+			state := ls.takeTurn(e, head, wait)
+			if state == doubted && line == &ls.relay.lines.owed && ls.now.Clock >= head.heard+protocol.SpanOf(maxTurnWait) {
+				continue // it keeps its places in its listers' lines
+			}
+			if state != done {
 				line.drop(i)
 				return state
 			}
@@ -159,7 +163,11 @@ func (ls *listing) takeTurn(e lane.Entry, of sightings, wait protocol.Stamp) pro
 		return underway
 	}
 	state := ls.prepare(e.Run, e.Stamp)
-	if state == prepared {
+	switch {
+	case state != prepared:
+	case ls.awaitsLedger(e.Run):
+		return doubted
+	default:
 		state = ls.listRelayed(e.Run, of.lane)
 	}
 	if !patient {
@@ -175,6 +183,7 @@ const (
 	done     progress = iota // nothing of it is left to list
 	prepared                 // it awaits only its turn
 	underway                 // it awaits its bodies or its check
+	doubted                  // it has expired, and awaits the ledger: see prospect
 	refused                  // for now
 )
 
@@ -194,9 +203,13 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	if (!timely || !needed) && (few || !ls.sharesLag()) {
 		return refused
 	}
-	open, unchecked, calls := 0, false, run.Calls()/run.Len()
+	open, unchecked, whole, calls := 0, false, true, run.Calls()/run.Len()
 	for _, tx := range run.Txs {
 		if tx.Listed || tx.Done {
+			continue
+		}
+		if ls.prospectOf(tx, run, ls.now.Clock) == missed {
+			whole = false
 			continue
 		}
 		if open, unchecked = open+calls+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
@@ -204,7 +217,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		}
 	}
 	if open == 0 {
-		run.SetListed(true)
+		run.SetListed(whole)
 		return done
 	}
 	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
@@ -239,7 +252,8 @@ func (ls *listing) hearsMost() bool {
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
 func (ls *listing) listRelayed(run *pool.Run, word int) progress {
 	few := run.Listers.Len() <= ls.Genesis.F()
-	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) }
+	wanted := func(tx *pool.Tx) bool { return ls.prospectOf(tx, run, ls.now.Clock) != missed }
+	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) || !wanted(run.Txs[i]) }
 	if !ls.affordsRun(run, skip) {
 		return refused
 	}
@@ -249,7 +263,8 @@ func (ls *listing) listRelayed(run *pool.Run, word int) progress {
 	if run.IsBundle() && !skip(0) && !ls.makeWay(run, ls.now.Clock, word) {
 		return done
 	}
-	if ls.listOnWord(run, ls.now.Clock, few, skip); !run.Listed() {
+	ls.listOnWord(run, ls.now.Clock, few, skip)
+	if !run.Listed() && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && wanted(tx) }) {
 		return refused
 	}
 	ls.listReady(ls.now.Clock)

@@ -117,7 +117,8 @@ type part struct {
 }
 
 // ahead returns what must be listed before tx, oldest first, as far as there is room. It marks that as listed.
-func (ts *turns) ahead(tx *pool.Tx, room int) (parts []part) {
+// It passes over what fails lives, which the desk would refuse as expired.
+func (ts *turns) ahead(tx *pool.Tx, room int, lives func(*pool.Tx, *pool.Run) bool) (parts []part) {
 	own := ts.of(tx)
 	if own == nil {
 		return nil
@@ -134,18 +135,18 @@ func (ts *turns) ahead(tx *pool.Tx, room int) (parts []part) {
 		}
 	}
 	for _, t := range slices.Backward(earlier) {
-		parts = t.take(parts, len(t.run.Txs))
+		parts = t.take(parts, len(t.run.Txs), lives)
 	}
-	parts = own.take(parts, own.next+passed)
+	parts = own.take(parts, own.next+passed, lives)
 	own.next++
 	return parts
 }
 
 // take appends what still waits of t's transactions before end, and marks that as listed.
-func (t *turn) take(parts []part, end int) []part {
+func (t *turn) take(parts []part, end int, lives func(*pool.Tx, *pool.Run) bool) []part {
 	p := part{run: t.run}
 	for ; t.next < end; t.next++ {
-		if tx := t.run.Txs[t.next]; t.waiting != nil && t.waiting[t.next] && !tx.Listed && !tx.Done {
+		if tx := t.run.Txs[t.next]; t.waiting != nil && t.waiting[t.next] && unlisted(tx) && lives(tx, t.run) {
 			tx.Listed, p.txs = true, append(p.txs, tx)
 		}
 	}

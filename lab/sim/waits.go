@@ -37,11 +37,10 @@ func (j *judge) listed(id protocol.ID) {
 	}
 }
 
-// receivers returns the operators that were never faulty, and listed a unit by its expiry.
-// In format 1 the promise has no such limit: see TestWhatIsRelayedAfterItsExpiryIsOrdered.
+// receivers returns the operators that were never faulty, and listed a unit. A bundle must be listed by its expiry.
 func (j *judge) receivers(id protocol.ID) (receivers set.Set) {
 	for operator, lane := range j.reports {
-		if at, listed := lane[id]; listed && at <= id.UnitExpiry() && !j.everFaulty(operator) {
+		if at, listed := lane[id]; listed && (!id.InBundle() || at <= id.UnitExpiry()) && !j.everFaulty(operator) {
 			receivers.Add(operator)
 		}
 	}

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -32,10 +30,9 @@ func TestTheJudgeTimesEveryWaitInTheStorm(t *testing.T) {
 	}
 }
 
-// One operator lists a transaction in time, but its segments are a second late. The others relay it, though the ledger will ignore it.
+// One operator lists a transaction in time, but its segments are a second late. The ledger will ignore it, so the others must not relay it.
 func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
 	t.Parallel()
-	var seen error
 	direct(t, story(10*second), func(w *world) {
 		w.clients.stopped = true
 		w.runUntil(2 * second)
@@ -57,10 +54,26 @@ func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
 			}
 		}
 		if listers > w.genesis.F() && !w.judge.output[item.ID] {
-			seen = errors.New("there is no position for " + w.judge.describe(item.ID, w.judge.reports))
+			t.Error("there is no position for " + w.judge.describe(item.ID, w.judge.reports))
 		}
 	})
-	knownbug.Always(t, seen)
+}
+
+// A block reads the one report in time, but the body comes after the expiry. The next checkpoint is over a second away.
+func TestAPendingCallIsRelayedAfterItsExpiryAndKeepsItsTurn(t *testing.T) {
+	t.Parallel()
+	direct(t, story(5*second), func(w *world) {
+		w.clients.stopped = true
+		w.runUntil(2*second + 100*ms)
+		order, cancel, until := w.fresh(50*ms), w.fresh(4*second), w.now+100*ms
+		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply && w.now < until }
+		w.admit(order, 0)
+		w.admit(cancel, 0)
+		w.runUntil(3 * second)
+		if first, placed := w.judge.positions[order.ID]; !placed || w.judge.positions[cancel.ID] != first+1 {
+			t.Errorf("the order is late or out of turn: %s", w.judge.describe(order.ID, w.judge.reports))
+		}
+	})
 }
 
 // longestWaitForNever watches transactions that are never sent and that expire round a checkpoint, just before which the leader may die.

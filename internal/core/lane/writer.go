@@ -164,9 +164,12 @@ func (w *Writer) Forgot(h *Header) bool {
 // Height returns that of the last segment signed.
 func (w *Writer) Height() uint64 { return w.last.Height }
 
+// Next returns the stamp that List would give a run that arrived at stamp.
+func (w *Writer) Next(stamp protocol.Stamp) protocol.Stamp { return max(stamp, w.stamp+1) }
+
 // List adds a run that arrived at stamp, or just after the entry before it.
 func (w *Writer) List(run *pool.Run, stamp protocol.Stamp) {
-	stamp = max(stamp, w.stamp+1)
+	stamp = w.Next(stamp)
 	w.entries = append(w.entries, Entry{Stamp: stamp, Run: run})
 	w.stamp = stamp + protocol.Stamp(len(run.Txs)) - 1
 	w.txs += len(run.Txs)

@@ -70,9 +70,11 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		o.pending.add(slot, tx, lane, &l.key)
 		if tx.IsBundle() {
 			o.noteDue(slot, expiry)
+		} else {
+			out.Opened = append(out.Opened, tx)
 		}
 	case o.pending.held[slot].tx.Ref != tx.Ref:
-		o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})
+		o.claims, out.Opened = append(o.claims, claim{Copy{tx, 1, lane}, slot, at}), append(out.Opened, tx)
 		return admission{slot: slot}
 	}
 	return admission{slot, true, link}

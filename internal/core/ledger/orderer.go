@@ -37,6 +37,8 @@ type Ordered struct {
 	Txs []*pool.Tx
 	// Calls counts those of Txs.
 	Calls int
+	// Opened holds the format 1 transactions that the block made pending, and their further copies. It may repeat some.
+	Opened []*pool.Tx
 	// Ignored holds transactions that will never be output, because they are dead,
 	// were ordered before, lost to another copy, or were abandoned for want of a body.
 	// A late report may name one again, or one that an earlier block has output.

@@ -193,7 +193,7 @@ func (p *Pool) merge(tx, namesake *Tx) {
 		}
 	}
 	tx.Check.Settle(namesake.Check.Verdict())
-	tx.Listed = tx.Listed || namesake.Listed
+	tx.Listed, tx.Reached = tx.Listed || namesake.Listed, max(tx.Reached, min(namesake.Reached, Pending))
 }
 
 // Known returns the transaction with ref, or nil if the pool has none.

@@ -25,14 +25,14 @@ const RecordBytes = 136
 // Tx is a unit that some lane lists or some client sent: a format 1 transaction, which
 // is one call, or a bundle. Two may exist for one Ref, so only the Ref says which it is.
 type Tx struct {
-	Ref    protocol.Ref
-	Check  Verdicts // what is known of its signature
-	holds  int32
-	Place  uint16 // of Body among the transactions of its record
-	Listed bool   // this operator's lane has it
-	Done   bool   // the ledger has output it, or never will
-	Output bool   // a final block has output it
-	Turn   Turn   // of the frame in which it waits at the desk
+	Ref     protocol.Ref
+	Check   Verdicts // what is known of its signature
+	holds   int32
+	Place   uint16 // of Body among the transactions of its record
+	Listed  bool   // this operator's lane has it
+	Done    bool   // the ledger has output it, or never will
+	Reached Stage  // in final blocks
+	Turn    Turn   // of the frame in which it waits at the desk
 	// Record is the address in the log of the record that holds Body, where a scan can
 	// start, and Loc that of Body itself. Both are zero until it is logged.
 	Record, Loc logaddr.Loc
@@ -41,6 +41,22 @@ type Tx struct {
 	ID   protocol.ID   // zero while it is bare
 
 	stub *stubBytes // nil unless its stub came before its body
+}
+
+// Stage is how far the ledger has taken a unit. It never goes back.
+type Stage uint8
+
+const (
+	Unread  Stage = iota // no report of it has counted
+	Pending              // it has been pending; a bundle may skip this stage
+	Output
+)
+
+// Reach notes that units have come to a stage.
+func Reach(txs []*Tx, stage Stage) {
+	for _, tx := range txs {
+		tx.Reached = max(tx.Reached, stage)
+	}
 }
 
 // Item is a body with its names, a stub, or a bare reference.

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// lapse is a bench whose clock has passed the expiry of one transaction, and not that of two more.
+type lapse struct {
+	*bench
+	old, second, third pool.Item
+}
+
+func newLapse(t *testing.T) lapse {
+	b := newBench(t).ready()
+	body, err := protocol.SignTx(b.Genesis.Network(), protocol.KeyFromSeed([32]byte{99}), 1, protocol.Millisecond, nil)
+	must(t, err)
+	b.now.Clock = 10 * protocol.Millisecond
+	return lapse{b, pool.TxItem(b.Genesis.Network(), body), signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)}
+}
+
+func (l lapse) wantListed(when string, items ...pool.Item) {
+	l.t.Helper()
+	l.pass(relayRetry)
+	if got := l.listed(); !slices.EqualFunc(got, items, func(ref protocol.Ref, item pool.Item) bool { return ref == item.Ref }) {
+		l.t.Errorf("%s, the lane lists %v", when, got)
+	}
+}
+
+func (l lapse) passExpiry() { l.execution.chain.result.Time = l.old.ID.Expiry() + 1 }
+
+// f of the 2f listers may be liars, and the rest out of the cut.
+func TestAnExpiredCallKeepsItsPlaceInLineUntilItsFateIsKnown(t *testing.T) {
+	for _, fate := range []string{"pending", "listed by 2f+1", "dead"} {
+		l := newLapse(t)
+		for lister := 1; lister <= 2*l.Genesis.F(); lister++ {
+			l.hear(lister, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
+		}
+		l.wantListed("at first")
+		want := []pool.Item{l.old, l.second}
+		switch fate {
+		case "pending":
+			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+		case "listed by 2f+1":
+			l.hear(2*l.Genesis.F()+1, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
+		case "dead":
+			l.passExpiry()
+			want = want[1:]
+		}
+		l.wantListed("once it is "+fate, want...)
+	}
+}
+
+func TestAnExpiredCallHoldsUpWhatTheOrderNeedsOnlyBriefly(t *testing.T) {
+	l := newLapse(t)
+	for lister := 1; lister <= l.Genesis.F()+1; lister++ {
+		l.hear(lister, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
+	}
+	l.now.Clock += protocol.SpanOf(maxTurnWait)
+	l.wantListed("with no block final", l.second)
+	l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+	l.wantListed("once it is pending", l.old)
+}
+
+func TestADeadCallIsNotListedWithTheRestOfItsFrame(t *testing.T) {
+	for _, ignored := range []bool{false, true} {
+		l := newLapse(t)
+		l.hear(1, pool.Bodies, pool.Draft(l.old, l.second, l.third), pool.Draft(l.frame))
+		l.passExpiry()
+		l.pool.Known(l.old.Ref).Done = ignored
+		l.wantListed("once it is dead", l.second, l.third, l.frame)
+	}
+}
+
+func TestACallThatExpiredAtTheDeskIsNotListedAheadOfTheNext(t *testing.T) {
+	l, source := newLapse(t), new(pool.Source)
+	for _, item := range []pool.Item{l.old, l.second, l.third} {
+		l.read(Frame{Source: source, Items: []pool.Item{item}, Refused: []bool{true}, Checked: true,
+			Waiting: []bool{true}, Accounts: 1, Recalled: new(atomic.Bool)})
+	}
+	l.hear(1, pool.Bodies, pool.Draft(l.third))
+	l.wantListed("on a peer's word for the last", l.second, l.third)
+}
