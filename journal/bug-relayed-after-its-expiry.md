@@ -1,9 +1,19 @@
-# Open: honest lanes relay an expired format 1 call, and it is never ordered
+# Honest lanes relayed an expired format 1 call, and it was never ordered
 
 | | |
 |---|---|
-| Found by | A model reviewer, by reading. [Stricter checkers](changed-tests-7.md) confirmed it. |
-| How it showed | More than f honest lanes list a call that gets no position, which breaks promise 4. It showed in 37 of 500 simulated seeds, and 1 to 6 times in each of four runs of the witness on starved cores. |
-| Cause | At most f lanes list the call in time, and the cut leaves them behind. The others relay it after its expiry, when the ledger takes it for dead. |
-| Fix | None was tried. Operators could relay an expired call only once it is pending. But they would then list that client's later calls first, which disputes its own order. A grace like that of bundles would change the agreed rules. |
-| Test | `TestWhatIsRelayedAfterItsExpiryIsOrdered` is expected to fail. The witness reports it as `listed-late`. |
+| Found by | A model reviewer, by reading. [Stricter checkers](changed-tests-7.md) confirmed it. 5e0f9c8c has it too. |
+| How it showed | More than f honest lanes listed a call that got no position, which breaks promise 4. It showed in 37 of 500 simulated seeds, and 1 to 6 times in each of four runs of the witness on starved cores, as `listed-late`. |
+| Cause | At most f lanes listed the call in time, and the cut left them behind. The others relayed it after its expiry, when the ledger took it for dead. |
+| Fix | Past the expiry, an operator relays a call only if it cannot die: a final block has made it pending, or 2f+1 lanes list it. Until a final block tells, the call keeps its place in line, so the client's later calls do not pass it. What f+1 lanes list waits behind it for 600 ms at most. Nor is a dead call listed with the rest of its frame, or ahead of one that waited behind it. No agreed rule changes, so this holds in every edition, and proofs of never are as before. |
+| Test | `TestWhatIsRelayedAfterItsExpiryIsOrdered`, `TestAPendingCallIsRelayedAfterItsExpiryAndKeepsItsTurn` and `internal/replica/listing_expiry_test.go`. The simulator's judge now counts late reports of format 1, and found none unordered in 300 seeds. The witness passed two runs, but so did the old code on those cores. |
+| Cost | A call that expires before it is relayed waits for one more agreement, and so does what only its listers have after it. |
+| Not chosen | A grace like that of bundles. A proof of never already takes up to 2.2 s of its 3 s, and a lane can be later than any grace. |
+
+One of the 300 seeds, 710128, [recovered late from a surge](bug-six-seeds-recover-late.md). Its story does so in 1 of 16 draws without the fix, and in 2 with it.
+
+## What no fix can do
+
+The call itself still expires, although one operator reported it in time. That operator refuses it as `expired`, and it gets a proof of never.
+
+The others cannot tell a late lane from a dead one. Were it dead, they would owe the proof within 3 s of the expiry. So they sign it in both cases, and the call must then never be ordered. `TestACallThatOneLateLaneListedInTimeIsOrdered` is expected to fail.

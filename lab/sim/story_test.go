@@ -169,7 +169,10 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 				w.runUntil(w.now + 5900*ms)
 				c := takeCensus(m.process.replica)
 				for kind, count := range c.counts() {
-					if kind == "[]int16" {
+					switch kind {
+					case "protocol.Tx":
+						count /= 100 // these are the bytes of the last page, and each body has more than that
+					case "[]int16":
 						count /= 16 // the order's index grows by a leaf of 16 columns at a time; see also below
 					}
 					// Agreement takes two minutes to fill its store of final blocks.

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -30,9 +32,9 @@ func TestTheJudgeTimesEveryWaitInTheStorm(t *testing.T) {
 	}
 }
 
-// One operator lists a transaction in time, but its segments are a second late. The ledger will ignore it, so the others must not relay it.
-func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
-	t.Parallel()
+// listInALateLane has one operator list a transaction in time, while its segments are a second late.
+func listInALateLane(t *testing.T) (received, ordered bool) {
+	t.Helper()
 	direct(t, story(10*second), func(w *world) {
 		w.clients.stopped = true
 		w.runUntil(2 * second)
@@ -53,10 +55,26 @@ func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
 				listers++
 			}
 		}
-		if listers > w.genesis.F() && !w.judge.output[item.ID] {
-			t.Error("there is no position for " + w.judge.describe(item.ID, w.judge.reports))
-		}
+		received, ordered = listers > w.genesis.F(), w.judge.output[item.ID]
 	})
+	return received, ordered
+}
+
+func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
+	t.Parallel()
+	if received, ordered := listInALateLane(t); received && !ordered {
+		t.Error("more than f lanes list it, and it has no position")
+	}
+}
+
+// The others cannot tell the late lane from a dead one, and owe a proof of never.
+func TestACallThatOneLateLaneListedInTimeIsOrdered(t *testing.T) {
+	t.Parallel()
+	var seen error
+	if _, ordered := listInALateLane(t); !ordered {
+		seen = errors.New("it has no position")
+	}
+	knownbug.Always(t, seen)
 }
 
 // A block reads the one report in time, but the body comes after the expiry. The next checkpoint is over a second away.
