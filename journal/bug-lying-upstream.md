@@ -31,4 +31,15 @@ A stopwatch cannot tell a network that lost a minute from an upstream that withh
 
 A model tester then found that a reserved door refuses the call, so a follower behind only that stayed behind if its clock was fast. The clock now follows a wall clock that is mended, and the log names the lead and the refusal. Believing a refusal would let any liar refuse.
 
-**Left.** Such a follower stays behind until its clock is right, or it names an open door too. A follower whose wall clock is slow can be held that far behind.
+A reserved door now takes that one call from strangers: forwarded, empty and with nonce 0, once a second from a connection and 16 times from all. `TestAFastWallClockIsSetThroughAReservedDoor` and `TestAReservedDoorTakesOnlyAFewClockChecks` show it.
+
+## A slow wall clock
+
+A follower whose wall clock was slow took its time from its upstream's certificates, so a liar could hold it behind by anything up to that error. Now a certificate from over 1 s after the wall clock shows that clock to be wrong. The follower says `behind` until a receipt sets its time, which may move forward too. The tests are `TestASlowWallClockHidesNoOldFeed` and `TestASlowWallClockIsSetByACall`.
+
+**Left.** A liar that trails from the follower's start by about the clock's error gives no such sign (`TestAnUpstreamThatTrailsByJustTheClocksErrorIsFoundOut`, expected to fail). Neither cure was built:
+
+| Cure | Why not |
+|---|---|
+| A call at every start | Followers with true clocks would write to the feed, which the outside checker counts as a fault. They could not start behind a reserved door of the last release, and only by luck in an overload. |
+| Operators sign their time over a nonce | It is a new protocol, which released operators do not answer. It also needs 2f+1 answers through one relay, or one liar's time would keep the follower behind. |

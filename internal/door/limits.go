@@ -110,6 +110,9 @@ var (
 	trickleRate = budget.Rate{PerSecond: 200, Burst: 10_000}
 	// addressRate applies only while all clients together are over doorRate.
 	addressRate = budget.Rate{PerSecond: 20_000, Burst: 100_000}
+	// A reserved door takes so many clock checks from one stream, and from all.
+	streamClockChecks = budget.Rate{PerSecond: 1, Burst: 1}
+	doorClockChecks   = budget.Rate{PerSecond: 16, Burst: 16}
 )
 
 func doorRate() budget.Rate {

@@ -19,11 +19,12 @@ type meters struct {
 	secret uint64
 	rate   budget.Rate
 
-	mu        sync.Mutex
-	now       time.Duration // the latest given, since a meter would count a span twice
-	door      budget.Meter
-	addresses []budget.Meter
-	debtors   []*Stream
+	mu          sync.Mutex
+	now         time.Duration // the latest given, since a meter would count a span twice
+	door        budget.Meter
+	clockChecks budget.Meter
+	addresses   []budget.Meter
+	debtors     []*Stream
 }
 
 func newMeters(secret uint64) *meters {
@@ -81,6 +82,14 @@ func (m *meters) call(address uint32, now time.Duration, cost int) bool {
 	}
 	m.fine(address, now, cost)
 	return true
+}
+
+// clockCheck charges for one at a reserved door, and reports whether it may be made.
+func (m *meters) clockCheck(s *Stream, now time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now = m.advance(now)
+	return s.clockChecks.Take(streamClockChecks, now, 1) && m.clockChecks.Take(doorClockChecks, now, 1)
 }
 
 // forgive reads again from the streams whose debts time has paid.

@@ -25,7 +25,7 @@ type certified struct {
 func newCertified(f *follower) *certified {
 	c := &certified{follower: f}
 	c.clock = recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Claimed: func() protocol.Stamp { return f.State().Clock }, Certified: c.reached,
-		Logger: f.config.Logger})
+		Relayed: true, Logger: f.config.Logger})
 	return c
 }
 
@@ -39,7 +39,7 @@ func (c *certified) old() bool {
 	for ; len(c.open) > 0 && c.open[0].Size <= c.next.Load(); c.open = c.open[1:] {
 		c.time.Store(int64(c.open[0].Time))
 	}
-	return c.clock.Now()-c.reached() > protocol.SpanOf(maxAge)
+	return c.clock.Old()
 }
 
 func (c *certified) run(ctx context.Context) error {

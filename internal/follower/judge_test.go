@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
@@ -98,9 +99,20 @@ func (r *running) lacksCertificates(t *testing.T) bool {
 
 // The upstream may trail, or the operators may have been frozen with their clocks.
 func TestAFeedThatSeemsOldIsCurrentOnlyOnceACallIsOrdered(t *testing.T) {
-	network := doortest.Start(t, nil)
+	awaitClockCheck(t, 3600*protocol.Second, nil)
+}
+
+func TestASlowWallClockIsSetByACall(t *testing.T) { awaitClockCheck(t, -3600*protocol.Second, nil) }
+
+func TestAFastWallClockIsSetThroughAReservedDoor(t *testing.T) {
+	awaitClockCheck(t, 3600*protocol.Second, func(c *door.Config, _ *desk.Config) { c.Reserved = []protocol.PublicKey{{1}} })
+}
+
+// awaitClockCheck starts a follower whose wall clock is so far ahead of the network's.
+func awaitClockCheck(t *testing.T, ahead protocol.Stamp, configure func(*door.Config, *desk.Config)) {
+	network := doortest.Start(t, configure)
 	network.Settle()
-	network.SetState(desk.State{Clock: -3600 * protocol.Second})
+	network.SetState(desk.State{Clock: -ahead})
 	for _, back := range network.Desks {
 		back.SetDoors(nil) // which tells the doors the time
 	}

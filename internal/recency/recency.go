@@ -3,6 +3,7 @@
 // The network's clock comes by the same nodes and lines as the feed. If they trail, it trails too, and hides the delay.
 // So a reader keeps the time itself. It starts from its wall clock, runs on its stopwatch, and moves forward with any
 // later certificate. Only a receipt can set it back past a certificate, since the operators cannot have signed that before the call was made.
+// A certificate from well after the wall clock shows that clock to be wrong. A reader behind relays then needs a receipt too.
 package recency
 
 import (
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/client/sender"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -31,6 +33,8 @@ type Config struct {
 	Stopwatch func() time.Duration
 	// Claimed is the network's time as nodes give it, and Certified that of the reader's newest certificate.
 	Claimed, Certified func() protocol.Stamp
+	// Relayed says that nobody vouches for Claimed.
+	Relayed bool
 	// Logger is told why a doubt stays.
 	Logger *slog.Logger
 
@@ -44,6 +48,9 @@ type Clock struct {
 	mu sync.Mutex
 	// Both are a time less the stopwatch. wall is the least by the wall clock, which may be mended after the start.
 	lead, wall protocol.Stamp
+	// backed is the most by the wall clock. proven says that a receipt has set the time.
+	backed protocol.Stamp
+	proven bool
 }
 
 // New returns a clock that is set from the wall clock.
@@ -61,10 +68,23 @@ func (c *Clock) Now() protocol.Stamp {
 	certified, before, wall := c.config.Certified(), protocol.SpanOf(c.config.Stopwatch()), protocol.StampOf(c.config.wall())
 	elapsed := protocol.SpanOf(c.config.Stopwatch())
 	c.lead, c.wall = max(c.lead, certified-elapsed), min(c.wall, wall-before)
+	c.backed = max(c.backed, wall-before)
 	return max(c.lead, c.wall) + elapsed
 }
 
-// Run sets the clock back where the network proves that it is ahead, until ctx ends.
+// Old reports whether the newest certificate is over the limit, or of unknown age.
+func (c *Clock) Old() bool {
+	return c.Now()-c.config.Certified() > protocol.SpanOf(c.config.Limit) || c.baseless()
+}
+
+// baseless reports whether the time rests only on the certificates that relays chose to show.
+func (c *Clock) baseless() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.config.Relayed && !c.proven && c.lead-c.backed > protocol.SpanOf(sender.MaxSkew)
+}
+
+// Run sets the clock by a receipt whenever it is in doubt, until ctx ends.
 // prove returns a time that a quorum has signed since prove was called: see Prover.
 func (c *Clock) Run(ctx context.Context, prove func(context.Context) (protocol.Stamp, error)) {
 	wait.Every(ctx, lookEvery, func() {
@@ -74,22 +94,22 @@ func (c *Clock) Run(ctx context.Context, prove func(context.Context) (protocol.S
 		asked := protocol.SpanOf(c.config.Stopwatch())
 		if proven, err := prove(ctx); err == nil {
 			c.mu.Lock()
-			c.lead, c.wall = min(c.lead, proven-asked), min(c.wall, proven-asked)
+			c.lead, c.wall, c.proven = proven-asked, min(c.wall, proven-asked), true
 			c.mu.Unlock()
 		} else if ctx.Err() == nil {
-			c.config.Logger.Warn("the feed seems old, and a call to check that got no receipt; check this machine's clock, and use a node that takes any account's calls",
-				"clock_ahead", (c.Now() - c.config.Claimed()).Duration().String(), "error", err)
+			c.config.Logger.Warn("this machine's clock differs from the feed's, and a call to check the time got no receipt; check the clock and the upstream nodes",
+				"clock_ahead", (protocol.StampOf(c.config.wall()) - c.config.Claimed()).Duration().String(), "error", err)
 		}
 		wait.Sleep(ctx, callEvery)
 	})
 }
 
-// inDoubt reports whether the reader is behind by this clock alone.
+// inDoubt reports whether the reader is behind by this clock alone, or for lack of one.
 func (c *Clock) inDoubt() bool {
 	// A pause between these readings raises no doubt.
 	certified, now, claimed := c.config.Certified(), c.Now(), c.config.Claimed()
 	stale := certified + protocol.SpanOf(c.config.Limit)
-	return now > stale && claimed <= stale && now-claimed > tolerance
+	return claimed <= stale && (now > stale && now-claimed > tolerance || c.baseless())
 }
 
 // Prover returns a function that has an empty call ordered, from a key that it then forgets, and gives its receipt's time.

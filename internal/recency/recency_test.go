@@ -71,3 +71,33 @@ func TestAMendedWallClockCountsButNotPastACertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowWallClockHidesNoOldFeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay      time.Duration
+		drops, old bool
+	}{
+		"is current":                 {},
+		"trails":                     {delay: time.Minute, old: true},
+		"trails, and drops the call": {delay: time.Minute, drops: true, old: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, calls := time.Now(), new(atomic.Int64)
+			shown := func() protocol.Stamp { return protocol.StampOf(time.Now().Add(-c.delay)) }
+			clock := New(Config{Limit: 3 * time.Second, Relayed: true, Logger: slog.New(slog.DiscardHandler), Certified: shown, Claimed: shown,
+				Stopwatch: func() time.Duration { return time.Since(began) }, wall: func() time.Time { return time.Now().Add(-time.Hour) }})
+			if !clock.Old() {
+				t.Errorf("an upstream that %s is believed before any receipt", name)
+			}
+			go clock.Run(t.Context(), func(context.Context) (protocol.Stamp, error) {
+				if calls.Add(1); c.drops {
+					return 0, errors.New("dropped")
+				}
+				return protocol.StampOf(time.Now()), nil
+			})
+			if time.Sleep(time.Minute); clock.Old() != c.old || !c.old && calls.Load() != 1 {
+				t.Errorf("behind an upstream that %s, Old is %v after %d calls", name, clock.Old(), calls.Load())
+			}
+		})
+	}
+}
