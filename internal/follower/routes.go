@@ -3,7 +3,6 @@ package follower
 import (
 	"net/http"
 
-	"tidewater/internal/door/answer"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/follower/filter"
 	"tidewater/internal/follower/support"
@@ -14,9 +13,9 @@ import (
 func (f *follower) routes(inner *desk.Desk) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", inner.Handler())
-	mux.Handle("GET "+protocol.CallsPath, answer.Call(filter.New(f.accounts, f.archive, inner).Answer))
+	mux.Handle("GET "+protocol.CallsPath, inner.Lookup(filter.New(f.accounts, f.archive, inner).Answer))
 	if f.config.Support {
-		support.Route(mux, &support.Explainer{Genesis: f.config.Genesis, Archive: f.archive, Reports: f.reports})
+		support.Route(mux, &support.Explainer{Genesis: f.config.Genesis, Archive: f.archive, Reports: f.reports}, inner.Lookup)
 	}
 	return mux
 }

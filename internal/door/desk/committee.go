@@ -16,11 +16,10 @@ func (d *Desk) getHandover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	before := d.state()
 	for _, handover := range d.config.Genesis.Handovers() {
 		if handover.Committee.Epoch == epoch {
 			return handover, nil
 		}
 	}
-	return nil, d.readFailure(before, protocol.Errorf(protocol.CodeNotFound, "this node knows of no handover to epoch %d", epoch))
+	return nil, protocol.Errorf(protocol.CodeNotFound, "this node knows of no handover to epoch %d", epoch)
 }

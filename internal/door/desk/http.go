@@ -12,18 +12,18 @@ import (
 // Handler serves the HTTP calls that read. It trusts deskapi.AddressHeader, so only a door may reach it.
 func (d *Desk) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /v1/transactions/{id}", answer.Call(d.getTransaction))
-	mux.Handle("GET /v1/receipts/{id}", answer.Call(d.getReceipt))
+	mux.Handle("GET /v1/transactions/{id}", d.Lookup(d.getTransaction))
+	mux.Handle("GET /v1/receipts/{id}", d.Lookup(d.getReceipt))
 	mux.Handle("GET "+protocol.NeverPath+"/{id}", answer.Call(d.getNever))
-	mux.Handle("GET /v1/positions/{position}", answer.Call(d.getPosition))
-	mux.Handle("GET /v1/feed", d.feedCalls.Guard(answer.Call(d.getFeed)))
+	mux.Handle("GET /v1/positions/{position}", d.Lookup(d.getPosition))
+	mux.Handle("GET /v1/feed", d.feedCalls.Guard(d.Lookup(d.getFeed)))
 	mux.Handle("GET "+protocol.CallsPath, answer.Call(func(*http.Request) (any, error) { // a follower answers it before its desk
 		return nil, protocol.Errorf(protocol.CodeNotFound, "this is an operator, and only followers filter the feed")
 	}))
-	mux.Handle("GET "+protocol.CertificatePath, answer.Call(d.getCertificate))
+	mux.Handle("GET "+protocol.CertificatePath, d.Lookup(d.getCertificate))
 	mux.Handle("GET "+protocol.ExpiriesPath, answer.Call(d.getExpiries))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
-	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", answer.Call(d.getHandover))
+	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", d.Lookup(d.getHandover))
 	mux.Handle("GET /v1/status", answer.Call(d.getStatus))
 	mux.Handle("/health/ready", answer.Call(d.getReady))
 	mux.Handle("/health/serving", answer.Call(d.getServing))
@@ -38,6 +38,18 @@ func (d *Desk) Handler() http.Handler {
 		mux.Handle(pattern, d.guardExport(handler))
 	}
 	return mux
+}
+
+// Lookup wraps a call that seeks something final, so that a node that is behind denies nothing.
+func (d *Desk) Lookup(call answer.Call) answer.Call {
+	return func(r *http.Request) (any, error) {
+		before := d.state()
+		found, err := call(r)
+		if err != nil {
+			return nil, d.readFailure(before, err)
+		}
+		return found, nil
+	}
 }
 
 // Status is the answer to GET /v1/status. Nothing in it is signed.
@@ -113,11 +125,10 @@ func (d *Desk) getReady(*http.Request) (any, error) {
 }
 
 func (d *Desk) getCertificate(*http.Request) (any, error) {
-	before := d.state()
 	if head := d.config.Archive.Head(); head != nil {
 		return head, nil
 	}
-	return nil, d.readFailure(before, protocol.Errorf(protocol.CodeNotFound, "no block is final yet"))
+	return nil, protocol.Errorf(protocol.CodeNotFound, "no block is final yet")
 }
 
 func idInPath(r *http.Request) (id protocol.ID, _ error) {
@@ -133,7 +144,6 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 	if err != nil {
 		return nil, err
 	}
-	before := d.state()
 	permit, err := d.readers.await(r.Context(), deskapi.AddressOf(r))
 	if err != nil {
 		return nil, err
@@ -146,7 +156,7 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 		}
 	}
 	if err != nil {
-		return nil, d.readFailure(before, err)
+		return nil, err
 	}
 	return found, nil
 }
@@ -172,10 +182,9 @@ func (d *Desk) getPosition(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	before := d.state()
 	found, err := d.feed(r.Context(), deskapi.AddressOf(r), pageStart{from: position}, 1)
 	if err != nil {
-		return nil, d.readFailure(before, err)
+		return nil, err
 	}
 	return found.Found(0)
 }
@@ -192,10 +201,9 @@ func (d *Desk) getFeed(r *http.Request) (any, error) {
 	if limit == 0 {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
 	}
-	before := d.state()
 	page, err := d.feed(r.Context(), deskapi.AddressOf(r), pageStart{from: from}, min(limit, maxFeedLimit))
 	if err != nil {
-		return nil, d.readFailure(before, err)
+		return nil, err
 	}
 	return page, nil
 }

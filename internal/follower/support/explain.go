@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater/internal/audit"
-	"tidewater/internal/door/answer"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/history"
@@ -48,10 +47,6 @@ type explained struct {
 	Text        string             `json:"text"`
 	Explanation *audit.Explanation `json:"explanation,omitempty"`
 	Story       *audit.Story       `json:"story,omitempty"`
-}
-
-func (e *Explainer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	answer.Call(e.explain).ServeHTTP(w, r)
 }
 
 // parseIDs reads one ID, or two different ones.

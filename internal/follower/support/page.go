@@ -17,11 +17,11 @@ var files embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
-// Route adds the page and its explanations to mux.
-func Route(mux *http.ServeMux, explainer *Explainer) {
-	mux.Handle("GET /v1/explanations/{id}", explainer)
-	mux.Handle("GET /v1/explanations/{id}/{other}", explainer)
-	mux.Handle("GET /v1/refs/{id}", answer.Call(explainer.findRef))
+// Route adds the page and its explanations to mux. lookup is the desk's Lookup.
+func Route(mux *http.ServeMux, explainer *Explainer, lookup func(answer.Call) answer.Call) {
+	mux.Handle("GET /v1/explanations/{id}", lookup(explainer.explain))
+	mux.Handle("GET /v1/explanations/{id}/{other}", lookup(explainer.explain))
+	mux.Handle("GET /v1/refs/{id}", lookup(explainer.findRef))
 	for pattern, name := range map[string]string{"{$}": "index.html", "app.js": "app.min.js", "style.css": "style.css"} {
 		mux.HandleFunc("GET /support/"+pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", policy)

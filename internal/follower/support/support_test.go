@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/door/answer"
 	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
@@ -17,7 +18,7 @@ func TestARefusalNamesItsCause(t *testing.T) {
 	occupied.working.Lock()
 	for cause, explainer := range map[string]*Explainer{"--keep-reports": {}, "one explanation at a time": occupied} {
 		mux, got := http.NewServeMux(), httptest.NewRecorder()
-		Route(mux, explainer)
+		Route(mux, explainer, func(call answer.Call) answer.Call { return call })
 		mux.ServeHTTP(got, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/explanations/"+protocol.ID{}.String(), nil))
 		if !strings.Contains(got.Body.String(), cause) {
 			t.Errorf("got %s, not %q", got.Body, cause)
