@@ -17,6 +17,7 @@ import (
 // when the nodes have pruned that part of the feed. A failed operator can hold up
 // the proof for a bundle's ID, so Await allows that up to protocol.LanePatience more.
 func (c *Client) Await(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
+	c.settleJump()
 	ended := make(chan Outcome, 1)
 	stop, err := c.Watch([]protocol.ID{id}, func(outcomes []Outcome) { ended <- outcomes[0] })
 	if err != nil {

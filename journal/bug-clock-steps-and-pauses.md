@@ -43,6 +43,8 @@ The tester proposed believing a promptly answered probe. An answer cannot be tol
 
 After a jump that no node has yet confirmed, a Stream says "not sent". Format 1's `Sign` works without connections, so it then trusts the wall clock, as before. A call can still expire unordered in the 2 s after a very slow line mends, or if the line was that slow from the first Head on.
 
+A bundle's life allows for a round trip of at most 1 s, so it also expires on a line whose round trip is over 3 s. Adding the lateness of the Heads would cure that, but a true step back looks the same, and calls would then outlive their `Lifetime`. Python's `ids()` cannot wait for the operators. Going by the wall clock would have the same fault when that is set forward. Neither was built.
+
 ## Tests
 
 `client/sender/clock_test.go`, `sdk/typescript/test/clock.test.js` and `sdk/python/tests/test_clock.py` play the same stories.

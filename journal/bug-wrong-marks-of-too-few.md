@@ -20,4 +20,6 @@ An operator that has said within 3 s that it is overloaded is not asked, and cou
 
 A Head that was already on its way counts, so a line that died within a round trip before the call can pass. An operator that read a call and died before it spoke counts as missed, unless it takes the replay.
 
+An outage still brings true marks. Five real operators were killed for 3 s, and none of 1,138 receipts had one. With two killed, 180 did, since they came before the client had reconnected. With five killed for longer than calls lived, 224 did, nearly all because two operators had held them back.
+
 `aftermath` has no part in the mark. It decides how long a refused call keeps its turn, and stays.

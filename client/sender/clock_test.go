@@ -161,3 +161,20 @@ func TestACallOnAVerySlowLineLivesUntilItArrives(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+func TestAfterASleepAFreshIDIsNotCalledTooFar(t *testing.T) {
+	for slept, open := range map[time.Duration]int{time.Hour: 1, 0: 0} {
+		s := newStage(t, 5, Config{})
+		s.now = s.now.Add(time.Hour)
+		f, err := s.PrepareAwait(s.calls(1, 1)[0].IDs, nil)
+		if s.now = s.now.Add(time.Second - time.Hour); err == nil {
+			_, err = s.Start(f, s.now)
+		}
+		s.now = s.now.Add(protocol.Heartbeat)
+		s.Sweep(s.now)
+		s.say(slept)
+		if s.Sweep(s.now.Add(protocol.Heartbeat)); err != nil || s.Pending() != open {
+			t.Errorf("after a sleep of %v, %d IDs are awaited: %v", slept, s.Pending(), err)
+		}
+	}
+}

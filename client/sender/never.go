@@ -40,10 +40,14 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 	return f, nil
 }
 
-// dropFarIDs ends the wait for IDs that no operator would admit, even a little later.
+// dropFarIDs ends the wait for IDs that no operator would admit, even a little later. Only Heads from after
+// the call can show that, since the stopwatch may have stood still.
 func (s *Sender) dropFarIDs(f *Flight, now time.Time) {
 	furthest := s.furthest(s.Clock(now.Add(defaultPatience)))
-	for i := 0; i < len(f.items) && f.awaiting && f.lastExpiry > furthest && s.clock.compared; i++ {
+	if !f.awaiting || f.lastExpiry <= furthest || s.AskTheTime(f.created, now) || s.up == (set{}) || !s.clock.compared {
+		return
+	}
+	for i := range f.items {
 		if it := &f.items[i]; it.id.UnitExpiry() > furthest {
 			s.fail(it, &UnknownError{Cause: protocol.CodeExpiryTooFar.Err()})
 		}

@@ -144,6 +144,13 @@ class ProxiedTest(NetworkCase):
         self.assertEqual([after[it.ids()[0]] for it in (other, cancel, free, last)], [order.ids(), order.ids(), [bytes(32)], other.ids()])
         self.assertEqual([it._flight.expiry % 16 == 15 for it in (order, other, free, last)], [False, False, True, False], "the mark of urgency")
 
+    async def test_after_a_freeze_a_fresh_id_is_not_called_too_far(self) -> None:
+        [receipt] = await sent(self.stream)
+        for link in self.client._nodes.links:
+            link.clock.lead_ms -= 3_600_000
+        self.client._nodes.measure_clock()
+        self.assertEqual((await self.client.outcome(receipt.entry.id)).entry, receipt.entry)
+
     async def test_bad_input_is_refused_by_name(self) -> None:
         for calls, message in (
             ([], "one call or more"),

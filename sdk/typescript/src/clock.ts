@@ -110,6 +110,13 @@ export class Clock {
 
   /** If no node answers, the client trusts the wall clock, because a sleep has probably killed the connections. */
   async #settle(jumpMs: number): Promise<void> {
+    const old = await this.askTheTime();
+    [this.#old, this.#skewMs, this.#byStopwatch] = [old, undefined, this.#leadMs];
+    this.#byWall += jumpMs;
+  }
+
+  /** Waits a while for new Heads from all but f nodes, and returns the old ones. */
+  async askTheTime(): Promise<Set<Head | undefined>> {
     const { links, faulty } = this.nodes, began = performance.now(), old = new Set(links.map(({ head }) => head));
     for (const link of links) {
       if (link.connection) link.connection.probe(link.patienceMs);
@@ -117,8 +124,7 @@ export class Clock {
     }
     const awaited = () => links.filter(({ head }) => head && old.has(head)).length > faulty || (links.every(({ head }) => !head) && links.some(({ reachable }) => reachable));
     while (awaited() && performance.now() - began < PATIENCE_MS) await sleep(2);
-    [this.#old, this.#skewMs, this.#byStopwatch] = [old, undefined, this.#leadMs];
-    this.#byWall += jumpMs;
+    return old;
   }
 
   /**

@@ -63,8 +63,12 @@ export class Sender implements Listener, Swept {
     return this.#join(() => this.#pending.get(transaction.id) ?? this.#board(transaction.id, transaction.expiry, transaction), signal);
   }
 
-  outcome(id: string, signal?: AbortSignal): Promise<Receipt> {
-    if (expiryOf(id) > this.#furthest() + FAR_MS) return Promise.reject(new TidewaterError("expiry_too_far", "no operator would admit that ID yet"));
+  async outcome(id: string, signal?: AbortSignal): Promise<Receipt> {
+    // The stopwatch may have stood still, and with it the wall clock.
+    const { clock } = this.nodes, far = () => expiryOf(id) > this.#furthest() + FAR_MS;
+    const asking = clock.settling() ?? (far() ? clock.askTheTime() : undefined);
+    if (asking) await asking;
+    if (far()) throw new TidewaterError("expiry_too_far", "no operator would admit that ID yet");
     return this.#join(() => this.#awaited.get(id) ?? this.#board(id, expiryOf(id)), signal);
   }
 

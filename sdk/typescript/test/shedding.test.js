@@ -87,6 +87,15 @@ test("only a cancel is marked urgent", async (t) => {
   assert.deepEqual(parcels.map(({ expiry }) => expiry % 16 === 15), [false, true]);
 });
 
+test("after a freeze, only new Heads can make an ID too far", async (t) => {
+  const { sender, hear } = stage(t), idAt = (hours) => (Date.now() + hours * 3_600_000).toString(16).padStart(12, "0").padEnd(64, "0");
+  const [fresh, far] = [1, 2].map((hours) => sender.outcome(idAt(hours)).catch(({ code }) => code));
+  hear(true, -3_600_000);
+  assert.equal(await far, "expiry_too_far");
+  sender.close();
+  assert.equal(await fresh, "no_receipt");
+});
+
 test("the old clocks of waking nodes neither blame nor excuse this machine's", (t) => {
   const { hear, newStream } = stage(t), admit = () => newStream().chain.admit([], 0, true);
   for (let head = 0; head < 2; head++) hear(false, 3000);

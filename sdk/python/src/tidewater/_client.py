@@ -75,9 +75,11 @@ class Client:
     async def outcome(self, id: bytes) -> Receipt:
         """Waits for the final outcome of any ID: its receipt, or `NeverError`."""
         check_id(id)
+        if self._too_far(id):  # the stopwatch may have stood still
+            await self._nodes.ask_the_time()
         if len(self._sender.outbox.flights) >= MAX_OPEN_CALLS:
             raise TidewaterError("full", f"{MAX_OPEN_CALLS} IDs await an outcome")
-        if expiry_of(id) > self._nodes.clock_ms() - (self._nodes.skew_ms() or 0) + self._nodes.genesis.max_expiry_ms + _FAR_MS:
+        if self._too_far(id):
             raise UnknownOutcomeError("expiry_too_far", "no operator would admit that ID yet", [id])
         flight = Flight()
         flight.id, flight.expiry = id, expiry_of(id)
@@ -89,6 +91,9 @@ class Client:
             raise
         finally:
             self._sender.end(flight, UnknownOutcomeError("closed", "the wait was cancelled"))
+
+    def _too_far(self, id: bytes) -> bool:
+        return expiry_of(id) > self._nodes.clock_ms() - (self._nodes.skew_ms() or 0) + self._nodes.genesis.max_expiry_ms + _FAR_MS
 
     def follow(self, start: int, *, settled: bool = False, skip_signatures: bool = False) -> AsyncGenerator[Page, None]:
         """Reads the feed from a position, with no gap or repeat, through failures and outages.

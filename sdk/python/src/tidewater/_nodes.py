@@ -102,6 +102,15 @@ class Nodes:
                 link.probe()
         return now - self._jumped_at < _JUMP_PATIENCE_MS and sum(link.head is head for link, head in self._old_heads.items()) > self.faulty
 
+    async def ask_the_time(self) -> None:
+        """Waits a while for new Heads from all but f nodes."""
+        began = stopwatch()
+        for link in self.links:
+            link.probe()
+            link.refresh()
+        while stopwatch() - began < _JUMP_PATIENCE_MS and sum(link.head_at <= began for link in self.links) > self.faulty:  # noqa: ASYNC110
+            await asyncio.sleep(0.002)
+
     @property
     def knows_time(self) -> bool:
         return self._lead_ms is not None
