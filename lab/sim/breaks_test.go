@@ -167,9 +167,11 @@ func TestAClientThatKeepsFramingOtherwiseForOneOperatorGetsNoLanePutOut(t *testi
 }
 
 // breakAsLeader fails unless a leader that breaks up frames for some time is deposed, and its lane left out.
-func breakAsLeader(t *testing.T, singly bool, length time.Duration) (seen error) {
+func breakAsLeader(t *testing.T, seed uint64, singly bool, length time.Duration) (seen error) {
 	t.Helper()
-	direct(t, story(14*second), func(w *world) {
+	s := story(14 * second)
+	s.Seed = seed
+	direct(t, s, func(w *world) {
 		liar, last := w.genesis.Leaders[0], w.genesis.Leaders[4]
 		w.clients.stopped = true
 		w.runUntil(2 * second)
@@ -189,14 +191,18 @@ func breakAsLeader(t *testing.T, singly bool, length time.Duration) (seen error)
 
 func TestALeaderThatBreaksUpFramesIsDeposedAndItsLaneLeftOutUntilItIsNeeded(t *testing.T) {
 	t.Parallel()
-	if err := errors.Join(breakAsLeader(t, true, 1200*ms), breakAsLeader(t, false, 5*second)); err != nil {
+	if err := errors.Join(breakAsLeader(t, *storySeed, true, 1200*ms), breakAsLeader(t, *storySeed, false, 5*second)); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestALeaderThatListsFramesBackwardsIsOutInFourSeconds(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, breakAsLeader(t, false, 4*second))
+	var seen error
+	for seed := *storySeed; seen == nil && seed < *storySeed+16; seed++ {
+		seen = breakAsLeader(t, seed, false, 4*second)
+	}
+	knownbug.Always(t, seen)
 }
 
 // Operator 3 is put out and then behaves, while in most runs operator 4 runs twice and lies. The

@@ -14,14 +14,28 @@ func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
 	const from, to = 5 * second, 13 * second
 	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from})
 	s.Slowness, s.MaxExpiry = crowdSlowness, 12*second
-	w := newWorld(s, nil)
-	w.dearWork = true
-	if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
-		t.Fatal(outcome.Violation)
-	}
 	var seen error
-	if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
-		seen = fmt.Errorf("it carried %d a second, and %d before the surge", ordered*callsEach/6, usualRate)
+	for ; seen == nil && s.Seed < *storySeed+16; s.Seed++ {
+		w := newWorld(s, nil)
+		w.dearWork = true
+		if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
+			t.Fatal(outcome.Violation)
+		}
+		if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
+			seen = fmt.Errorf("seed %d: it carried %d a second, and %d before the surge", s.Seed, ordered*callsEach/6, usualRate)
+		}
+	}
+	knownbug.Always(t, seen)
+}
+
+// Two of nine are dead, and links are cut until the surge ends.
+func TestTheUsualLoadIsCarriedThreeSecondsAfterASurgeOnCutLinks(t *testing.T) {
+	t.Parallel()
+	var seen error
+	if violation := Run(Draw(404000359), nil).Violation; violation != nil {
+		if seen = violation; violation.Rule != RuleLoad {
+			t.Fatal(seen)
+		}
 	}
 	knownbug.Sometimes(t, seen)
 }

@@ -53,7 +53,7 @@ func (j *judge) timeWaits() {
 	hit := j.hit()
 	out := hit.Or(j.returning(hit))
 	// The first block needs every operator.
-	if out.Len() > j.genesis.F() && (hit.Len() > j.genesis.F() || hit != j.wasHit) || j.finalTime() == 0 {
+	if out.Len() > j.genesis.F() && (hit.Len() > j.genesis.F() || hit != j.wasHit || j.staleLacksQuorum(hit, out)) || j.finalTime() == 0 {
 		j.outageEnd = j.now
 	}
 	j.wasHit = hit
@@ -102,6 +102,12 @@ func (j *judge) returning(hit set.Set) (returning set.Set) {
 		}
 	}
 	return returning
+}
+
+// staleLacksQuorum reports whether an operator on a stale disk cannot come back yet, since faults leave it no quorum of others.
+func (j *judge) staleLacksQuorum(hit, out set.Set) bool {
+	return j.Operators-1-hit.Len() < j.genesis.Quorum() &&
+		slices.ContainsFunc(j.machines[:j.Operators], func(m *machine) bool { return m.stale && out.Without(hit).Has(m.operator) })
 }
 
 // unordered names something without a position that f+1 honest operators received.

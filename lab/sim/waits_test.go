@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,16 @@ func TestTheJudgeTimesEveryWaitInTheStorm(t *testing.T) {
 		if v := w.guard(w.play).Violation; (v != nil) != test.broken || v != nil && v.Rule != RuleBounded {
 			t.Errorf("a stall of %v with %v: %v", test.stall, test.faults, v)
 		}
+	}
+}
+
+// Two of five are faulty until the one that is down returns. The judge times the waits from then.
+func TestAnEmptyDiskComesBackOnceAQuorumOfOthersIsUp(t *testing.T) {
+	t.Parallel()
+	s := story(20*second, Fault{Kind: EmptyDisk, Who: []int{2}, At: 3 * second, For: second},
+		Fault{Kind: Kill, Who: []int{4}, At: 3500 * ms, For: 13 * second})
+	if violation := Run(s, nil).Violation; violation != nil {
+		t.Error(violation)
 	}
 }
 
@@ -95,7 +106,7 @@ func TestAPendingCallIsRelayedAfterItsExpiryAndKeepsItsTurn(t *testing.T) {
 }
 
 // longestWaitForNever watches transactions that are never sent and that expire round a checkpoint, just before which the leader may die.
-func longestWaitForNever(t *testing.T, leaderDies bool) (longest time.Duration) {
+func longestWaitForNever(t *testing.T, leaderDies bool, step func(*world)) (longest time.Duration) {
 	t.Helper()
 	direct(t, story(12*second), func(w *world) {
 		w.clients.stopped, w.shedsNothing = true, true
@@ -103,7 +114,7 @@ func longestWaitForNever(t *testing.T, leaderDies bool) (longest time.Duration) 
 			w.schedule(Fault{Kind: Pause, Who: w.genesis.Leaders[:1], At: 6*second - 10*ms, For: 5 * second})
 		}
 		var open []protocol.ID
-		for w.runUntil(3 * second); w.now < w.Storm; w.runUntil(w.now + 50*ms) {
+		for w.runUntil(3 * second); w.now < w.Storm; step(w) {
 			if w.now < 5*second {
 				open = append(open, w.fresh(20*ms).ID)
 			}
@@ -125,8 +136,27 @@ func longestWaitForNever(t *testing.T, leaderDies bool) (longest time.Duration) 
 func TestAProofOfNeverComesInThreeSecondsThoughTheLeaderDies(t *testing.T) {
 	t.Parallel()
 	for _, leaderDies := range []bool{false, true} {
-		if wait := longestWaitForNever(t, leaderDies); wait == 0 || wait > neverWithin {
+		if wait := longestWaitForNever(t, leaderDies, func(w *world) { w.runUntil(w.now + 50*ms) }); wait == 0 || wait > neverWithin {
 			t.Errorf("a proof took %v (the leader died: %v)", wait, leaderDies)
 		}
 	}
+}
+
+func TestAProofOfNeverComesInThreeSecondsOnSaturatedProcessors(t *testing.T) {
+	t.Parallel()
+	starved := func(pause time.Duration) time.Duration {
+		return longestWaitForNever(t, false, func(w *world) {
+			for until := w.now + 50*ms; w.now < until; {
+				w.starve(pause)
+			}
+		})
+	}
+	if wait := starved(50 * ms); wait > neverWithin {
+		t.Fatalf("with short pauses, a proof took %v", wait)
+	}
+	var seen error
+	if wait := starved(400 * ms); wait > neverWithin {
+		seen = fmt.Errorf("a proof took %v", wait)
+	}
+	knownbug.Always(t, seen)
 }
