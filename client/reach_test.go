@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -90,6 +91,10 @@ func TestAStallAfterTheCallRaisesNoFalseAlarm(t *testing.T) {
 	source, order := client.HoldSource(c), sendUnordered(t, f, c)
 	one, other := (source+1)%5, (source+2)%5
 	eventually(t, "both have it", func() bool { return len(f.received(one)) > 0 && len(f.received(other)) > 0 })
+	since := time.Now()
+	eventually(t, "all have confirmed it", func() bool {
+		return !slices.ContainsFunc(c.Status(), func(node client.NodeStatus) bool { return node.Heard.Before(since) })
+	})
 	f.set(conduct{frozen: true}, one, other)
 	time.Sleep(protocol.Heartbeat) // Status probes them
 	eventually(t, "both are overdue", func() bool { nodes := c.Status(); return !nodes[one].Healthy && !nodes[other].Healthy })
