@@ -21,4 +21,4 @@ A receipt's position, batch and time are proven whoever gave it, and its height 
 
 `TestASourceCannotMakeAReceiptNameALaterBlock` shows the first of these, as an expected failure.
 
-An entry's time is under 2 ms after its block's, so a later certificate can nearly always be told by its time. Refusing it is still no cure. In the second and third cases honest nodes hold just such certificates, and perhaps no other exists, so a refill would call their history lost. Asking f+1 peers before taking one would fetch each such block f+1 times. And the liar could still give a client that receipt itself.
+An entry's time is under 2 ms after its block's, so a later certificate can nearly always be told by its time. Refusing it is still no cure. In the second and third cases honest nodes hold just such certificates, and perhaps no other exists, so a refill would call their history lost. A trial that refused them passed the test, and then refused an honest peer's answer in 2 of 20 simulated seeds. Asking f+1 peers before taking one would fetch each such block f+1 times. And the liar could still give a client that receipt itself.

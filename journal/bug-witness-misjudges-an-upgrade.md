@@ -9,3 +9,4 @@
 | Test | `go run ./lab/witness -seed 3692016680 -old PATH`, which now passes. |
 | Cost | None. |
 | Left | For `max_expiry_ms` and 10 s after an upgrade, a signer who sends different signatures to different operators splits its own reports. A transaction cannot be known by two names, and nothing shows whether one with such an expiry was listed before the upgrade. `TestEverySignatureReportsItsIDJustAfterAnUpgrade` shows it. |
+| Why no rule can fix it | Those blocks come before the approval of a new edition, so released rules order them. Another order of the same reports would contradict stored feeds and released audits. Doors could only refuse all that expires in that time, which is 40 s by default, and breaks the promise to admit a light load 3 s after a restart. That was not built. |

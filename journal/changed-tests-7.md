@@ -12,7 +12,7 @@ All real runs shared a machine whose load average was 100 to 380, so their waits
 | Proofs of never in the witness | The new check `never-in-time` asks about IDs that are never sent. | **It broke** in 3 of 183 and 3 of 388 cases, by at most 0.3 s, and by up to 1 s in upgrades. All were of format 1, which waits up to 2 s for a checkpoint. It needs a run on idle cores. The package's own test allows a minute. |
 | Proofs of never in the simulator | Each is due 3 s after its expiry or the first asking, not `MaxExpiry` and 5 s. | It holds. A new story stops the leader just before a checkpoint, and the proof takes 2.8 s. A pruned operator is still asked only about fresh IDs. |
 | Unmarked swaps | The lab records each receipt's mark, and fails a swapped pair that has none. Beaten cancels, tilt and censorship failed a run already. | `collapse-die.json` in format 1 swapped 144,841 calls, and no pair of first attempts lacked a mark. A retry is a later call, and is not compared. |
-| The second before a format 1 expiry | Gone from the lab. The witness demands an answer for short lives, and has the check `listed-late`. | **This shows [an open bug](bug-relayed-after-its-expiry.md)**, which often fails the witness. The simulator keeps "by its expiry", beside an expected failure. |
+| The second before a format 1 expiry | Gone from the lab. The witness demands an answer for short lives, and has the check `listed-late`. | This showed [a bug](bug-relayed-after-its-expiry.md). Since its fix, the simulator too asks "by its expiry" only of bundles. |
 | Waits in a simulated storm | Every unit in a drawn scenario has 5 s while at most f operators are out, and 10 s after an outage. Liars are alive for it, and retention excuses nothing. | It held in 1,200 seeds. Two of those failed the older rule on a crowd's recovery. Stories that add their own faults are timed only in the calm. |
 | Time to catch up | The lab fails an operator that needs over 30 s, and then counts it as honest. The simulator allows 30 s, not 60. | The slowest of 1,200 seeds took 20.2 s. |
 | Silence beside a fault | Excused only if all clients also drop their connections. | With no excuse at all, a starved run failed on 63 calls, of which 60 had ended before their expiry. |

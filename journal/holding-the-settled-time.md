@@ -69,4 +69,10 @@ The trial let the digits' last value mean "no news of the settled time", and dro
 
 The second point holds for any cure that changes how readers decide. A cure that leaves readers alone must keep each entry's time within 10 s of the settled time. So it must hold the cancel's entry back, which does not help once that is out, or date it before its arrival. Venues judge expiries by that date, and it would fall below an earlier certificate's time.
 
+## A trial of readers that ignore forced times
+
+A forced settled time trails its entry or result by at least 9 s. So `Entry.Settled` and `Result.Settled` gave zero for all such. The test at 15 s passed.
+
+But a true time trails as far after any long stall. In the trial a block certified a taker's release, the network stalled for 14 s, and another call was ordered. By the certificate, a live reader releases the taker before that call. A reader that replays the entries ignores the same time, and releases it after. So two copies of one new program differ, under both editions and with no liar. That is worse than the bug.
+
 So a cure needs a new form of entry that released readers refuse, and that ends their support.

@@ -56,11 +56,19 @@ Three stronger rules were built as trials, and none was kept. The laggards eithe
 | A cut owes what any one tip acknowledges | No | Yes | 145, 265 ms | 5.7, 10.7 s |
 | The same, and an operator acknowledges a segment only once it holds all that the segment acknowledges | No | Yes | 150, 250 ms | 95, 125 ms |
 
-**The last is the cure to try for up to 2f laggards.** It also passed 300 seeds. It was left out because reading shows three risks, each worse than the bug, and there was no time to close them or to measure it under load:
+**The last cures the bug for up to 2f laggards, but can stall the network.** Its first build passed 300 seeds. Reading showed three risks, each worse than the bug:
 
 - A cut that is full of one lane excuses any ack of it. So a lying leader can leave a tip that no later cut can pay for. Only newly taken tips should owe singly.
 - Acks name heights. A liar can give one honest operator a sound segment, and the leader a twin with false acks. Nobody proposes the twin, so nothing is sure to expose the fork. One attempt to play this stalled nothing.
 - One liar's ack would force cuts to take another's lane that is Out for flooding.
+
+A second build, with no guard against those, ran all the simulator's tests. It hid no lane beside two laggards of five. But:
+
+- Receipts did not resume within 5 s in seeds 38, 43 and 44, each of which has a lying twin.
+- Nor did they after three outages of 20 minutes to two hours.
+- A leader that stalled kept its place, in `TestTrapVotersThatLagOnOneLaneExcuseNoLeaderThatStalls`.
+
+Those stalls were not traced. The rule is fragile because one ack can then stop every cut, where today that takes f+1. Acks that name hashes would close the second risk, but need a new form of segment.
 
 ### More than 2f laggards
 
