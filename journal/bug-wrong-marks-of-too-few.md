@@ -12,7 +12,7 @@
 
 While more than f lines are silent, a receipt waits 300 ms and a round trip. A busy client on a fast network waits one more round trip for some receipts.
 
-Doors read a probe and write a Head for each call of a light client. In one pair of runs of `crowd-5.json` (`--client-scale 0.3 --rate-scale 0.4`) on a busy machine, frames rose by 16% and the operators' processor time by 5%. The full crowd was not run.
+Doors read a probe and write a Head for each call of a light client. In one pair of runs of `crowd-5.json` (`--client-scale 0.3 --rate-scale 0.4`) on a busy machine, frames rose by 16% and the operators' processor time by 5%. Overloaded on one core each, operators ordered 28,000 and 35,000 calls a second, against 16,000 and 31,000 before. That shows no collapse, and little else. The full crowd was not run.
 
 An operator that has said within 3 s that it is overloaded is not asked, and counts as having answered.
 
