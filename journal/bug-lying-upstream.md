@@ -37,6 +37,8 @@ A reserved door now takes that one call from strangers: forwarded, empty and wit
 
 A follower whose wall clock was slow took its time from its upstream's certificates, so a liar could hold it behind by anything up to that error. Now a certificate from over 1 s after the wall clock shows that clock to be wrong. The follower says `behind` until a receipt sets its time, which may move forward too. The tests are `TestASlowWallClockHidesNoOldFeed` and `TestASlowWallClockIsSetByACall`.
 
+A model tester then mended the slow clock, and the follower took that as backing for a time that still came from its upstream. It now needs a receipt whenever its time and its wall clock are over 1 s apart, either way (`TestAMendedWallClockHidesNoOldFeed`).
+
 **Left.** A liar that trails from the follower's start by about the clock's error gives no such sign (`TestAnUpstreamThatTrailsByJustTheClocksErrorIsFoundOut`, expected to fail). Neither cure was built:
 
 | Cure | Why not |

@@ -16,7 +16,9 @@ Doors read a probe and write a Head for each call of a light client. In one pair
 
 An operator that has said within 3 s that it is overloaded is not asked, and counts as having answered.
 
-## What no rule can tell
+## What is left
+
+A heartbeat looks like a probe's answer, and a busy client gets heartbeats for 2 s after the last frame that a door has read. So a model tester who stalled only the way to two operators for 2 s found most receipts unmarked (`TestAHeartbeatConfirmsNoUnreadCall`, expected to fail). Heads that count the frames read would cure it. That is a new wire format, and was not built.
 
 A Head that was already on its way counts, so a line that died within a round trip before the call can pass. An operator that read a call and died before it spoke counts as missed, unless it takes the replay.
 

@@ -1,9 +1,11 @@
 package sender
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -87,4 +89,21 @@ func TestACopyThatWasLostInADeadLineDoesNotCount(t *testing.T) {
 	if got := s.receipt(call); len(got) != 1 || !got[0].ReachedTooFew {
 		t.Errorf("it ended as %+v", got)
 	}
+}
+
+func TestAHeartbeatConfirmsNoUnreadCall(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	calls := s.calls(20, 1)
+	s.start(calls...)
+	for node := range s.links {
+		if node < 3 {
+			s.read(node)
+		}
+		s.Hear(node, s.head(), s.now)
+	}
+	var seen error
+	if got := s.receipt(calls[19]); len(got) > 0 && !got[0].ReachedTooFew {
+		seen = errors.New("two of five operators read nothing, and the receipt has no mark")
+	}
+	knownbug.Always(t, seen)
 }

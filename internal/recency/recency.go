@@ -3,7 +3,7 @@
 // The network's clock comes by the same nodes and lines as the feed. If they trail, it trails too, and hides the delay.
 // So a reader keeps the time itself. It starts from its wall clock, runs on its stopwatch, and moves forward with any
 // later certificate. Only a receipt can set it back past a certificate, since the operators cannot have signed that before the call was made.
-// A certificate from well after the wall clock shows that clock to be wrong. A reader behind relays then needs a receipt too.
+// A reader behind relays also needs a receipt once its wall clock disagrees with that time.
 package recency
 
 import (
@@ -48,8 +48,8 @@ type Clock struct {
 	mu sync.Mutex
 	// Both are a time less the stopwatch. wall is the least by the wall clock, which may be mended after the start.
 	lead, wall protocol.Stamp
-	// backed is the most by the wall clock. proven says that a receipt has set the time.
-	backed protocol.Stamp
+	// latest is the last by the wall clock. proven says that a receipt has set the time.
+	latest protocol.Stamp
 	proven bool
 }
 
@@ -68,7 +68,7 @@ func (c *Clock) Now() protocol.Stamp {
 	certified, before, wall := c.config.Certified(), protocol.SpanOf(c.config.Stopwatch()), protocol.StampOf(c.config.wall())
 	elapsed := protocol.SpanOf(c.config.Stopwatch())
 	c.lead, c.wall = max(c.lead, certified-elapsed), min(c.wall, wall-before)
-	c.backed = max(c.backed, wall-before)
+	c.latest = wall - before
 	return max(c.lead, c.wall) + elapsed
 }
 
@@ -77,11 +77,11 @@ func (c *Clock) Old() bool {
 	return c.Now()-c.config.Certified() > protocol.SpanOf(c.config.Limit) || c.baseless()
 }
 
-// baseless reports whether the time rests only on the certificates that relays chose to show.
+// baseless reports whether neither a receipt nor the wall clock backs the time of a reader behind relays.
 func (c *Clock) baseless() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.config.Relayed && !c.proven && c.lead-c.backed > protocol.SpanOf(sender.MaxSkew)
+	return c.config.Relayed && !c.proven && (max(c.lead, c.wall)-c.latest).Duration().Abs() > sender.MaxSkew
 }
 
 // Run sets the clock by a receipt whenever it is in doubt, until ctx ends.

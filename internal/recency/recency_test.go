@@ -101,3 +101,21 @@ func TestASlowWallClockHidesNoOldFeed(t *testing.T) {
 		})
 	}
 }
+
+func TestAMendedWallClockHidesNoOldFeed(t *testing.T) {
+	const now = 1_800_000_000 * protocol.Second
+	for _, slow := range [][]protocol.Stamp{{3600, 0}, {12, 0}, {0, 3600, 0}} {
+		for delay, old := range map[protocol.Stamp]bool{0: false, 12: true} {
+			var wall protocol.Stamp
+			clock := New(Config{Limit: 3 * time.Second, Relayed: true, Stopwatch: func() time.Duration { return 0 },
+				Certified: func() protocol.Stamp { return now - delay*protocol.Second }, wall: func() time.Time { return wall.Time() }})
+			for _, by := range slow {
+				wall = now - by*protocol.Second
+				clock.Now()
+			}
+			if clock.Old() != old {
+				t.Errorf("after a clock that was slow by %d s, a feed %d s late is old: %v", slow, delay, !old)
+			}
+		}
+	}
+}
