@@ -12,7 +12,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 |---|---|
 | [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
 | [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
-| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md) and [latest](changed-tests-9.md) part | A second reading of every test that a fix changed. |
+| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md) and [latest](changed-tests-10.md) part | A second reading of every test that a fix changed. |
 | Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
 | [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
@@ -220,6 +220,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The thirteenth independent check](independent-check-13.md) | Three clients under overloads, stalls and joins, and the witness on saturated cores. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
+| [A review of edition 7](review-of-edition-7.md) | Its switches against the promises, and whether edition 6 is unchanged. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |

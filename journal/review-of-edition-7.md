@@ -1,0 +1,34 @@
+# Does edition 7 keep the promises, and leave edition 6 alone?
+
+A model that had written none of it read the changes to the rules from 5e0f9c8c to b1fbc60e, in under an hour.
+It found no way to lose or move a position, or to sign a false proof of never. All of this rests on reading, except what is under "What was run".
+
+| Switch | Why it is safe | Under edition 6 | What else has it |
+|---|---|---|---|
+| `Marks` | No mark passes its own frontier, or drops anything with a key. A mark can only hold the settled time back, by at most 9 s. | The ledger reads none, and no header has any. | The reference order and the ledger's model. That model shares `settle.Limit`, so it does not check it. |
+| `AllDebts` | One of f+1 witnesses is honest, so the owed segments exist. | Leaders meet the new debts. Voters demand only the old. | Only voters apply it, so an audit cannot. |
+| `CapsFloor` | A lower floor hides fewer edges. | The cap is off, also while a snapshot is read. | The reference order works out the cap by itself. |
+| `CapsTick` | It changes pace, and the most time that a block counts for. | The named tick holds once a block is known. | The audit's search for a start. Doors, the Go client and some local timers still use the named tick. |
+| `Leases` | They only hold votes back. A process has 3f honest peers, and needs 2f. | None is demanded. 5e0f9c8c skips their tag. | Not the Spin model, which says so. |
+
+The audit replays blocks with the operators' own ledger. The clients and the contract read no edition. All four have the new check of a retired committee's results.
+
+## What was run
+
+- The ledgers of 5e0f9c8c and of this code ordered the same 30 random scripts, half of which cross a seam into edition 6. All 12,000 results and horizons were equal, with the hashes of 730 checkpoints.
+- The tests of `rules`, `settle`, `ledger`, `audit` and `protocol` passed.
+- One simulated story of relays, for the first find below.
+
+## Finds
+
+| Find | State |
+|---|---|
+| [An expired call keeps its place in line](bug-relayed-after-its-expiry.md), and so holds up other accounts' relays, in every edition. One client gave each of five operators ten calls a second that lived 5 ms. A bystander who reached three was then relayed after 369 ms, not 125. That is past `deadline`, where one liar gains more. No liar was run. | Open. |
+| A woken process can still vote beside its stand-in, if 2f peers lie or never vouched for that. Among five, one liar and one cut link are enough. | Open. |
+| A reserved door no longer admits only its accounts. It takes 16 empty calls a second from strangers, and counts them before it checks signatures. So strangers can use them up, and a follower with a wrong clock then stays `behind`. | The manual gives the exception. |
+| The mark of urgency takes up to 15 ms from a cancel's life, and a Stream may have a shorter lifetime than that. | Open. |
+| `ErrNoReceipt` says that what one operator reported in time is still ordered. That does not hold if its lane is late. | A known issue. |
+
+## Not read
+
+Earlier changes to the store, doors, followers, clients and rollup, and the Spin model's source. No data folder of 5e0f9c8c was opened, and no real process was run.
