@@ -23,6 +23,9 @@ const maxFormer = 8
 // have the change. One of those is honest, and passes the change on.
 const changeGrace = 500 * time.Millisecond
 
+// Genesis returns Config.Genesis, which has the committee of every certificate that the client has given.
+func (c *Client) Genesis() *protocol.Genesis { return c.genesis }
+
 // LearnCommittees adds to Config.Genesis every committee that the nodes can
 // prove. Call it before saving the genesis. Otherwise it is not needed, because
 // the client learns a committee as soon as a certificate requires it.

@@ -58,9 +58,6 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if config.RationFrom == nil {
-		slog.Warn("the rollup file has no rationFrom, so unpaid junk can stall this chain: see docs/evm.md")
-	}
 	proxies, err := settings.ParseProxies(c.TrustedProxies)
 	if err != nil {
 		return err

@@ -30,7 +30,8 @@ type Chain struct {
 	cursor  atomic.Uint64
 	time    atomic.Int64
 
-	rationFrom uint64
+	from      uint64    // the Config's
+	rationing rationing // as last written, for the next executor
 }
 
 // Close closes the database. All later reads fail.

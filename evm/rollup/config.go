@@ -26,14 +26,16 @@
 //
 // # The ration
 //
-// Junk costs its sender nothing, and an executor a signature check. So from the position RationFrom, each Tidewater account
+// Junk costs its sender nothing, and an executor a signature check. So each Tidewater account
 // has credit. It gains a check for each 3,000 gas of a transaction that it carries, which is the price of ECRECOVER,
 // up to 1,024 checks. A transaction that is checked and skipped takes one, or else counts as unpaid.
-// A repeat of a transaction of the same block needs no check.
+// A repeat of a transaction of the same block needs no check. Each epoch of the network begins with no credit and no unpaid checks.
 //
 // Let n be a block's unpaid checks so far, divided by 16 and rounded down. If a transaction's account has no credit, it is
 // checked only if Keccak-256 of its last entry's position and time, in 8 bytes each, big-endian, begins with n zero bits.
 // Otherwise it is skipped with [ErrUnchecked].
+//
+// The ration holds for positions that were ordered under edition 7 of the network's rules or a later one.
 package rollup
 
 import (
@@ -63,8 +65,8 @@ type Config struct {
 	// From is the first position of the feed that is executed. The rollup ignores
 	// earlier positions.
 	From uint64 `json:"from"`
-	// RationFrom is the position from which junk is rationed, or nil for never. A running
-	// chain adopts it by naming a position that no executor has reached.
+	// RationFrom, if not nil, is the position from which junk is rationed, whatever the
+	// network's edition. A running chain may name one that no executor has reached.
 	RationFrom *uint64 `json:"rationFrom,omitempty"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`

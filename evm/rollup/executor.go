@@ -3,6 +3,7 @@ package rollup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/big"
 
@@ -28,15 +29,21 @@ const checksAhead = 64
 type executor struct {
 	chain  *Chain
 	report func(progress) error
+	// rations reports whether the network's rules at a position call for the ration.
+	rations func(position uint64) (bool, error)
 	progress
+	ration ration
 
 	slotEnd protocol.Stamp // zero if nothing has come since the last cut
 	next    uint64
 	draft   *draft // nil until the slot has a transaction
 }
 
-func newExecutor(chain *Chain, report func(progress) error) executor {
-	return executor{chain: chain, report: report, progress: progress{head: chain.CurrentHeader(), cursor: chain.Cursor()}}
+func newExecutor(chain *Chain, rations func(uint64) (bool, error), report func(progress) error) executor {
+	e := executor{chain: chain, rations: rations, report: report, progress: progress{head: chain.CurrentHeader(), cursor: chain.Cursor()},
+		ration: ration{rationing: chain.rationing, chain: chain}}
+	e.ration.nextBlock()
+	return e
 }
 
 // draft is the block that is being filled.
@@ -48,7 +55,7 @@ type draft struct {
 	txs      types.Transactions
 	receipts types.Receipts
 	executed map[common.Hash]bool
-	ration   ration
+	ration   *ration
 }
 
 func (e *executor) apply(items []item) error {
@@ -60,6 +67,10 @@ func (e *executor) apply(items []item) error {
 		}
 		e.slotEnd, e.next = (it.entry.Time/slotLength+1)*slotLength, it.entry.Position+1
 		e.time = max(e.time, it.entry.Time)
+		termStart := max(it.termStart, e.chain.from)
+		if it.entry.Position == termStart {
+			e.ration.nextTerm(termStart)
+		}
 		if it.tx == nil {
 			continue
 		}
@@ -73,7 +84,9 @@ func (e *executor) apply(items []item) error {
 				go next.check() //nolint:errcheck // execute gets the same error
 			}
 		}
-		e.outcomes = append(e.outcomes, Outcome{it.tx.Hash(), it.entry.Position, it.account, e.draft.take(it, e.chain.Signer)})
+		if err := e.take(it, termStart); err != nil {
+			return err
+		}
 		if e.draft.gas.Used() > GasLimit-params.MaxTxGas { // the next one might not fit
 			if err := e.cut(); err != nil {
 				return err
@@ -111,7 +124,7 @@ func (e *executor) begin(time protocol.Stamp) error {
 	header.ParentHash, header.Number, header.Time = parent.Hash(), new(big.Int).Add(parent.Number, common.Big1), uint64(time.Time().Unix())
 	evm := vm.NewEVM(core.NewEVMBlockContext(header, e.chain.Ancestors(), nil), db, e.chain.Config(), vm.Config{})
 	e.draft = &draft{header: header, state: db, evm: evm, gas: core.NewGasPool(GasLimit),
-		executed: map[common.Hash]bool{}, ration: ration{chain: e.chain, changed: map[protocol.PublicKey]uint64{}}}
+		executed: map[common.Hash]bool{}, ration: &e.ration}
 	return nil
 }
 
@@ -128,14 +141,26 @@ func (d *draft) screen(it *item) error {
 	return nil
 }
 
-// take adds an item's transaction, or says why it is skipped.
-func (d *draft) take(it *item, signer types.Signer) error {
-	if err := d.screen(it); err != nil {
-		return err
+// take adds an item's transaction to the draft or skips it, and notes the outcome.
+func (e *executor) take(it *item, termStart uint64) error {
+	skipped := e.draft.screen(it)
+	if errors.Is(skipped, ErrUnchecked) && e.ration.From == never {
+		rations, err := e.rations(it.entry.Position)
+		if err != nil {
+			return err
+		}
+		if err := e.ration.decide(rations, termStart); err != nil {
+			return err
+		}
+		return e.take(it, termStart)
 	}
-	gas, err := d.execute(it, signer)
-	d.ration.charge(it, gas)
-	return err
+	if skipped == nil {
+		var gas uint64
+		gas, skipped = e.draft.execute(it, e.chain.Signer)
+		e.ration.charge(it, gas)
+	}
+	e.outcomes = append(e.outcomes, Outcome{it.tx.Hash(), it.entry.Position, it.account, skipped})
+	return nil
 }
 
 // execute returns the gas that a transaction paid for, or says why it is invalid and leaves no trace. One that reverts is valid.
@@ -160,31 +185,39 @@ func (d *draft) execute(it *item, signer types.Signer) (uint64, error) {
 	return receipt.GasUsed, nil
 }
 
-// cut writes the cursor, with a block if anything was executed, and reports that.
-func (e *executor) cut() (err error) {
-	var block *types.Block
-	var receipts types.Receipts
-	var credit map[protocol.PublicKey]uint64
-	if d := e.draft; d != nil {
-		defer d.evm.Release()
-		credit = d.ration.changed
-		if err := e.chain.store.check(d.state.Error()); err != nil { // a failed read must not pass for an empty account
-			return err
-		}
-		if receipts = d.receipts; len(receipts) > 0 {
-			if d.header.Root, err = d.state.Commit(d.evm.GetRules(), d.header.Number.Uint64()); err != nil {
-				return e.chain.store.check(err)
-			}
-			d.header.GasUsed, d.header.Extra = d.gas.Used(), binary.BigEndian.AppendUint64(nil, e.next)
-			block = types.NewBlock(d.header, &types.Body{Transactions: d.txs, Withdrawals: types.Withdrawals{}}, receipts, trie.NewStackTrie(nil))
-			e.head = block.Header()
-		}
-	}
-	if err := e.chain.write(e.next, credit, block, receipts); err != nil {
+// cut writes the cursor, with a block if anything was executed, and reports that. A recount only compares the block.
+func (e *executor) cut() error {
+	block, receipts, err := e.seal()
+	if err != nil {
 		return err
 	}
-	e.cursor = e.next
-	err = e.report(e.progress)
+	if e.cursor = e.next; e.ration.recounting {
+		err = e.chain.match(e.head, e.head.Number.Uint64())
+	} else if err = e.chain.write(e.next, &e.ration, block, receipts); err == nil {
+		err = e.report(e.progress)
+	}
 	e.slotEnd, e.outcomes, e.draft = 0, nil, nil
+	e.ration.nextBlock()
 	return err
+}
+
+// seal makes the draft the head, if anything was executed.
+func (e *executor) seal() (_ *types.Block, _ types.Receipts, err error) {
+	d := e.draft
+	if d == nil {
+		return nil, nil, nil
+	}
+	defer d.evm.Release()
+	if err := e.chain.store.check(d.state.Error()); err != nil || len(d.receipts) == 0 { // a failed read must not pass for an empty account
+		return nil, nil, err
+	}
+	if e.ration.recounting {
+		d.header.Root = d.state.IntermediateRoot(d.evm.GetRules())
+	} else if d.header.Root, err = d.state.Commit(d.evm.GetRules(), d.header.Number.Uint64()); err != nil {
+		return nil, nil, e.chain.store.check(err)
+	}
+	d.header.GasUsed, d.header.Extra = d.gas.Used(), binary.BigEndian.AppendUint64(nil, e.next)
+	block := types.NewBlock(d.header, &types.Body{Transactions: d.txs, Withdrawals: types.Withdrawals{}}, d.receipts, trie.NewStackTrie(nil))
+	e.head = block.Header()
+	return block, d.receipts, nil
 }

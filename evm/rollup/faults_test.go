@@ -205,7 +205,7 @@ func TestNoFailedReadPassesForAnAbsence(t *testing.T) {
 			}
 			if writes := len(f.log); !failed {
 				break
-			} else if chain.write(9, nil, nil, nil) == nil || len(f.log) != writes {
+			} else if chain.write(9, new(ration), nil, nil) == nil || len(f.log) != writes {
 				t.Fatalf("%s: it wrote after a failed read", name)
 			}
 		}

@@ -3,6 +3,7 @@ package rollup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"sync"
 
@@ -38,17 +39,55 @@ type Observer interface {
 	Saved(cursor uint64, outcomes []Outcome)
 }
 
+type entries = iter.Seq2[protocol.Entry, protocol.Call]
+
+// source is what an executor needs of the network.
+type source struct {
+	// follow is like a client's FollowSettled.
+	follow func(ctx context.Context, from uint64, handle func(entries) error, settled func(*protocol.Certificate) error) error
+	// seams covers at least the positions that follow has given.
+	seams   func() seams
+	rations func(ctx context.Context, position uint64) (bool, error)
+}
+
 // Follow executes the feed from the chain's cursor, until ctx ends or something fails.
 func (c *Chain) Follow(ctx context.Context, feed *client.Client, observer Observer) error {
+	c.rationing.log()
+	genesis := feed.Genesis()
+	return c.follow(ctx, source{
+		follow: func(ctx context.Context, from uint64, handle func(entries) error, settled func(*protocol.Certificate) error) error {
+			return feed.FollowSettled(ctx, from, func(page *protocol.Proven) error { return handle(page.All()) }, settled)
+		},
+		seams:   func() seams { return seamsOf(genesis) },
+		rations: editions{genesis, feed.Certificate, fromReports(genesis)}.rations,
+	}, observer)
+}
+
+func (c *Chain) follow(ctx context.Context, feed source, observer Observer) error {
+	err := c.execute(ctx, feed, observer)
+	for {
+		lack, uncounted := errors.AsType[uncountedError](err)
+		if !uncounted {
+			return err
+		}
+		if err = c.recount(ctx, feed, observer, lack); err == nil { // which may lack the term before
+			err = c.execute(ctx, feed, observer)
+		}
+	}
+}
+
+// execute has shown all that it wrote when it returns, unless ctx has ended or the store has failed.
+func (c *Chain) execute(ctx context.Context, feed source, observer Observer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	steps, written := make(chan func() error, pagesAhead), make(chan progress, reportsAhead)
-	e := newExecutor(c, func(p progress) error { return put(ctx, written, p) })
+	e := newExecutor(c, func(position uint64) (bool, error) { return feed.rations(ctx, position) },
+		func(p progress) error { return put(ctx, written, p) })
 	from := c.Cursor()
 	group.Go(func() error {
 		defer close(steps)
-		d := &decoder{signer: c.Signer, observer: observer}
-		return feed.FollowSettled(ctx, from, func(page *protocol.Proven) error {
-			items := d.decode(page.All())
+		d := &decoder{signer: c.Signer, observer: observer, seams: feed.seams}
+		return feed.follow(ctx, from, func(page entries) error {
+			items := d.decode(page)
 			return put(ctx, steps, func() error { return e.apply(items) })
 		}, func(certificate *protocol.Certificate) error {
 			return put(ctx, steps, func() error { return e.caughtUp(&certificate.Result) })
@@ -85,9 +124,10 @@ func put[T any](ctx context.Context, queue chan<- T, value T) error {
 
 // item is one position, made ready for the executor. Its tx is nil unless it completes a transaction for this chain.
 type item struct {
-	entry   protocol.Entry
-	account protocol.PublicKey
-	tx      *types.Transaction
+	entry     protocol.Entry
+	account   protocol.PublicKey
+	termStart uint64
+	tx        *types.Transaction
 	// check recovers the sender once, which tx then caches. That is most of a transfer's cost.
 	check func() error
 }
@@ -96,12 +136,15 @@ type item struct {
 type decoder struct {
 	signer   types.Signer
 	observer Observer
+	seams    func() seams
 	parts    joiner
 }
 
-func (d *decoder) decode(page iter.Seq2[protocol.Entry, protocol.Call]) (items []item) {
+func (d *decoder) decode(page entries) (items []item) {
+	known := d.seams()
 	for entry, call := range page {
 		it := item{entry: entry, account: call.Account}
+		_, it.termStart = known.termOf(entry.Position)
 		if tx, err := Decode(d.parts.add(entry, call)); err == nil && tx.ChainId().Cmp(d.signer.ChainID()) == 0 {
 			tx = cmp.Or(d.observer.Known(tx.Hash()), tx)
 			it.tx, it.check = tx, sync.OnceValue(func() error {

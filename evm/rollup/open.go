@@ -149,12 +149,14 @@ func (c *Chain) load(genesis *core.Genesis, config Config, shown *mark) (err err
 			return err
 		}
 	}
-	cursor := c.number(cursorKey, config.From)
+	cursor := getValue(c, cursorKey, config.From)
 	if number > 0 && cursor < binary.BigEndian.Uint64(head.Extra) {
 		return fmt.Errorf("its position, %d, is before its last block: %w", cursor, errDamaged)
 	}
 	c.cursor.Store(cursor)
-	c.rationFrom = *cmp.Or(config.RationFrom, new(uint64(never)))
-	_, err = c.state(head)
-	return cmp.Or(err, c.checkRation(config.From))
+	c.from = config.From
+	if _, err = c.state(head); err == nil {
+		c.rationing, err = c.loadRationing(config)
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/bits"
 
@@ -25,26 +26,88 @@ const (
 // ErrUnchecked is why a transaction is skipped that may well be valid. Another copy gets another draw.
 var ErrUnchecked = errors.New("its signature was not checked, as its block had much junk and its carrier has no credit")
 
-// These hold the RationFrom in use, and the cursor that it was last used at. An earlier release moves only its own cursor.
-var rationKey, rationedKey = []byte("tidewater-ration"), []byte("tidewater-rationed")
+var rationKey = []byte("tidewater-rationing")
 
 func creditKey(account protocol.PublicKey) []byte {
 	return append([]byte("tidewater-credit"), account[:]...)
 }
 
-// ration decides whose signatures one block checks. The package's comment has the rules.
+// rationing is what a folder keeps of its ration, beside the credit.
+type rationing struct {
+	// From is the file's RationFrom if Named. Otherwise it is never, or the start of the first term in which the ration was needed.
+	From  uint64
+	Named bool
+	// CreditFrom is the position from which credit is counted. Each stored credit has its own, and lapses when this one changes.
+	CreditFrom uint64
+	// Cursor is the one that this was written with. An earlier release moves only its own.
+	Cursor uint64
+}
+
+type storedCredit struct{ From, Checks uint64 }
+
+// ration decides whose signatures are checked. The package's comment has the rules.
 type ration struct {
-	chain  *Chain
-	unpaid int
-	// changed has the credit that this block has changed. Only paid transactions bring an account here.
-	changed map[protocol.PublicKey]uint64
+	rationing
+	chain *Chain
+	// recounting keeps all credit in changed, and reads none from the chain.
+	recounting bool
+
+	// These are of the open block. Only paid transactions bring an account into changed.
+	unpaid        int
+	changed, read map[protocol.PublicKey]uint64
+}
+
+// countFrom drops all credit.
+func (r *ration) countFrom(position uint64) {
+	r.CreditFrom, r.changed = position, map[protocol.PublicKey]uint64{}
+	r.nextBlock()
+}
+
+func (r *ration) nextTerm(start uint64) {
+	if r.Named {
+		start = max(start, r.From)
+	}
+	r.countFrom(start)
+}
+
+func (r *ration) nextBlock() {
+	if r.unpaid, r.read = 0, map[protocol.PublicKey]uint64{}; !r.recounting {
+		r.changed = map[protocol.PublicKey]uint64{}
+	}
 }
 
 func (r *ration) credit(account protocol.PublicKey) uint64 {
-	if credit, found := r.changed[account]; found {
+	if credit, found := r.changed[account]; found || r.recounting {
 		return credit
 	}
-	return r.chain.number(creditKey(account), 0)
+	credit, found := r.read[account]
+	if !found {
+		if stored := getValue(r.chain, creditKey(account), storedCredit{}); stored.From == r.CreditFrom {
+			credit = stored.Checks
+		}
+		r.read[account] = credit
+	}
+	return credit
+}
+
+// decide is called where the ration would first skip something. It begins the ration, or sets it aside for this term.
+func (r *ration) decide(rations bool, termStart uint64) error {
+	switch {
+	case !rations:
+		r.countFrom(never)
+	case r.CreditFrom != termStart:
+		return uncountedError{termStart}
+	default:
+		r.From = termStart
+		r.log()
+	}
+	return nil
+}
+
+func (r rationing) log() {
+	if r.From != never {
+		slog.Info("junk is rationed", "rationFrom", r.From)
+	}
 }
 
 func (r *ration) admits(it *item) bool {
@@ -60,7 +123,7 @@ func luck(entry protocol.Entry) int {
 
 // charge accounts for an item that was checked, and the gas that it paid for, which is zero if it was invalid.
 func (r *ration) charge(it *item, gas uint64) {
-	if it.entry.Position < r.chain.rationFrom {
+	if it.entry.Position < r.CreditFrom {
 		return
 	}
 	switch credit := r.credit(it.account); {
@@ -73,29 +136,38 @@ func (r *ration) charge(it *item, gas uint64) {
 	}
 }
 
-// checkRation refuses a folder that has executed any position by other rules than the Config's.
-func (c *Chain) checkRation(from uint64) error {
-	used := c.number(rationKey, never)
-	if last := c.number(rationedKey, 0); last < c.Cursor() && used < c.Cursor() {
-		if used < last {
-			return fmt.Errorf("an earlier release went on from position %d, and ignored its rationFrom: %w", last, errDamaged)
+// loadRationing refuses a folder that has executed any position by other rules than the Config's.
+func (c *Chain) loadRationing(config Config) (rationing, error) {
+	cursor := c.Cursor()
+	used := getValue(c, rationKey, rationing{From: never, CreditFrom: cursor})
+	if used.From < used.Cursor {
+		if used.Cursor < cursor {
+			return used, fmt.Errorf("an earlier release went on from position %d, and ignored the ration: %w", used.Cursor, errDamaged)
 		}
-		used = never
+		if config.RationFrom == nil && used.Named || config.RationFrom != nil && max(*config.RationFrom, config.From) != used.From {
+			return used, fmt.Errorf("its blocks were made with a rationFrom of %d, so the rollup file must keep that", used.From)
+		}
+		return used, nil
 	}
-	if max(used, from) == max(c.rationFrom, from) || c.Cursor() <= max(min(used, c.rationFrom), from) {
-		return nil
+	if used.Cursor < cursor || used.Named {
+		used.CreditFrom = cursor
 	}
-	if used < c.Cursor() {
-		return fmt.Errorf("its blocks were made with a rationFrom of %d, so the rollup file must keep that", used)
+	if config.RationFrom == nil {
+		return rationing{From: never, CreditFrom: used.CreditFrom}, nil
 	}
-	return fmt.Errorf("it has reached position %d with no ration, so the rollup file's rationFrom may not be earlier", c.Cursor())
+	from := max(*config.RationFrom, config.From)
+	if from < cursor && from != used.CreditFrom {
+		return used, fmt.Errorf("it has reached position %d with no ration, so the rollup file's rationFrom may not be earlier", cursor)
+	}
+	return rationing{From: from, Named: true, CreditFrom: from}, nil
 }
 
-func writeCredit(batch ethdb.Batch, credit map[protocol.PublicKey]uint64) error {
-	for account, checks := range credit {
-		if err := putNumber(batch, creditKey(account), checks); err != nil {
+func (r *ration) write(batch ethdb.Batch, cursor uint64) error {
+	for account, checks := range r.changed {
+		if err := putValue(batch, creditKey(account), storedCredit{r.CreditFrom, checks}); err != nil {
 			return err
 		}
 	}
-	return nil
+	r.Cursor = cursor
+	return putValue(batch, rationKey, r.rationing)
 }

@@ -2,7 +2,6 @@ package rollup
 
 import (
 	"errors"
-	"fmt"
 	"math/big"
 	"slices"
 	"strings"
@@ -112,15 +111,7 @@ func TestAFolderThatTheReleaseTookPastItsRationIsRefused(t *testing.T) {
 	}
 }
 
-func TestJunkCostsFewChecksInAChainWithNoRation(t *testing.T) {
-	const count = 1000
-	var seen error
-	if _, checks := block(t, t.TempDir(), nil, count, junk(count, oneKey)); checks > count/2 {
-		seen = fmt.Errorf("%d senders were recovered for %d unpaid payloads", checks, count)
-	}
-	knownbug.Always(t, seen)
-}
-
+// Only a check tells a first transaction from junk, so this and a bound on checks exclude each other.
 func TestJunkGetsNoFirstTransactionSkipped(t *testing.T) {
 	var seen error
 	if executed, _ := block(t, t.TempDir(), new(uint64), 4000, junk(4000, freshKeys), carried('a', 0, 1)); executed != 1 {

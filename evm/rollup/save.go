@@ -21,21 +21,27 @@ type progress struct {
 	outcomes []Outcome
 }
 
-func putNumber(batch ethdb.Batch, key []byte, number uint64) error {
-	return batch.Put(key, binary.BigEndian.AppendUint64(nil, number))
-}
-
-// number returns what putNumber stored, or else absent. The store remembers a failed read.
-func (c *Chain) number(key []byte, absent uint64) uint64 {
-	if saved, _ := c.db.Get(key); len(saved) == 8 {
-		return binary.BigEndian.Uint64(saved)
+// putValue stores a value of fixed size.
+func putValue(batch ethdb.Batch, key []byte, value any) error {
+	encoded, err := binary.Append(nil, binary.BigEndian, value)
+	if err != nil {
+		return err
 	}
-	return absent
+	return batch.Put(key, encoded)
 }
 
-// write stores the cursor, changed credit, and a block unless it is nil, in one batch. That follows the block's state in
+// getValue returns what putValue stored, or else absent. The store remembers a failed read.
+func getValue[T any](c *Chain, key []byte, absent T) (value T) {
+	saved, _ := c.db.Get(key)
+	if size, err := binary.Decode(saved, binary.BigEndian, &value); err != nil || size != len(saved) {
+		return absent
+	}
+	return value
+}
+
+// write stores the cursor, the ration, and a block unless it is nil, in one batch. That follows the block's state in
 // the database's log, so a crash can only lose whole blocks from the end, which nobody has been shown.
-func (c *Chain) write(cursor uint64, credit map[protocol.PublicKey]uint64, block *types.Block, receipts types.Receipts) error {
+func (c *Chain) write(cursor uint64, r *ration, block *types.Block, receipts types.Receipts) error {
 	if err := c.store.err(); err != nil {
 		return err
 	}
@@ -52,10 +58,10 @@ func (c *Chain) write(cursor uint64, credit map[protocol.PublicKey]uint64, block
 		rawdb.WriteHeadHeaderHash(batch, block.Hash())
 		rawdb.WriteHeadBlockHash(batch, block.Hash())
 	}
-	if err := errors.Join(putNumber(batch, cursorKey, cursor), putNumber(batch, rationKey, c.rationFrom),
-		putNumber(batch, rationedKey, cursor), writeCredit(batch, credit)); err != nil {
+	if err := errors.Join(putValue(batch, cursorKey, cursor), r.write(batch, cursor)); err != nil {
 		return err
 	}
+	c.rationing = r.rationing
 	return c.store.check(batch.Write())
 }
 
