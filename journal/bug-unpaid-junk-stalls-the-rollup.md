@@ -21,7 +21,18 @@ All were argued, and only the last was built.
 
 **Fix.** `go doc ./rollup` has the rules. The gateway sends an unchecked transaction again, in eight times as many copies.
 
-The rules begin at the rollup file's `rationFrom`, which the example file sets to 0. A file without it keeps the old rules, and the bug. Any other default would let a new executor replay a running chain to other hashes. The release refuses a file that has the field, so a forgotten executor cannot start on it.
+At first the rules began only at the file's `rationFrom`, so a file from the release's manual kept the bug. They now hold under edition 7.
+
+| Where the ration begins | Verdict |
+|---|---|
+| At position 0, or on a date | A replay could change a running chain. |
+| At a marker in the feed | A folder that the release took past it would not know. |
+| At the seam, looked up at the start | Only blocks name their edition, and those can be pruned. Replays with no junk would then wait too. |
+| In each epoch of edition 7, looked up when junk first matters | Chosen. Credit must lapse with the epoch, so that it depends on no earlier answer. |
+
+An executor that was upgraded after the seam counts the credit again from the feed, and stops if a block would change. One that is never upgraded can fork amid junk.
+
+**What has no cure.** Junk is a well-formed transaction of a sender with no ether. From a fresh carrier, only its check tells it from a first transaction. So a rule that never skips one must check all junk. `TestJunkGetsNoFirstTransactionSkipped` stays open.
 
 With the ration, the transfer took 0.4 s on one busy core. A first draft halved the odds after 32 checks, not 16. That flood then cost 95 ms for each block of 100 ms, and the transfer took 7.9 s.
 
@@ -29,4 +40,4 @@ With the ration, the transfer took 0.4 s on one busy core. A first draft halved 
 
 A model tester then found two faults. A gateway made new carrier keys at each start, so junk got its traders' cancels skipped. It now keeps its secret. And a folder that the release had taken past `rationFrom` was accepted, and forked. The ration now has a cursor of its own. A wallet's first transaction at a gateway can still be overtaken amid junk.
 
-**Tests.** `ration_test.go` and `TestWhatWasNotCheckedIsSentAgainInMoreCopies`. The outside check writes a rollup file without the field, so it still shows the bug. A copy adds `"rationFrom": 0`.
+**Tests.** `ration_test.go`, `follow_test.go`, `edition_test.go` and `TestWhatWasNotCheckedIsSentAgainInMoreCopies`. The unchanged outside check holds, with a transfer in 0.4 s.
