@@ -38,7 +38,9 @@ The tests are `TestAServedOrderCanBeCancelledOnANewConnection` and `TestNoOtherC
 Counts cannot serve a cancel whose order this door did not see win: one from before the overload, or one that went through another door or a follower. And a new order spends them.
 
 Clients now mark each `SendAfter` as urgent, in the last four bits of its expiry. A connection's share goes to its urgent bundles first, with no lot. They may run 16 calls ahead of that share, and in a deep overload the connection's other calls repay it.
-So a flood that marks its calls gets no higher rate. It can owe 16 more calls for each connection, where it could already owe 16 and a bundle of 1,024. A cancel lives up to 15 ms less.
+So a flood that marks its calls gets no higher rate. It can owe 16 more calls for each connection, where it could already owe 16 and a bundle of 1,024. A cancel lives up to 15 ms longer.
+
+A model tester found two faults in the first version. It rounded expiries down, which killed cancels that lived 10 ms. And up to 28 of 120 cancels were lost among connections' first 15, probably because each resend counted again. A copy of a bundle that has passed is now free.
 
 | Other design | Why not |
 |---|---|
@@ -52,9 +54,9 @@ The tests are in `internal/door/cancel_test.go`. `TestOnlyACancelIsMarkedUrgent`
 
 A cancel goes by the counts and its own lot, anew at each try, if:
 
-- its connection sends more urgent calls than its share, as a flood through the same follower can (`TestAFloodOnItsConnectionCostsARestingOrderNoCancel`, expected to fail);
+- its connection sends more urgent calls than its share, as one that sends nothing else does after 16, or a flood through the same follower (`TestAFloodOnItsConnectionCostsARestingOrderNoCancel`, expected to fail);
 - its bundle has over 16 calls;
-- it has no mark: it is from an earlier client, or must expire with an order of the last 15 ms;
+- it has no mark: it is from an earlier client;
 - it names an order that the door has refused or forgotten.
 
 A format 1 cancel has only its lot. No design serves every cancel at once, since more orders can rest than the network orders in a second.

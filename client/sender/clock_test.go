@@ -178,3 +178,14 @@ func TestAfterASleepAFreshIDIsNotCalledTooFar(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarkOfUrgencyShortensNoLife(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	for range 16 {
+		s.now = s.now.Add(time.Millisecond)
+		f, err := s.PrepareBundle(Bundle{Chain: new(Chain), Alone: true, Calls: []protocol.UnsignedCall{{Key: protocol.KeyFromSeed([32]byte{})}}})
+		if err != nil || s.Link(f, s.now).UnitExpiry() < s.Clock(s.now.Add(DefaultLifetime)) {
+			t.Fatalf("it expires early, or failed with %v", err)
+		}
+	}
+}

@@ -117,6 +117,18 @@ func TestAnOrderFromBeforeTheOverloadCanBeCancelled(t *testing.T) {
 	}
 }
 
+func TestAResentCancelCountsOnce(t *testing.T) {
+	s := newShedder(t, flooded)
+	w := s.dial(1)
+	for i := range 16 {
+		cancel := s.urgent(1000, nil)
+		if !s.admits(w, cancel) {
+			t.Fatalf("cancel %d is refused", i)
+		}
+		w.send(cancel, cancel)
+	}
+}
+
 // A follower's connection has many accounts, whose orders may have gone to other operators.
 func TestADoorThatSawNoOrderGivesAConnectionsShareToItsCancels(t *testing.T) {
 	const calls = 1000

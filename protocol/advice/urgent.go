@@ -6,6 +6,9 @@ import "tidewater/protocol"
 // connection's share goes to such bundles first. The expiry is signed, so the mark passes through any relay and any release.
 const urgentBits = 15
 
+// UrgentSlack is the most that the mark takes off an expiry. Clients add it to the lifetime first.
+const UrgentSlack = urgentBits * protocol.Millisecond
+
 // Urgent reports whether a bundle's expiry has that mark.
 func Urgent(expiry protocol.Stamp) bool { return expiry/protocol.Millisecond&urgentBits == urgentBits }
 

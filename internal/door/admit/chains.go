@@ -106,7 +106,7 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle
 	}
 	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)
 	purse.earn(calls, part, mesh)
-	hurried := urgent && purse.hurries(calls)
+	hurried := urgent && (c.passed(key) || purse.hurries(calls))
 	cancel := hurried || lot >= mesh && begins && c.served.cover(&purse.cancels, bundle)
 	if cancel {
 		lot *= mesh // what follows it still goes by its root
@@ -185,6 +185,12 @@ func (c *Chains) find(key uint64) *tip {
 		}
 	}
 	return nil
+}
+
+// passed reports whether an earlier copy of a bundle was let through.
+func (c *Chains) passed(key uint64) bool {
+	held := c.find(key)
+	return held != nil && !held.lost
 }
 
 // extend returns a predecessor's tip. If that was served the tip stays, so that all which follow it share its lot.

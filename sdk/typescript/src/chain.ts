@@ -152,7 +152,7 @@ export class Chain {
     const { nodes } = this, { alone, calls } = parcel, order = alone?.order;
     const before = alone ? (order?.unsent ? undefined : awaitedOf(order)) : awaitedOf(this.#last);
     // The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
-    const lifeMs = Math.min(this.lifetimeMs + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs);
+    const lifeMs = Math.min(this.lifetimeMs + (alone ? URGENT_MS : 0) + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs);
     const draft = new Draft(nodes.genesis, calls), header = draft.link(Math.max(markedExpiry(nodes.now() + lifeMs, alone !== undefined), before?.expiry ?? 0), before?.id);
     Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), before, calls: [] });
     if (alone) alone.order = undefined;
@@ -206,9 +206,12 @@ function signingFailure(cause: unknown): TidewaterError {
   return notSent("not_sent", `a signer of its bundle failed: ${messageOf(cause)}`, cause);
 }
 
+/** The last four bits of an urgent expiry, and so the most that the mark takes off a lifetime. */
+const URGENT_MS = 15;
+
 /** The last expiry, up to `latestMs`, that says whether a bundle is urgent. The twin of protocol/advice/urgent.go. */
 function markedExpiry(latestMs: number, urgent: boolean): number {
   let expiry = Math.floor(latestMs);
-  while ((expiry % 16 === 15) !== urgent && expiry > 0) expiry--;
+  while ((expiry % 16 === URGENT_MS) !== urgent && expiry > 0) expiry--;
   return expiry;
 }

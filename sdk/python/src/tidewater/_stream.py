@@ -11,13 +11,14 @@ from ._receipt import Receipt
 from ._sender import Sender
 
 _MAX_TRIP_MS = 1000
+_URGENT_MS = 15  # the last four bits of an urgent expiry, and so the most that the mark takes off a lifetime
 _UNIT_BYTES = 256  # the longest call that counts as one in a rate
 
 
 def _marked_expiry(latest_ms: float, urgent: bool) -> int:
     """Returns the last expiry, up to `latest_ms`, that says whether a bundle is urgent. The twin of protocol/advice/urgent.go."""
     expiry = int(latest_ms)
-    while (expiry % 16 == 15) != urgent:
+    while (expiry % 16 == _URGENT_MS) != urgent:
         expiry -= 1
     return expiry
 
@@ -109,7 +110,7 @@ class Stream:
     def _sign(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
         nodes, before = self._sender.nodes, awaited_of(after)
         # The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
-        life_ms = min(self._chain.lifetime_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.genesis.max_expiry_ms)
+        life_ms = min(self._chain.lifetime_ms + _URGENT_MS * flight.urgent + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.genesis.max_expiry_ms)
         flight.before, flight.expiry = before, max(_marked_expiry(nodes.clock_ms() + life_ms, flight.urgent), before.expiry if before else 0)
         flight.id, flight.data = bundle.sign_bundle(nodes.genesis, calls, flight.expiry, before.id if before else bundle.NO_ID)
         self._sender.launch(flight)
