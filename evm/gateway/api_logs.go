@@ -219,16 +219,26 @@ func (a logAPI) add(id rpc.ID, w *watch) {
 
 // GetFilterChanges gives each log once. What exceeds the limits of eth_getLogs is left for the next call,
 // and so is what a gateway that is behind lacks. After an error, viem would begin again from the latest block.
-func (a logAPI) GetFilterChanges(id rpc.ID) (logs []*types.Log, err error) {
+func (a logAPI) GetFilterChanges(ctx context.Context, id rpc.ID) (logs []*types.Log, err error) {
 	w, ok := a.watches.Get(id)
 	if !ok {
 		return nil, errNoFilter
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if b, ok := ctx.Value(batchKey{}).(*batch); ok {
+		first := w.next
+		b.undo = append(b.undo, func() { w.rewind(first) })
+	}
 	head := a.chain.CurrentHeader().Number.Uint64()
 	logs, w.next, err = a.scan(&w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, w.next+maxLogBlocks-1))
 	return slices.DeleteFunc(logs, func(log *types.Log) bool { return int64(log.BlockTimestamp) < w.since }), err
+}
+
+func (w *watch) rewind(to uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.next = min(w.next, to)
 }
 
 func (a logAPI) GetFilterLogs(id rpc.ID) ([]*types.Log, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -54,6 +53,10 @@ func (a stateAPI) GetStorageAt(address common.Address, slot string, at *rpc.Bloc
 	return read(a, at, func(db *state.StateDB, _ *types.Header) (common.Hash, error) { return db.GetState(address, key), nil })
 }
 
+func namesLatest(at *rpc.BlockNumberOrHash) bool {
+	return at == nil || at.BlockNumber != nil && isLatest(*at.BlockNumber)
+}
+
 func isPending(at *rpc.BlockNumberOrHash) bool {
 	return at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber
 }
@@ -63,6 +66,12 @@ func (a stateAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumbe
 		behind := a.g.Behind()
 		nonce, err := a.g.pendingNonce(address)
 		return hexutil.Uint64(nonce), cmp.Or(err, behind)
+	}
+	// The count agrees with the null receipt of what is pending here, even while the gateway is behind.
+	// ethers asks for both, and would report an error as the failure of a transaction that then executes.
+	if namesLatest(at) && a.g.userAt(address) != nil {
+		nonce, err := a.g.nextNonce(address, nil)
+		return hexutil.Uint64(nonce), err
 	}
 	return read(a, at, func(db *state.StateDB, _ *types.Header) (hexutil.Uint64, error) {
 		return hexutil.Uint64(db.GetNonce(address)), nil
@@ -93,14 +102,14 @@ func (c callArgs) message() *core.Message {
 
 // upcoming returns the header to simulate on. An idle chain makes no blocks, so the latest one's time may be long past.
 // With next, it also has the number of the block that a transaction would be in.
-func upcoming(header *types.Header, at *rpc.BlockNumberOrHash, next bool) *types.Header {
-	if at == nil || at.BlockNumber != nil && isLatest(*at.BlockNumber) {
+func (a stateAPI) upcoming(header *types.Header, at *rpc.BlockNumberOrHash, next bool) *types.Header {
+	if namesLatest(at) {
 		header = types.CopyHeader(header)
 		if next {
 			header.ParentHash = header.Hash()
 			header.Number.Add(header.Number, common.Big1)
 		}
-		header.Time = max(header.Time, uint64(time.Now().Unix()))
+		header.Time = max(header.Time, uint64(a.g.clock().Time().Unix()))
 	}
 	return header
 }
@@ -129,7 +138,7 @@ func simulate[T any](ctx context.Context, a stateAPI, at *rpc.BlockNumberOrHash,
 
 func (a stateAPI) Call(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {
 	return simulate(ctx, a, at, func(db *state.StateDB, header *types.Header) (hexutil.Bytes, error) {
-		evm := vm.NewEVM(core.NewEVMBlockContext(upcoming(header, at, isPending(at)), a.g.chain.Ancestors(), nil), db, a.g.chain.Config(), vm.Config{NoBaseFee: true})
+		evm := vm.NewEVM(core.NewEVMBlockContext(a.upcoming(header, at, isPending(at)), a.g.chain.Ancestors(), nil), db, a.g.chain.Config(), vm.Config{NoBaseFee: true})
 		defer evm.Release()
 		result, err := core.ApplyMessage(evm, args.message(), core.NewGasPool(params.MaxTxGas))
 		if err != nil {
@@ -141,7 +150,7 @@ func (a stateAPI) Call(ctx context.Context, args callArgs, at *rpc.BlockNumberOr
 
 func (a stateAPI) EstimateGas(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
 	return simulate(ctx, a, at, func(db *state.StateDB, header *types.Header) (hexutil.Uint64, error) {
-		options := &gasestimator.Options{Config: a.g.chain.Config(), Chain: a.g.chain.Ancestors(), Header: upcoming(header, at, true), State: db, ErrorRatio: 0.015}
+		options := &gasestimator.Options{Config: a.g.chain.Config(), Chain: a.g.chain.Ancestors(), Header: a.upcoming(header, at, true), State: db, ErrorRatio: 0.015}
 		gas, revert, err := gasestimator.Estimate(ctx, args.message(), options, params.MaxTxGas)
 		return hexutil.Uint64(gas), explain(err, revert)
 	})

@@ -102,7 +102,7 @@ func TestOneCallersFiltersPushOutOnlyItsOwn(t *testing.T) {
 	for range maxWatches + 1 {
 		must(api.NewFilter(from(t.Context(), "192.0.2.1"), logFilter{}))
 	}
-	if _, err := api.GetFilterChanges(kept); err != nil || api.watches.Len() != maxWatches {
+	if _, err := api.GetFilterChanges(t.Context(), kept); err != nil || api.watches.Len() != maxWatches {
 		t.Fatalf("of %d filters, a bystander's gives %v", api.watches.Len(), err)
 	}
 }

@@ -301,10 +301,14 @@ func (g *Gateway) nextNonce(from common.Address, sent map[uint64]*submission) (n
 	return next, err
 }
 
-func (g *Gateway) pendingNonce(from common.Address) (uint64, error) {
+func (g *Gateway) userAt(address common.Address) *user {
 	g.mu.Lock()
-	u := g.users[from]
-	g.mu.Unlock()
+	defer g.mu.Unlock()
+	return g.users[address]
+}
+
+func (g *Gateway) pendingNonce(from common.Address) (uint64, error) {
+	u := g.userAt(from)
 	if u == nil {
 		return g.nextNonce(from, nil)
 	}

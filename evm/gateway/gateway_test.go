@@ -281,8 +281,8 @@ func TestFiltersHaveLimits(t *testing.T) {
 	polled, idle := must(api.NewFilter(t.Context(), logFilter{})), must(api.NewFilter(t.Context(), logFilter{}))
 	for range maxWatches {
 		must(api.NewFilter(t.Context(), logFilter{}))
-		must(api.GetFilterChanges(polled))
+		must(api.GetFilterChanges(t.Context(), polled))
 	}
-	_, err = api.GetFilterChanges(idle)
+	_, err = api.GetFilterChanges(t.Context(), idle)
 	r.wantError(err, "filter not found")
 }

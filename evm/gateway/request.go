@@ -12,6 +12,8 @@ import (
 type request struct {
 	*claim
 	body []byte
+	// undo puts back what its calls took, if there is no room for the answer.
+	undo []func()
 }
 
 func (r *request) Write(more []byte) (int, error) {
@@ -54,7 +56,13 @@ func (r *request) run(server http.Handler, head *http.Request) (*reply, error) {
 		if server.ServeHTTP(answer, head); answer.Len() <= r.bytes { // so the outcomes of sends are always told
 			return nil
 		}
-		return r.grow(answer.Len())
+		err := r.grow(answer.Len())
+		if err != nil {
+			for _, undo := range r.undo {
+				undo()
+			}
+		}
+		return err
 	})
 }
 

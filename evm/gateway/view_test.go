@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"tidewater/internal/knownbug"
 	"tidewater/protocol"
@@ -101,13 +102,52 @@ func TestAGatewayThatIsBehindDeniesNothingThatItSent(t *testing.T) {
 	}
 }
 
+func TestAWalletCanGoOnWaitingAtAGatewayThatIsBehind(t *testing.T) {
+	r := newRig(t)
+	must(r.submit(t.Context(), r.transfer(alice, 0)))
+	r.now = protocol.SpanOf(MaxLag) + 1
+	for account, want := range map[common.Address]string{address(alice): `"0x0"`, {1}: errBehind.Error()} {
+		if got := r.ask(fmt.Sprintf(`eth_getTransactionCount %q,"latest"`, account)); got != want {
+			t.Errorf("the count of %v is %s, and not %s", account, got, want)
+		}
+	}
+}
+
+func TestACallIsSimulatedAtTheNetworksTime(t *testing.T) {
+	r := newRig(t)
+	r.now = 5 * protocol.Second
+	const returnTimestamp = "0x4260005260206000f3"
+	want := fmt.Sprintf(`"0x%064x"`, max(uint64(r.now.Time().Unix()), r.chain.CurrentHeader().Time))
+	if got := r.ask(fmt.Sprintf(`eth_call {"data":%q}`, returnTimestamp)); got != want {
+		t.Errorf("the time is %s, and not %s", got, want)
+	}
+}
+
 func TestAFilterGivesNoErrorWhileTheGatewayIsBehind(t *testing.T) {
 	r := newRig(t)
 	api := newLogAPI(r.view)
 	id := must(api.NewFilter(t.Context(), logFilter{}))
 	r.now = protocol.SpanOf(MaxLag) + 1
-	if _, err := api.GetFilterChanges(id); err != nil {
+	if _, err := api.GetFilterChanges(t.Context(), id); err != nil {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAFilterKeepsItsPlaceIfItsAnswerIsRefused(t *testing.T) {
+	r, server := newRig(t), rpc.NewServer()
+	api := newLogAPI(r.view)
+	must(0, errors.Join(server.RegisterName("eth", api), server.RegisterName("eth", blockAPI{r.view})))
+	id := must(api.NewFilter(t.Context(), logFilter{FromBlock: new(rpc.BlockNumber)}))
+	w, _ := api.watches.Peek(id)
+	body := fmt.Sprintf(`[{"jsonrpc":"2.0","id":1,"method":"eth_getFilterChanges","params":[%q]}%s]`, id,
+		strings.Repeat(`,{"jsonrpc":"2.0","id":2,"method":"eth_getBlockByNumber","params":["0x0",false]}`, maxBatch-1))
+	for next, want := range []struct{ free, status int }{{128 << 10, http.StatusTooManyRequests}, {roomBytes, http.StatusOK}} {
+		r.callers.bytes = roomBytes - want.free
+		request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/json")
+		if r.servePost(server, answer, request); answer.Code != want.status || w.next != uint64(next) {
+			t.Errorf("with %d bytes free, the status is %d and the filter is at block %d", want.free, answer.Code, w.next)
+		}
 	}
 }
 

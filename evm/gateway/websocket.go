@@ -24,10 +24,8 @@ func (g *Gateway) serveSocket(server http.Handler, w http.ResponseWriter, upgrad
 	conn.SetReadLimit(maxRequestBytes)
 	ctx, cancel := context.WithCancel(upgrade.Context())
 	defer cancel()
-	var writing sync.Mutex
+	var answering sync.Mutex // so that each answer's time runs from its turn
 	write := func(do func(context.Context) error) {
-		writing.Lock()
-		defer writing.Unlock()
 		limited, done := context.WithTimeout(ctx, socketPatience)
 		defer done()
 		if do(limited) != nil {
@@ -57,6 +55,8 @@ func (g *Gateway) serveSocket(server http.Handler, w http.ResponseWriter, upgrad
 			if answer, err := r.run(server, head); err != nil {
 				refuse(err)
 			} else if answer.Len() > 0 {
+				answering.Lock()
+				defer answering.Unlock()
 				write(func(ctx context.Context) error { return conn.Write(ctx, websocket.MessageText, answer.Bytes()) })
 			}
 		}()
