@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/netip"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -31,8 +30,7 @@ func (g *Gateway) Handler() (http.Handler, error) {
 		server.RegisterName("web3", web3API{}))
 	plain := cors.AllowAll().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.servePost(server, w, r) }))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // all that have none count as one
-		r = r.WithContext(context.WithValue(r.Context(), sourceKey{}, budget.Source(remote.Addr())))
+		r = r.WithContext(context.WithValue(r.Context(), sourceKey{}, budget.Source(budget.AddressOf(r))))
 		if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 			g.serveSocket(server, w, r)
 		} else {

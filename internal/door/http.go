@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
+	"tidewater/internal/net/budget"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -42,7 +42,7 @@ func (d *Door) routes() http.Handler {
 			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
 			w.Header().Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
-		case isRead(r) && !d.meters.call(d.meters.key(addressOf(r)), d.config.Now(), frameCost):
+		case isRead(r) && !d.meters.call(d.meters.key(budget.AddressOf(r)), d.config.Now(), frameCost):
 			answer.Error(w, errManyCalls)
 		case badQuery != nil:
 			answer.Error(w, badQuery)
@@ -63,14 +63,9 @@ func isRead(r *http.Request) bool {
 	return r.URL.Path != protocol.StreamPath && r.URL.Path != transactionsPath && r.URL.Path != bundlesPath && !strings.HasPrefix(r.URL.Path, "/health/")
 }
 
-func addressOf(r *http.Request) netip.Addr {
-	address, _ := netip.ParseAddrPort(r.RemoteAddr) // those that have none count as one
-	return address.Addr()
-}
-
 // setAddress sets what deskapi.AddressOf gives.
 func (d *Door) setAddress(r *http.Request) {
-	r.Header.Set(deskapi.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
+	r.Header.Set(deskapi.AddressHeader, strconv.FormatUint(uint64(d.meters.key(budget.AddressOf(r))), 10))
 }
 
 // awaitDesk holds a new stream back while the door is cut off, so that its client finds another

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/socket"
+	"tidewater/internal/net/budget"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -84,7 +85,7 @@ func (d *Door) postSubmission(w http.ResponseWriter, r *http.Request) (any, erro
 		return nil, err
 	}
 	read, c := d.config.Now(), &caller{confirmed: make(chan struct{}, 1), answered: make(chan struct{})}
-	s := d.newStream(c, addressOf(r), len(d.trays)-1)
+	s := d.newStream(c, budget.AddressOf(r), len(d.trays)-1)
 	if s == nil {
 		return nil, errNoDesk
 	}
