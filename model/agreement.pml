@@ -47,6 +47,9 @@
 typedef Operator {
 	short prepares, commits, pledges; /* sets of what it has signed */
 	byte view, high, prepared, timedOut, amnesia; /* its disk */
+#ifdef ABSTAIN
+	byte abstained; /* the last view that it left to the others to open */
+#endif
 	byte votesFrom; /* its process votes in no earlier view */
 	byte voted, spent /* the first view after its votes, and after those of its earlier processes */
 }
@@ -143,6 +146,20 @@ inline timeOut(n, next) {
 	}
 }
 
+#ifdef ABSTAIN
+/* This rule is not in the code: three timeouts open a view if the other two operators are stale and abstain. */
+#define PLEDGED(n) HAS(op[n].pledges, PLEDGE(i, j))
+#define AGREES(n) (PLEDGED(n) || op[n].abstained >= i)
+inline openByAll() {
+	for (i : 1 .. VIEWS - 1) {
+		for (j : 0 .. RANKS - 1) {
+			opened = opened | (AGREES(0) && AGREES(1) && AGREES(2) && AGREES(3) &&
+				PLEDGED(0) + PLEDGED(1) + PLEDGED(2) + PLEDGED(3) >= NEEDED - 1) << PLEDGE(i, j)
+		}
+	}
+}
+#endif
+
 /* The operator starts with nothing, and hears its peers but one. The liar tells it nothing. */
 inline start(n, unheard) {
 	op[n].view = 0; op[n].high = 0; op[n].prepared = 0; op[n].timedOut = 0; op[n].amnesia = 0; op[n].votesFrom = 0;
@@ -189,10 +206,16 @@ inline rollBack(n, unheard) {
 inline copy(to, from) {
 	to.prepares = from.prepares; to.commits = from.commits; to.pledges = from.pledges; to.view = from.view;
 	to.high = from.high; to.prepared = from.prepared; to.timedOut = from.timedOut; to.amnesia = from.amnesia;
+#ifdef ABSTAIN
+	to.abstained = from.abstained;
+#endif
 	to.votesFrom = from.votesFrom; to.voted = from.voted; to.spent = from.spent
 }
 inline tidy() {
 	assert((certified & SIDE_ONE) >> BLOCK(final, 0) == 0);
+#ifdef ABSTAIN
+	openByAll();
+#endif
 	for (i : 0 .. HONEST - 1) {
 		op[i].prepares = op[i].prepares & ~certified;
 		op[i].pledges = op[i].pledges & ~opened;
@@ -238,6 +261,9 @@ end:
 	ADOPT(2) ADOPT(3) ADOPT(4) ADOPT(5) ADOPT(6) ADOPT(7) ADOPT(8) ADOPT(9) ADOPT(10) ADOPT(11) ADOPT(12) ADOPT(13)
 	ENTER(1) ENTER(2)
 	TIMEOUT(1) TIMEOUT(2)
+#ifdef ABSTAIN
+	:: d_step { !TRUSTED(n) && op[n].view + 1 < VIEWS -> op[n].abstained = MAX(op[n].abstained, op[n].view + 1); tidy() }
+#endif
 #if ROLLBACKS
 	ROLL_BACK(0) ROLL_BACK(1) ROLL_BACK(2) ROLL_BACK(3)
 #endif
