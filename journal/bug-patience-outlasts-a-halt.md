@@ -18,7 +18,11 @@ The first fix passed its tests, and one run on real processes in which no liar h
 
 The delay now leaves out the rest of a halt or of an idle network, and that rest counts against a leader that has had no block certified. `TestLiarsThatWithheldVotesThroughAHaltLeadOnlyBrieflyAfterIt` shows both. The cost is that an honest leader can be replaced after a long outage, while a voter catches up.
 
-**Left.** If liars let blocks be certified all through a halt of minutes, operators then commit only checkpoints, and the next may wait for the lanes to end their rest. That took 6 s after a halt of 200 s, in one of two such seeds among six, and grows with the halt. The same test marks it as expected. Waking the lanes at each certified block was not built, since liars could then fill them.
+## Commits that wait for a checkpoint
+
+If liars let blocks be certified all through a halt of minutes, operators then commit only checkpoints, and the next waited for the lanes to end their rest. After a halt of 200 s, receipts took over 5 s in 5 seeds of 16.
+
+A resting lane now seals once for each leader that gets a block certified in that state, as soon as that would give it a checkpoint. All 16 seeds of the same test pass. Waking at each block or each renewal would let liars fill the lanes. For that reason lanes also stop waking after 256 checkpoints without a certificate, so a halt of hours can still end late. `TestLanesWakeForACheckpointOncePerLeaderAndNotForEver` checks both limits.
 
 ## The halts of 79 and 110 s
 

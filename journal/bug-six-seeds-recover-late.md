@@ -20,4 +20,14 @@ Six of nine operators start at once, on cores 40 times slower than real ones. A 
 
 `TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners` shows it.
 
-One trial cut both kinds of waste. It lowered `spareSpan` from 16 to 2, and asked for no segments while it sought a checkpoint in its first second. All eight draws then passed, in 2.8 to 4.4 s. It was not kept: the second is a timer for one case, and neither was tried beside liars or under load. It is the fix to try next.
+One trial cut both kinds of waste. It lowered `spareSpan` from 16 to 2, and asked for no segments while it sought a checkpoint in its first second. All eight draws then passed, in 2.8 to 4.4 s. It was not kept: the second is a timer for one case, and neither was tried beside liars or under load.
+
+A second trial played twelve draws at 34ea9a01.
+
+| Change | Receipts resumed after |
+|---|---|
+| None | 2.8 to 4.8 s, with a mean of 4.0 |
+| `spareSpan` of 2 | 2.8 to 4.6 s, and one draw over 5 |
+| That, and only what a block needs is fetched while a checkpoint is sought | 2.4 to 4.2 s, with a mean of 3.5 |
+
+The last needs no timer, but was not kept either. If no peer has a later checkpoint, the search lasts until a block is final. Operators that leave their lanes' gaps open for so long might hear no quorum, and so never blame a dead leader.

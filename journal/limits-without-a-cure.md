@@ -5,7 +5,7 @@ A quorum is q operators: 4 of 5, 7 of 9, or 15 of 21.
 
 | Limit | The argument | Verdict | Cure |
 |---|---|---|---|
-| [Too many stale disks halt the network](bug-h5-stale-disks.md) | Any way on could lose a receipt. | **Does not hold** at 2 of 5, 3 or 4 of 9, and 7 to 9 of 21. It holds above those. | While at most q-f-1 disks are stale, every receipt has an honest signer with a current disk. So timeouts from **all** current disks could open a view, and vouch for the rest. A liar could only keep the halt. It is a new rule of agreement, and needs the model. |
+| [Too many stale disks halt the network](bug-h5-stale-disks.md) | Any way on could lose a receipt. | **Does not hold** at 2 of 5, 3 or 4 of 9, and 7 to 9 of 21. It holds above those. | While at most q-f-1 disks are stale, every receipt has an honest signer with a current disk. So timeouts from **all** current disks could open a view, and vouch for the rest. A liar could only keep the halt. It is a new rule of agreement, which is safe in a small model but [spends the quorum's margin](bug-h5-stale-disks.md#a-way-on). |
 | [A follower with a slow clock can be held behind](bug-lying-upstream.md) | A wall clock cannot tell a trailing upstream from its own error. | **Does not hold** | Small: have one call ordered at each start, stay `behind` until its receipt, and let that set the clock forward too. A follower behind a reserved door then needs the next cure. |
 | [One with a fast clock stays behind at a reserved door](bug-lying-upstream.md) | Any liar could refuse its call, so it cannot believe a refusal. | Holds only in part | Small: let it sign that call with a key that the door admits. |
 | [One client shuts out the rest behind an unlisted proxy](bug-paused-streams-and-split-prefaces.md) | A door that believed any header would let a client choose its address. | Holds only in part | Let an untrusted header divide only its own socket address's share. A forger then gains nothing from other addresses. Nothing helps if the proxy names no caller. |

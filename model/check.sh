@@ -58,4 +58,5 @@ expect unsafe VIEWS=2 REACH=1 ROLLBACKS=1 IGNORE_PEERS_TIMEOUTS
 if [ "${1-}" = full ]; then
 	expect safe VIEWS=2 DEPTH=2
 	expect safe VIEWS=3 WIPES=1
+	expect safe VIEWS=2 REACH=1 WIPES=2 ABSTAIN
 fi

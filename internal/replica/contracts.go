@@ -97,6 +97,8 @@ type executionForListing interface {
 	trailing() bool
 	// checkpointHeight is that of the last final checkpoint. What is dead in format 1 changes only with it.
 	checkpointHeight() uint64
+	// checkpointDue is a time that even a resting lane must report, because commits wait for a checkpoint. It is zero if they do not.
+	checkpointDue() protocol.Stamp
 	// isJoining reports whether a peer's checkpoint is being fetched or restored. The lane lists nothing meanwhile.
 	isJoining() bool
 	// positions is ledger.Sealer.Positions. Only those below the result's size are final.

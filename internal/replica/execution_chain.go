@@ -178,6 +178,25 @@ func (c *chain) uncertified() (count int) {
 	return count
 }
 
+// Past wakeLimit checkpoints no lane wakes for another, so that liars cannot fill lanes and memory in a long halt.
+const wakeLimit = 256
+
+// checkpointDue returns the time that lanes must pass to give the last block's leader a checkpoint,
+// or zero unless only such a block can be committed. It moves only when the leader changes.
+func (c *chain) checkpointDue(g *protocol.Genesis) protocol.Stamp {
+	if count := c.uncertified(); count < maxRetained || count >= wakeLimit || len(c.steps) == 0 {
+		return 0
+	}
+	first := c.steps[len(c.steps)-1]
+	for _, s := range slices.Backward(c.steps) {
+		if consensus.Leader(g, s.block.View) != consensus.Leader(g, first.block.View) {
+			break
+		}
+		first = s
+	}
+	return max(first.certifiedAt, (first.block.Watermark()/ledger.CheckpointInterval+1)*ledger.CheckpointInterval)
+}
+
 // notePace adds up the time for which a final block waits while both stages are
 // idle, less the time for which they work. Peers that have pruned can still supply
 // blocks at a trickle, and that must not pass for catching up.

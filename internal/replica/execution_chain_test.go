@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -24,5 +25,30 @@ func TestLiarsThatSeemNearestDelayABlocksBodiesLittle(t *testing.T) {
 	}
 	if !slices.ContainsFunc(b.sent.to, func(peer int) bool { return peer > f }) {
 		t.Errorf("after 500 ms it has asked only %v", b.sent.to)
+	}
+}
+
+func TestLanesWakeForACheckpointOncePerLeaderAndNotForEver(t *testing.T) {
+	g, c, now := benchOf(t, 5).Genesis, &chain{}, 10*protocol.Second
+	certify := func(view uint64) protocol.Stamp {
+		now += protocol.Second
+		b := &consensus.Block{View: view, Cut: make([]consensus.Tip, g.N())}
+		c.steps = append(c.steps, &step{block: b, certifiedAt: now, work: work{sealed: &ledger.Sealed{Checkpoint: &ledger.Checkpoint{}}}})
+		c.sealed++
+		return c.checkpointDue(g)
+	}
+	for range maxRetained - 1 {
+		if certify(0) != 0 {
+			t.Fatal("lanes wake while any block may be committed")
+		}
+	}
+	if due := certify(1); due != now || certify(1) != due || certify(6) != due || certify(7) == due {
+		t.Error("lanes must wake for a new leader, and not for its later blocks or a renewal")
+	}
+	for len(c.steps) < wakeLimit {
+		certify(7)
+	}
+	if certify(8) != 0 {
+		t.Error("lanes wake past the limit")
 	}
 }

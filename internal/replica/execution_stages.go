@@ -130,3 +130,5 @@ func (ex *execution) seal(s *step) bool {
 func (ex *execution) guardCheckpoint() {
 	ex.machine.CommitOnlyCheckpoints(ex.chain.uncertified() >= maxRetained)
 }
+
+func (ex *execution) checkpointDue() protocol.Stamp { return ex.chain.checkpointDue(ex.Genesis) }

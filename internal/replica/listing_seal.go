@@ -21,13 +21,22 @@ func (ls *listing) sealLane() {
 			ls.own.strandedAt = ls.own.writer.Height()
 		}
 	}
-	if ls.lanes.Full() || ls.own.writer.Unsealed() == 0 && ls.lanes.Resting() {
+	if ls.lanes.Full() || ls.own.writer.Unsealed() == 0 && ls.resting() {
 		ls.pulse()
 		return
 	}
 	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
 		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.acks()))
 	}
+}
+
+// resting reports whether the lane may go without an empty segment.
+func (ls *listing) resting() bool {
+	if !ls.lanes.Resting() {
+		return false
+	}
+	due := ls.execution.checkpointDue()
+	return ls.now.Clock < due || due <= ls.lanes.Latest(ls.Self).Frontier
 }
 
 // mayKeepTime says whether the lane can go on through a join, with nothing in it. With f operators dead the watermark

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/disk"
 )
 
@@ -40,4 +41,27 @@ func TestEveryOperatorSaysWhenTooManyDisksAreStale(t *testing.T) {
 	if outcome.Violation != nil {
 		t.Error(outcome.Violation)
 	}
+}
+
+// Every receipt has an honest signer among the other three: see journal/bug-h5-stale-disks.md.
+func TestThreeCurrentDisksOfFiveResumeTheNetwork(t *testing.T) {
+	t.Parallel()
+	var seen error
+	w := newWorld(story(30*second), nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.runUntil(2 * second)
+		for _, m := range w.machines[1:3] {
+			m.end(Stop, 0)
+			m.disk, m.stale = disk.NewMemory(1), true
+		}
+		w.runUntil(15 * second)
+		if lag := (w.trueTime() - w.judge.finalTime()).Duration(); lag > orderWithin {
+			seen = fmt.Errorf("the feed trails by %v", lag)
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+	knownbug.Always(t, seen)
 }

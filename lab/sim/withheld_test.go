@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/knownbug"
 )
 
 func TestLiarsThatWithheldVotesThroughAHaltLeadOnlyBrieflyAfterIt(t *testing.T) {
@@ -48,10 +46,8 @@ func TestLiarsThatWithheldVotesThroughAHaltLeadOnlyBrieflyAfterIt(t *testing.T) 
 				for end := w.now + 5*second; w.now < end && late(); {
 					w.runUntil(w.now + 50*ms)
 				}
-				if seen().Certified.View <= view || late() && c.few == 0 {
+				if seen().Certified.View <= view || late() {
 					t.Errorf("nothing new is final after 5 s: %+v", seen())
-				} else if late() {
-					knownbug.Sometimes(t, errors.New("commits wait for a checkpoint, and that for lanes that rest"))
 				}
 			})
 			if outcome.Violation != nil {
