@@ -113,15 +113,16 @@ func (e *estimator) samples(now protocol.Stamp) (samples []sample) {
 	return samples
 }
 
-// slowSamples has one for each peer that has answered only slowly. Such an answer confirms any
-// guess that it cannot refute. Otherwise it is read early, since a step forward cannot be undone.
+// slowSamples has one for each peer that has answered only slowly. Such an answer confirms a guess
+// only if that cannot be far ahead, and is otherwise read early: a clock that has started never steps back.
 func (e *estimator) slowSamples(now, guess protocol.Stamp) (samples []sample) {
-	const doubt = maxRoundTrip / 2
+	// A start keeps a time that is lead+doubt+startSlack past what is proven, which must be within Tolerance.
+	const lead, doubt = Tolerance / 2, Tolerance / 4
 	for i := range e.slow {
 		if h := &e.slow[i]; h.recent(now) && !e.peers[i].recent(now) {
-			clock, low, high := guess, h.bounds[0].low+h.clock, h.bounds[0].high+h.clock
-			if guess < low-doubt || guess > high+doubt {
-				clock = low + doubt
+			clock, low := guess, h.bounds[0].low+h.clock
+			if distance(guess, low) > lead+doubt {
+				clock = low + lead
 			}
 			samples = append(samples, sample{clock, clock, doubt, h.started})
 		}
