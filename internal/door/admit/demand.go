@@ -30,7 +30,7 @@ const (
 // left, so it does not matter how late clients heed one.
 type demand struct {
 	offered offer
-	wanted  offer   // the estimate in use, which does not fall while a queue stands
+	wanted  offer   // the estimate in use, which falls only slowly while a queue stands
 	most    float64 // the highest offer in this cutback
 	// heard follows the cutback as the clients do, and shown as offered does. Each has the usual part, and the rest.
 	heard, shown [2]float64
@@ -113,7 +113,11 @@ func (c *Controller) cutBack(rate, bound float64, elapsed time.Duration) float64
 	}
 	// A chain that is late or has a hole offers nothing for a while, and then all at once.
 	if g.standing > 0 && wanted.all < c.demand.wanted.all {
-		wanted = c.demand.wanted
+		var step float64
+		if c.level.Rest >= 1 && g.capacity/2 < offered.all && offered.all < leastShare*g.capacity { // chains flow, and are cut back too far
+			followOver(&step, 1, elapsed, recall)
+		}
+		wanted = c.demand.wanted.plus(c.demand.wanted, -step).plus(wanted, step)
 	}
 	c.demand.wanted = wanted
 	c.wish.Cutback, g.demand = wanted.cutback(c.demand.aim(g, rate, elapsed)), wanted.all

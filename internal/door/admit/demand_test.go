@@ -124,3 +124,19 @@ func TestTrapAStepUnderPlantedCyclesCutsNothingBack(t *testing.T) {
 	o := n.run(5*second, 0.72)
 	n.require(first.lost()+o.lost() == 0, "nothing is lost", o)
 }
+
+func TestAHeldDemandFadesOnlyWhileFlowingChainsLeaveCapacityUnused(t *testing.T) {
+	const capacity, held = 2000, 10_000
+	for offered, fades := range map[float64]bool{100: false, 1300: true, 1900: false} {
+		c := &Controller{level: open, governor: governor{feed: newFeed(0), capacity: capacity, standing: second}}
+		c.demand.wanted.all = held
+		rates := sums{offer: offer{all: offered}, read: offered, checked: offered, chained: offered}
+		c.gauge = gauge{rates, rates, rates}
+		for range 2 * second / Interval {
+			c.cutBack(capacity, unlimited, Interval)
+		}
+		if got := c.governor.demand; fades && got > 0.8*held || !fades && got != held {
+			t.Errorf("with %v offered of a capacity of %v, the demand went from %v to %v", offered, capacity, held, got)
+		}
+	}
+}
