@@ -21,3 +21,5 @@ Such a leader was still replaced when it had to fetch, since its voters allow on
 | Test | `TestACutLinkDeposesNoLeaderThatAloneIsFar` |
 | Cost | Up to 512 KiB a second to the leader, from each operator whose round trip to it is over about 200 ms. Not measured on real links. |
 | Left | There are no copies past that ration, or if the next operator is dead or cut off too. A leader 170 ms or more from all its peers has too little margin even with them. In those cases it is replaced by one that is faster: `TestACutLinkDeposesNoLeaderThatAloneIsVeryFar` is expected to fail. |
+
+A trace at 190 ms shows that the lag stays near 420 ms, within the allowance. But the operator that is cut off cannot commit in time, so finality waits a round trip for the leader's own commit. Lag and wait together then pass the 750 ms that guard against a leader that starves a voter. A near liar can show its voters the same, so a higher limit would be its gain too. No change was tried.

@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 // A stand-in starts during the pause, and so votes from the next view on. The leader lies, and vouches for both.
@@ -100,4 +103,29 @@ func TestAnEditionWithOlderPeersNeedsNoLeases(t *testing.T) {
 	s.open(5, origin)
 	s.propose(child(origin, 5, 2))
 	s.want(kindPrepare)
+}
+
+// Operator 0 lies, and the stand-in never reached operator 1.
+func TestAProcessThatWakesSharesNoViewThoughHalfItsPeersVouchForIt(t *testing.T) {
+	s := newScript(t)
+	s.vouch(6, 5, 2, 3)
+	s.open(5, origin)
+	s.propose(child(origin, 5, 2))
+	var seen error
+	if s.node.machine.promises.prepared.View == 5 {
+		seen = errors.New("it voted in a view that a stand-in has leased")
+	}
+	knownbug.Always(t, seen)
+}
+
+func TestAProcessThatWakesSignsNoTimeoutThatOmitsAStandInsCommits(t *testing.T) {
+	s := newScript(t)
+	s.vouch(6, 5, 0, 1, 2, 3)
+	s.open(5, origin)
+	s.wish(6)
+	var seen error
+	if s.node.machine.promises.timedOut > 5 {
+		seen = errors.New("it timed out of a stand-in's view, and named only its own certificate")
+	}
+	knownbug.Always(t, seen)
 }
