@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -51,4 +53,14 @@ func TestLanesWakeForACheckpointOncePerLeaderAndNotForEver(t *testing.T) {
 	if certify(8) != 0 {
 		t.Error("lanes wake past the limit")
 	}
+}
+
+func TestLanesWakeForACheckpointAfterAHaltOfHours(t *testing.T) {
+	g := benchOf(t, 5).Genesis
+	s := &step{block: consensus.GenesisBlock(g.N()), work: work{sealed: &ledger.Sealed{Checkpoint: &ledger.Checkpoint{}}}}
+	var seen error
+	if c := (&chain{steps: slices.Repeat([]*step{s}, 1000), sealed: 1000}); c.checkpointDue(g) == 0 {
+		seen = errors.New("commits wait for a checkpoint, and that for lanes that rest")
+	}
+	knownbug.Always(t, seen)
 }
