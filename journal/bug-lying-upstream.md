@@ -39,6 +39,8 @@ A follower whose wall clock was slow took its time from its upstream's certifica
 
 A model tester then mended the slow clock, and the follower took that as backing for a time that still came from its upstream. It now needs a receipt whenever its time and its wall clock are over 1 s apart, either way (`TestAMendedWallClockHidesNoOldFeed`).
 
+**Cost.** A follower with a slow clock now needs its call ordered, as one with a fast clock did. A model tester saw one stay `behind` through an overload that shed that call. Strangers can also use up a reserved door's 16 a second. `TestOthersCannotKeepAFollowerFromCheckingItsClock` shows both, and is expected to fail. Mending the clock ends the wait.
+
 **Left.** A liar that trails from the follower's start by about the clock's error gives no such sign (`TestAnUpstreamThatTrailsByJustTheClocksErrorIsFoundOut`, expected to fail). Neither cure was built:
 
 | Cure | Why not |
