@@ -48,4 +48,14 @@ The live heap then stayed at about 200 MB.
 
 **Cost.** About 1,000 more certificates in memory during a join. The log has the shared certificate once for each such block.
 
-**Left.** With five operators on four busy cores, this join takes 15 to 20 s, of which 4 s rebuild the ledger. If its checkpoint is then 6 s old, a second join fetches the whole window again, and the operator is not back within 30 s.
+## A join that had to start again
+
+**How it showed.** In two runs of five, the operator stayed within its memory but was not back in 30 s.
+
+**Cause.** Rebuilding the ledger hashed the ID of every call in the window, though nearly all had expired. That took 4 s, which left the checkpoint too old, and a second join fetched the whole window again.
+
+**Fix.** A join gives the ledger only the first and last call of an expired bundle.
+
+**Tests.** `TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll` and `TestAWindowMayLackOnlyTheInnerCallsOfAnExpiredBundle`.
+
+**Left.** A second join, for any other cause, still fetches the whole window. Here that takes 12 s.

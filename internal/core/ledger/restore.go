@@ -16,7 +16,8 @@ const windowPage = 1 << 16
 
 // Window returns at least one of the feed's entries, starting at from and
 // ending before to. The entries must be verified, because the ledger trusts
-// them. It may read them until Restore returns.
+// them. It may read them until Restore returns. Of a bundle that expires before
+// the checkpoint's Remembered, it may leave out the calls between two others.
 type Window func(from, to uint64) ([]protocol.Entry, error)
 
 // Resolver returns the transaction, with or without its body, that stands for a
@@ -47,11 +48,11 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	for next := c.Window; next < c.Size; {
-		entries, err := readPage(window, next, c.Size)
+		entries, err := c.readPage(window, next)
 		if err != nil {
 			return nil, nil, err
 		}
-		next += uint64(len(entries))
+		next = entries[len(entries)-1].Position + 1
 		filling.Wait()
 		filling.Go(func() {
 			for i := range entries {
@@ -88,19 +89,28 @@ func PendingAt(config Config, c *Checkpoint, resolve Resolver) (pending []*pool.
 	return pending, err
 }
 
-// readPage returns the window's next entries, from one position and below another.
-func readPage(window Window, from, end uint64) ([]protocol.Entry, error) {
-	entries, err := window(from, min(from+windowPage, end))
+// Remembered returns the expiry below which Restore keeps nothing of an entry.
+func (c *Checkpoint) Remembered() protocol.Stamp {
+	return min(c.oldest/bucketSpan*bucketSpan, c.Horizon)
+}
+
+// readPage returns the window's next entries, from a position on.
+func (c *Checkpoint) readPage(window Window, from uint64) ([]protocol.Entry, error) {
+	entries, err := window(from, min(from+windowPage, c.Size))
 	if err != nil {
 		return nil, fmt.Errorf("read the checkpoint's window at position %d: %w", from, err)
 	}
 	if len(entries) == 0 {
 		return nil, fmt.Errorf("the checkpoint's window lacks position %d", from)
 	}
-	entries = entries[:min(uint64(len(entries)), end-from)]
+	want := from
 	for i := range entries {
-		if want := from + uint64(i); entries[i].Position != want {
-			return nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", entries[i].Position, want)
+		e := &entries[i]
+		abridged := e.Position > want && i > 0 && e.Ref == entries[i-1].Ref && e.ID.UnitExpiry() < c.Remembered()
+		if e.Position != want && !abridged {
+			return nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", e.Position, want)
+		} else if want = e.Position + 1; want >= c.Size {
+			return entries[:i+1], nil
 		}
 	}
 	return entries, nil

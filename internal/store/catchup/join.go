@@ -54,7 +54,7 @@ func (j *Joined) Window(from, to uint64) ([]protocol.Entry, error) {
 			if err != nil {
 				return nil, err
 			}
-			return loaded.entries(from, min(to, run.To)), nil
+			return loaded.entries(from, min(to, run.To), j.Checkpoint.Remembered()), nil
 		}
 		to = min(to, run.From)
 	}

@@ -24,17 +24,22 @@ func runOf(entries []protocol.Entry) run {
 	return run{span: span{From: heads[0].Position, To: heads[0].Position + uint64(len(entries))}, heads: slices.Clone(heads)}
 }
 
-// entries returns those of a part of it.
-func (r *run) entries(from, to uint64) []protocol.Entry {
-	list := make([]protocol.Entry, 0, to-from)
-	next := sort.Search(len(r.heads), func(i int) bool { return r.heads[i].Position > from })
-	for position := from; position < to; position++ {
-		if next < len(r.heads) && r.heads[next].Position == position {
-			next++
+// entries returns those of a part of it. Of a bundle that expires before remembered, it gives only the first and the last.
+// One long lifetime stretches a window over millions of those, and to name them all can take until the checkpoint is too old.
+func (r *run) entries(from, to uint64, remembered protocol.Stamp) []protocol.Entry {
+	list := make([]protocol.Entry, 0, len(r.heads))
+	for next := sort.Search(len(r.heads), func(i int) bool { return r.heads[i].Position > from }); from < to; next++ {
+		head, end := &r.heads[next-1], to
+		if next < len(r.heads) {
+			end = min(to, r.heads[next].Position)
 		}
-		e := r.heads[next-1]
-		e.ID, e.Position = e.ID.Call(int(position-e.Position)), position
-		list = append(list, e)
+		for expired := head.ID.UnitExpiry() < remembered; from < end; {
+			e := *head
+			e.ID, e.Position = e.ID.Call(int(from-e.Position)), from
+			if list, from = append(list, e), from+1; expired {
+				from = max(from, end-1)
+			}
+		}
 	}
 	return list
 }

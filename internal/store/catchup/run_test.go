@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
@@ -25,11 +26,15 @@ func TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll(t *testing.T) {
 	if kept := len(runOf(feed).heads); kept != 6 {
 		t.Errorf("%d entries are kept for 6 units", kept)
 	}
+	whole := runOf(feed)
+	if got := whole.entries(1, 19, 1); !slices.Equal(got, slices.Concat(feed[1:2], feed[4:9], feed[16:19])) {
+		t.Errorf("of expired units it gives %v", got)
+	}
 	for start := range feed {
 		r := runOf(feed[start:])
 		for from := r.From; from < r.To; from++ {
 			for to := from + 1; to <= r.To; to++ {
-				if !slices.Equal(r.entries(from, to), feed[from:to]) {
+				if !slices.Equal(r.entries(from, to, 0), feed[from:to]) {
 					t.Fatalf("a run from %d gives other entries from %d to %d", start, from, to)
 				}
 			}
@@ -88,7 +93,7 @@ func TestAJoinsMemoryDoesNotGrowWithAWindowOfSingleCalls(t *testing.T) {
 	}
 	for _, list := range lists {
 		from := list[1].Position
-		if got, err := (&Joined{runs: w.runs}).Window(from, from+windowEntries); err != nil || !slices.Equal(got, list[1:]) {
+		if got, err := (&Joined{Checkpoint: new(ledger.Checkpoint), runs: w.runs}).Window(from, from+windowEntries); err != nil || !slices.Equal(got, list[1:]) {
 			t.Fatalf("from %d it gives other entries: %v", from, err)
 		}
 	}
