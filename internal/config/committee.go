@@ -64,10 +64,11 @@ func (k KeyFile) Promote() error {
 
 // seat adds the stored committees to o's genesis, and finds its number and its entry.
 func (s Settings) seat(o *Operator) (err error) {
-	for _, name := range []string{KeyFile(s.Key).handovers(), filepath.Join(s.DataDir, committees.File)} {
-		if o.Genesis, err = committees.Read(disk.OS{}, name, o.Genesis, o.Logger); err != nil {
-			return err
-		}
+	if o.Genesis, err = committees.Read(disk.OS{}, KeyFile(s.Key).handovers(), o.Genesis, o.Logger); err != nil {
+		return err
+	}
+	if o.Genesis, err = committees.Read(disk.PastBadSectors(disk.OS{}, s.DataDir), filepath.Join(s.DataDir, committees.File), o.Genesis, o.Logger); err != nil {
+		return err
 	}
 	var member bool
 	if o.Number, member = o.Genesis.Seat(o.Key.Public()); !member {

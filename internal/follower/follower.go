@@ -128,6 +128,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if fsys == nil {
 		fsys = disk.ForFolder(config.DataDir)
 	}
+	fsys = disk.PastBadSectors(fsys, config.DataDir)
 	if f.now == nil {
 		f.now = clock.Stopwatch()
 	}

@@ -16,10 +16,12 @@ const (
 	// the last refresh. It is under half of what the client may watch in a second, so that
 	// inquiries never delay traders' receipts. An answer earns its watch back.
 	maxInquiries = 2048
-	// maxQueued bounds the inquiries that wait for a place, of 40 bytes each, but for one from each address.
+	// maxQueued bounds the inquiries that wait for a place, of 40 bytes each, but for one from each share.
 	// They wait for at most waitRounds refreshes.
 	maxQueued  = 1 << 17
 	waitRounds = 10
+	// An ID is old once it is oldAge past its expiry. Until then, operators answer from memory.
+	oldAge = 10 * protocol.Second
 	// Followers in a ring could ask each other for ever about an ID that no
 	// operator answers for. So once an ID is ringAge past its expiry, a follower that got
 	// no answer does not ask again for at least ringRounds refreshes.
@@ -32,17 +34,17 @@ const (
 type inquiries struct {
 	mu   sync.Mutex
 	open map[protocol.ID][]*asker
-	// held counts each address's places. spent counts those that the next refresh
+	// held counts each share's places. spent counts those that the next refresh
 	// will free.
-	held, spent map[uint32]int
+	held, spent map[share]int
 	total       int
-	// Each refresh reserves places for the addresses that were refused since the
+	// Each refresh reserves places for the shares that were refused since the
 	// last refresh, so that early askers cannot starve the others.
-	refused  map[uint32]bool
-	reserved map[uint32]int
+	refused  map[share]bool
+	reserved map[share]int
 	setAside int
 
-	waiting map[uint32][]inquiry // by address, oldest first
+	waiting map[share][]inquiry // oldest first
 	queued  int
 	round   int // counts the refreshes
 	// unanswered has the IDs that ended so in this span of ringRounds, and in the last.
@@ -54,16 +56,34 @@ type inquiry struct {
 	asker *asker
 }
 
-// asker is one call of gather.
-type asker struct {
+// share is whose places an inquiry takes. Operators may have pruned an old ID's time, and then its
+// inquiry holds a place for 10 s. So those have their own, and delay no proof that a trader awaits.
+type share struct {
 	address uint32
-	done    func([]desk.Fate)
-	round   int // in which it began to wait
+	old     bool
+}
+
+// asker is one share's part of a call of gather.
+type asker struct {
+	share share
+	done  func([]desk.Fate)
+	round int // in which it began to wait
 }
 
 func newInquiries() *inquiries {
-	return &inquiries{open: map[protocol.ID][]*asker{}, held: map[uint32]int{}, spent: map[uint32]int{},
-		refused: map[uint32]bool{}, reserved: map[uint32]int{}, waiting: map[uint32][]inquiry{}, unanswered: [2]map[protocol.ID]bool{{}, {}}}
+	return &inquiries{open: map[protocol.ID][]*asker{}, held: map[share]int{}, spent: map[share]int{},
+		refused: map[share]bool{}, reserved: map[share]int{}, waiting: map[share][]inquiry{}, unanswered: [2]map[protocol.ID]bool{{}, {}}}
+}
+
+// enterAll is enter for both of an address's shares.
+func (q *inquiries) enterAll(address uint32, ids []protocol.ID, done func([]desk.Fate), final protocol.Stamp) (fresh []protocol.ID, refused []desk.Fate) {
+	for _, old := range []bool{false, true} {
+		if part := slices.DeleteFunc(slices.Clone(ids), func(id protocol.ID) bool { return old != (id.UnitExpiry() < final-oldAge) }); len(part) > 0 {
+			opened, refusals := q.enter(part, &asker{share: share{address, old}, done: done}, final)
+			fresh, refused = append(fresh, opened...), append(refused, refusals...)
+		}
+	}
+	return fresh, refused
 }
 
 // enter opens or queues an inquiry for each ID. It returns the IDs to ask upstream for, and the refusals.
@@ -72,21 +92,21 @@ func (q *inquiries) enter(ids []protocol.ID, a *asker, final protocol.Stamp) (fr
 	defer q.mu.Unlock()
 	a.round = q.round
 	for _, id := range ids {
-		switch own := q.waiting[a.address]; {
+		switch own := q.waiting[a.share]; {
 		case id.UnitExpiry() < final-ringAge && (q.unanswered[0][id] || q.unanswered[1][id]):
 			refused = append(refused, desk.Fate{ID: id, Code: protocol.CodeTimeout})
 		case len(own) > 0 && len(own) >= maxQueued-q.queued:
 			refused = append(refused, desk.Fate{ID: id, Code: protocol.CodeLimit})
 		default:
-			q.waiting[a.address], q.queued = append(own, inquiry{id, a}), q.queued+1
+			q.waiting[a.share], q.queued = append(own, inquiry{id, a}), q.queued+1
 		}
 	}
-	return q.advance(a.address, nil), refused
+	return q.advance(a.share, nil), refused
 }
 
-// advance opens those of an address's waiting inquiries that have room, and appends the new IDs. It needs the lock.
-func (q *inquiries) advance(address uint32, fresh []protocol.ID) []protocol.ID {
-	q.dequeue(address, func(next inquiry) bool {
+// advance opens those of a share's waiting inquiries that have room, and appends the new IDs. It needs the lock.
+func (q *inquiries) advance(of share, fresh []protocol.ID) []protocol.ID {
+	q.dequeue(of, func(next inquiry) bool {
 		added, first := q.add(next.id, next.asker)
 		if first {
 			fresh = append(fresh, next.id)
@@ -96,39 +116,39 @@ func (q *inquiries) advance(address uint32, fresh []protocol.ID) []protocol.ID {
 	return fresh
 }
 
-// dequeue removes an address's oldest waiting inquiries, for as long as take accepts them. It needs the lock.
-func (q *inquiries) dequeue(address uint32, take func(inquiry) bool) {
-	own := q.waiting[address]
+// dequeue removes a share's oldest waiting inquiries, for as long as take accepts them. It needs the lock.
+func (q *inquiries) dequeue(of share, take func(inquiry) bool) {
+	own := q.waiting[of]
 	for len(own) > 0 && take(own[0]) {
 		own[0], own, q.queued = inquiry{}, own[1:], q.queued-1
 	}
-	if q.waiting[address] = own; len(own) == 0 {
-		delete(q.waiting, address)
+	if q.waiting[of] = own; len(own) == 0 {
+		delete(q.waiting, of)
 	}
 }
 
-// add reports whether there was room, and whether the ID is new. An address
+// add reports whether there was room, and whether the ID is new. A share
 // gets another place only while it holds fewer than remain free. It needs the lock.
 func (q *inquiries) add(id protocol.ID, a *asker) (added, first bool) {
-	if q.reserved[a.address] > 0 {
-		q.reserved[a.address]--
+	if q.reserved[a.share] > 0 {
+		q.reserved[a.share]--
 		q.setAside--
-	} else if q.held[a.address] >= maxInquiries-q.total-q.setAside {
+	} else if q.held[a.share] >= maxInquiries-q.total-q.setAside {
 		if len(q.refused) < maxInquiries/2 {
-			q.refused[a.address] = true
+			q.refused[a.share] = true
 		}
 		return false, false
 	}
-	q.held[a.address]++
+	q.held[a.share]++
 	q.total++
 	q.open[id] = append(q.open[id], a)
 	return true, len(q.open[id]) == 1
 }
 
-// free gives back an address's places. It needs the lock.
-func (q *inquiries) free(address uint32, count int) {
-	if q.total, q.held[address] = q.total-count, q.held[address]-count; q.held[address] == 0 {
-		delete(q.held, address)
+// free gives back a share's places. It needs the lock.
+func (q *inquiries) free(of share, count int) {
+	if q.total, q.held[of] = q.total-count, q.held[of]-count; q.held[of] == 0 {
+		delete(q.held, of)
 	}
 }
 
@@ -141,16 +161,16 @@ func (q *inquiries) end(fates []desk.Fate) (fresh []protocol.ID) {
 	for _, fate := range fates {
 		for _, a := range q.open[fate.ID] {
 			if byAsker[a] = append(byAsker[a], fate); fate.Code == 0 {
-				q.free(a.address, 1)
+				q.free(a.share, 1)
 			} else {
-				q.spent[a.address]++
+				q.spent[a.share]++
 				q.unanswered[0][fate.ID] = true
 			}
 		}
 		delete(q.open, fate.ID)
 	}
 	for a := range byAsker {
-		fresh = q.advance(a.address, fresh)
+		fresh = q.advance(a.share, fresh)
 	}
 	return fresh
 }
@@ -171,9 +191,9 @@ func (q *inquiries) refresh() (fresh []protocol.ID) {
 		q.unanswered = [2]map[protocol.ID]bool{{}, q.unanswered[0]}
 	}
 	q.reserve()
-	for address := range q.waiting {
-		fresh = q.advance(address, fresh)
-		q.dequeue(address, func(next inquiry) bool {
+	for of := range q.waiting {
+		fresh = q.advance(of, fresh)
+		q.dequeue(of, func(next inquiry) bool {
 			late := q.round-next.asker.round >= waitRounds
 			if late {
 				overdue[next.asker] = append(overdue[next.asker], desk.Fate{ID: next.id, Code: protocol.CodeLimit})
@@ -184,25 +204,25 @@ func (q *inquiries) refresh() (fresh []protocol.ID) {
 	return fresh
 }
 
-// reserve frees the spent places, and sets some aside for the addresses that lacked one. It needs the lock.
+// reserve frees the spent places, and sets some aside for the shares that lacked one. It needs the lock.
 func (q *inquiries) reserve() {
-	for address, count := range q.spent {
-		q.free(address, count)
+	for of, count := range q.spent {
+		q.free(of, count)
 	}
 	clear(q.spent)
 	clear(q.reserved)
 	q.setAside = 0
-	for address := range q.refused {
-		lacking := maxInquiries/2/len(q.refused) - q.held[address]
-		q.reserved[address] = max(0, min(lacking, maxInquiries-q.total-q.setAside))
-		q.setAside += q.reserved[address]
+	for of := range q.refused {
+		lacking := maxInquiries/2/len(q.refused) - q.held[of]
+		q.reserved[of] = max(0, min(lacking, maxInquiries-q.total-q.setAside))
+		q.setAside += q.reserved[of]
 	}
 	clear(q.refused)
 }
 
 // gather is desk.Config.Gather.
 func (f *follower) gather(address uint32, ids []protocol.ID, done func([]desk.Fate)) {
-	fresh, refused := f.inquiries.enter(ids, &asker{address: address, done: done}, f.State().Final)
+	fresh, refused := f.inquiries.enterAll(address, ids, done, f.State().Final)
 	if len(refused) > 0 {
 		done(refused)
 	}

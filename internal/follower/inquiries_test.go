@@ -3,6 +3,7 @@ package follower
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 
@@ -46,7 +47,7 @@ func TestAClientOfAChainOfFollowersGetsAProofOfNever(t *testing.T) {
 
 func TestOneAddressCannotTakeAllOfAFollowersInquiries(t *testing.T) {
 	q, told := newInquiries(), 0
-	stranger, trader := &asker{address: 1, done: func(fates []desk.Fate) { told += len(fates) }}, &asker{address: 2, done: func([]desk.Fate) {}}
+	stranger, trader := &asker{share: share{address: 1}, done: func(fates []desk.Fate) { told += len(fates) }}, &asker{share: share{address: 2}, done: func([]desk.Fate) {}}
 	var fates []desk.Fate
 	for i := range maxInquiries {
 		id := protocol.ID{byte(i >> 8), byte(i)}
@@ -70,7 +71,7 @@ func TestAFewAddressesCannotStarveAnothersInquiries(t *testing.T) {
 	const strangers = 20
 	q, made := newInquiries(), 0
 	ask := func(address uint32) (fates []desk.Fate) {
-		for a := (&asker{address: address, done: func([]desk.Fate) {}}); ; {
+		for a := (&asker{share: share{address: address}, done: func([]desk.Fate) {}}); ; {
 			made++
 			id := protocol.ID{byte(made >> 8), byte(made)}
 			if added, _ := q.add(id, a); !added {
@@ -185,5 +186,26 @@ func TestPrunedIsPassedOnOnlyForAnOldID(t *testing.T) {
 		if got := whyUnanswered(outcome, age); got != want {
 			t.Errorf("%v after its expiry it gets %v", age.Duration(), got)
 		}
+	}
+}
+
+// waitsBehindPruned reports whether an inquiry is held up by those of its address that nobody answers.
+func waitsBehindPruned(t *testing.T, age protocol.Stamp) bool {
+	network, q, done := doortest.Start(t, nil), newInquiries(), func([]desk.Fate) {}
+	final := network.State().Clock
+	pruned := slices.Repeat([]protocol.ID{network.ID(network.SignUntil(1, 8, final-60*protocol.Second))}, 2*maxInquiries)
+	for i := range pruned {
+		pruned[i][30], pruned[i][31] = byte(i>>8), byte(i)
+	}
+	q.enterAll(1, pruned, done, final)
+	q.refresh()
+	id := network.ID(network.SignUntil(2, 8, final-age))
+	fresh, _ := q.enterAll(1, []protocol.ID{id}, done, final)
+	return !slices.Contains(append(fresh, q.refresh()...), id)
+}
+
+func TestLookupsOfPrunedIDsDelayNoProofOfACallThatHasJustExpired(t *testing.T) {
+	if waitsBehindPruned(t, 9*protocol.Second) {
+		t.Error("it waits until those time out")
 	}
 }

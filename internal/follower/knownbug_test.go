@@ -6,7 +6,6 @@ import (
 
 	"github.com/coder/websocket"
 
-	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/knownbug"
 	"tidewater/protocol"
@@ -33,15 +32,9 @@ func TestAReaderThatKnowsNoBundlesIsToldWhyItsFeedEnds(t *testing.T) {
 
 // Nobody answers for an ID whose time the operators have pruned.
 func TestLookupsOfPrunedIDsDelayNoOtherProofOfTheirAddress(t *testing.T) {
-	q, trader := newInquiries(), &asker{address: 1, done: func([]desk.Fate) {}}
-	pruned := make([]protocol.ID, maxInquiries/2)
-	for i := range pruned {
-		pruned[i] = protocol.ID{1, byte(i >> 8), byte(i)}
-	}
-	q.enter(pruned, trader, 0)
 	var seen error
-	if fresh, _ := q.enter([]protocol.ID{{2}}, trader, 0); len(fresh)+len(q.refresh()) == 0 {
-		seen = errors.New("a live ID waits until those time out")
+	if waitsBehindPruned(t, 30*protocol.Second) {
+		seen = errors.New("an old ID that operators still keep waits until those time out")
 	}
 	knownbug.Always(t, seen)
 }

@@ -1,9 +1,6 @@
 package node
 
-import (
-	"tidewater/internal/store/archive"
-	"tidewater/internal/store/catchup"
-)
+import "tidewater/internal/store/catchup"
 
 // History says how much of the feed, and of the reports, an operator keeps.
 type History struct {
@@ -19,14 +16,14 @@ type Extent struct {
 }
 
 func (n *node) history() *History {
-	all := archive.Range{To: n.archive.Size()}
+	size := n.archive.Size()
 	top, _ := n.reports.Top()
 	held := n.reports.Held()
 	kept := held
 	if n.bucket != nil {
 		kept = n.bucket.ServedBlocks()
 	}
-	return &History{n.extent(n.desk.Kept(), catchup.Ranges{}.With(all).Without(n.archive.Holes(all)), all.To), n.extent(kept, held, top+1)}
+	return &History{n.extent(n.desk.Kept(), n.archive.Held(size), size), n.extent(kept, held, top+1)}
 }
 
 // extent takes what the disk or the bucket has, and what the disk has. A bucket makes it whole only while it answers.

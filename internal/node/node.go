@@ -137,6 +137,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.FS == nil {
 		config.FS = disk.ForFolder(config.DataDir)
 	}
+	config.FS = disk.PastBadSectors(config.FS, config.DataDir)
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	if config.Genesis, err = committees.Open(config.FS, config.DataDir, config.Genesis, config.Logger, stop); err != nil {

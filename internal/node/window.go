@@ -9,14 +9,17 @@ import (
 	"tidewater/protocol"
 )
 
-// oldestWindow is that of the oldest checkpoint in the log whose window is not pruned. The ledger
+// oldestWindow is that of the oldest checkpoint on disk whose window is not pruned. The ledger
 // knows only the checkpoints since its start, so it cannot rule out the pruned past for an older ID.
 type oldestWindow struct {
 	node *node
 
-	mu     sync.Mutex
-	first  uint64 // the archive's first position when it was sought
-	window ledger.Bound
+	mu sync.Mutex
+	// These are the archive's first position and the count of bundles when it was sought.
+	first   uint64
+	bundles int
+	// The node's own checkpoints are in its log. Those from before a join are in the reports that it has fetched.
+	own, fetched ledger.Bound
 }
 
 // leastPosition is desk.Config.LeastPosition.
@@ -24,14 +27,24 @@ func (o *oldestWindow) leastPosition(id protocol.ID) uint64 {
 	n := o.node
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if first, head := n.archive.First(), n.archive.Head(); first != o.first && head != nil {
+	first, head, bundles := n.archive.First(), n.archive.Head(), n.reports.Bundles()
+	if first != o.first && head != nil {
 		height := sort.Search(int(head.Result.Height), func(height int) bool { return n.windowAt(uint64(height)).From >= first })
-		o.first, o.window = first, n.windowAt(uint64(height))
+		o.first, o.bundles, o.own, o.fetched = first, 0, n.windowAt(uint64(height)), ledger.Bound{}
 	}
-	if id.UnitExpiry() < o.window.Oldest {
+	if id.UnitExpiry() >= o.own.Oldest && o.own.From >= first {
+		return o.own.From
+	}
+	if bundles != o.bundles {
+		var err error
+		if o.fetched, err = n.reports.OldestBound(first); err == nil {
+			o.bundles = bundles
+		}
+	}
+	if id.UnitExpiry() < o.fetched.Oldest {
 		return 0
 	}
-	return o.window.From
+	return o.fetched.From
 }
 
 // windowAt returns that of the last checkpoint up to a height. If that cannot be read, the window rules nothing out.

@@ -1,9 +1,6 @@
 package desk
 
-import (
-	"tidewater/internal/store/archive"
-	"tidewater/internal/store/catchup"
-)
+import "tidewater/internal/store/catchup"
 
 // MaxKept bounds the ranges in Status.Kept.
 const MaxKept = 128
@@ -13,8 +10,7 @@ func (d *Desk) Kept() catchup.Ranges {
 	if d.config.Bucket != nil {
 		return d.config.Bucket.Served()
 	}
-	all := archive.Range{To: d.config.Archive.Size()}
-	return catchup.Ranges{}.With(all).Without(d.config.Archive.Holes(all))
+	return d.config.Archive.Held(d.config.Archive.Size())
 }
 
 // listKept gives each range as its first position and the one after its last. Past MaxKept, the first range covers the oldest gaps too.

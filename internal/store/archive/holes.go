@@ -19,6 +19,18 @@ func (a *Archive) First() uint64 {
 	return 0
 }
 
+// Held returns, in order, the positions below an end that the disk has.
+func (a *Archive) Held(end uint64) (held []Range) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, e := range a.held.merged {
+		if e.From < end {
+			held = append(held, Range{e.From, min(e.To, end)})
+		}
+	}
+	return held
+}
+
 // Missing returns, in order, the holes that are worth filling: all of them, unless
 // retention is on. Then they are those among the newest positions that fill half the
 // retained size, and those that damage made in older ones.

@@ -58,8 +58,7 @@ func firstRun(held, covered catchup.Ranges, end uint64) run {
 
 // held returns what the node's disk has.
 func (b *Bucket) held() (c cover) {
-	all := archive.Range{To: b.feed.Size()}
-	if c.positions = (catchup.Ranges{}).With(all).Without(b.feed.Holes(all)); b.reports != nil {
+	if c.positions = b.feed.Held(b.feed.Size()); b.reports != nil {
 		c.blocks = b.reports.Held()
 	}
 	return c

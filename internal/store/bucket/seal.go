@@ -26,7 +26,7 @@ type secret []byte
 // loadSecret makes a new secret if the folder has none. With an error, it is one for this run alone.
 func loadSecret(fsys disk.FS, dir string) (secret, error) {
 	path, made := filepath.Join(dir, secretFile), []byte(rand.Text())
-	if stored, err := disk.ReadFile(fsys, path, 1024); err == nil && len(stored) >= len(made) {
+	if stored, err := disk.ReadFile(fsys, path, 1024); err == nil && len(stored) >= len(made) && stored[0] != 0 { // A bad sector reads as zeros.
 		return stored, nil
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrTooLong) {
 		return made, err

@@ -624,6 +624,9 @@ func FuzzSparse(f *testing.F) {
 		if history.Sparse(bundle[:len(bundle)/2]) && !history.Sparse(bundle) {
 			t.Error("a bundle is whole though its first half is sparse")
 		}
+		if len(history.Checkpoints(bundle[:len(bundle)/2])) > len(history.Checkpoints(bundle)) {
+			t.Error("a bundle has fewer checkpoints than its first half")
+		}
 	})
 }
 

@@ -4,20 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"syscall"
 )
 
 const (
-	// badSectorTries is how often a sector must fail, each time just before the disk reads another of its file.
+	// badSectorTries is how often a sector must fail, each time just before the disk reads another.
 	badSectorTries = 5
 	// maxBadSectors bounds those of one read. More mean a failing disk.
 	maxBadSectors = 512
+	// maxNeighbours bounds the other files that are tried for a file of one sector.
+	maxNeighbours = 4
+	surveyStep    = 1 << 20
 )
 
-// PastBadSectors returns a file system for one folder, on which a sector that stays unreadable for BadSectorAge, while others of its file can be read,
-// reads as zeros. So it is only for files with checksums. It leaves the sector alone, and any other failed read is still an error.
-func PastBadSectors(fsys FS, dir string) FS { return sectorFS{fsys, loadSuspects(fsys, dir)} }
+// PastBadSectors returns a file system for one folder, on which a sector that stays unreadable for BadSectorAge, while others can be read,
+// reads as zeros. So whoever reads must take zeros for damage. It leaves the sector alone, and any other failed read is still an error.
+func PastBadSectors(fsys FS, dir string) FS {
+	if s, ok := fsys.(sectorFS); ok && s.suspects.dir == dir {
+		return s
+	}
+	return sectorFS{fsys, loadSuspects(fsys, dir)}
+}
 
 type sectorFS struct {
 	FS
@@ -79,16 +88,33 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 	if err != nil {
 		return 0, failure
 	}
-	var bad []int64
-	end := min(offset+int64(len(p)), size)
-	for at := offset; at < end; {
+	n := int(max(min(int64(len(p)), size-offset), 0))
+	bad := f.sift(read, p[:n], offset, size)
+	if len(bad) == 0 {
+		return 0, failure
+	}
+	old, added := f.fsys.suspects.confirm(f.name, bad)
+	if added {
+		f.survey(size)
+	}
+	if !old {
+		return 0, fmt.Errorf("%w; if that sector still fails after %v, it will count as damaged", failure, BadSectorAge)
+	} else if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// sift fills p sector by sector, with zeros for those that fail, and returns those. It returns none if the whole disk seems to fail.
+func (f sectorFile) sift(read readFunc, p []byte, offset, size int64) (bad []int64) {
+	for at, end := offset, offset+int64(len(p)); at < end; {
 		part := p[at-offset : min(at-at%directAlignment+directAlignment, end)-offset]
 		for tries := 1; ; tries++ {
 			if _, err := read(part, at); err == nil {
 				f.fsys.suspects.retry(f.name, at, at+1)
 				break
 			} else if !isMediumError(err) || len(bad) == maxBadSectors || !f.responds(size) {
-				return 0, failure
+				return nil
 			} else if tries == badSectorTries {
 				clear(part)
 				bad = append(bad, at/directAlignment)
@@ -97,24 +123,49 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 		}
 		at += int64(len(part))
 	}
-	if len(bad) == 0 {
-		return 0, failure
-	} else if !f.fsys.suspects.confirm(f.name, bad) {
-		return 0, fmt.Errorf("%w; if that sector still fails after %v, it will count as damaged", failure, BadSectorAge)
-	} else if n := int(end - offset); n < len(p) {
-		return n, io.EOF
+	return bad
+}
+
+// survey notes the file's other bad sectors, so that all their waits run together.
+func (f sectorFile) survey(size int64) {
+	var bad []int64
+	room := make([]byte, min(surveyStep, size))
+	for at := int64(0); at < size && len(bad) < maxBadSectors; at += surveyStep {
+		part := room[:min(surveyStep, size-at)]
+		if _, err := f.readUncached(part, at); err != nil {
+			found := f.sift(f.readUncached, part, at, size)
+			if bad = append(bad, found...); len(found) == 0 {
+				break
+			}
+		}
 	}
-	return len(p), nil
+	f.fsys.suspects.confirm(f.name, bad)
 }
 
 // responds reports whether some part of the file can be read now, and not only from the page cache.
+// A file of one sector has no other part, so there any of a few other files will do.
 func (f sectorFile) responds(size int64) bool {
-	return slices.ContainsFunc([]int64{0, size / 2, size - 1}, func(at int64) bool {
-		var b [1]byte
-		_, err := f.File.ReadAt(b[:], at)
-		if err == nil {
-			_, err = f.readUncached(b[:], at)
-		}
-		return err == nil
-	})
+	if size <= directAlignment {
+		dir := filepath.Dir(f.name)
+		names, _ := f.fsys.List(dir) // If that fails, nothing responds.
+		return slices.ContainsFunc(names[:min(len(names), maxNeighbours)], func(name string) bool {
+			name = filepath.Join(dir, name)
+			other, err := f.fsys.FS.Open(name)
+			if err != nil {
+				return false
+			}
+			defer other.Close()
+			return sectorFile{other, f.fsys, name}.gives(0)
+		})
+	}
+	return slices.ContainsFunc([]int64{0, size / 2, size - 1}, f.gives)
+}
+
+func (f sectorFile) gives(at int64) bool {
+	var b [1]byte
+	_, err := f.File.ReadAt(b[:], at)
+	if err == nil {
+		_, err = f.readUncached(b[:], at)
+	}
+	return err == nil
 }

@@ -47,8 +47,8 @@ func loadSuspects(fsys FS, dir string) *suspects {
 	return s
 }
 
-// confirm notes that some sectors of a file fail, and reports whether all of them have done so for long.
-func (s *suspects) confirm(name string, sectors []int64) bool {
+// confirm notes that some sectors of a file fail. It reports whether all of them have done so for long, and whether any is new.
+func (s *suspects) confirm(name string, sectors []int64) (old, added bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.since == nil || s.count.Load() > maxSuspects {
@@ -66,13 +66,14 @@ func (s *suspects) confirm(name string, sectors []int64) bool {
 		}
 		old = old && time.Since(since[sector]) >= BadSectorAge
 	}
-	if len(since) > known {
+	if added = len(since) > known; added {
 		s.save()
 	}
-	return old
+	return old, added
 }
 
 // retry forgets those suspects in a file's bytes [from, to) that the disk gives now, or that are gone.
+// If there are any, the fault may have passed, so it tries the rest of the file's too.
 func (s *suspects) retry(name string, from, to int64) {
 	if s.count.Load() == 0 {
 		return
@@ -80,13 +81,15 @@ func (s *suspects) retry(name string, from, to int64) {
 	s.mu.Lock()
 	sectors := slices.Sorted(maps.Keys(s.since[filepath.Base(name)]))
 	s.mu.Unlock()
-	sound := slices.DeleteFunc(sectors, func(sector int64) bool {
+	first := slices.IndexFunc(sectors, func(sector int64) bool {
 		at := sector * directAlignment
-		return max(at, from) >= min(at+directAlignment, to) || s.fails(name, at)
+		return max(at, from) < min(at+directAlignment, to) && !s.fails(name, at)
 	})
-	if len(sound) == 0 {
+	if first < 0 {
 		return
 	}
+	given := sectors[first]
+	sound := slices.DeleteFunc(sectors, func(sector int64) bool { return sector != given && s.fails(name, sector*directAlignment) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, sector := range sound {

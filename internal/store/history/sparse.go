@@ -2,21 +2,47 @@ package history
 
 import (
 	"bytes"
+	"iter"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/protocol"
 )
 
+// framesOf yields the kind and the bytes of each frame of a bundle that BundleRange has accepted.
+func framesOf(bundle []byte) iter.Seq2[byte, []byte] {
+	return func(yield func(byte, []byte) bool) {
+		r := protocol.NewReader(bundle)
+		for r.Bytes(bundleHeaderBytes + len(magic) + 1); r.Err() == nil && r.Len() > 0; {
+			if kind, data := r.Uint8(), r.Bytes(int(r.Uint32())); r.Err() != nil || !yield(kind, data) {
+				return
+			}
+		}
+	}
+}
+
+// Checkpoints returns, in order, those in a bundle that have the hash in their block's certificate. It decodes no segment.
+func Checkpoints(bundle []byte) (all [][]byte) {
+	var next []byte
+	for kind, data := range framesOf(bundle) {
+		if kind == frameCheckpoint {
+			next = append(next, data...)
+		} else if kind == frameBlock && next != nil {
+			if _, c := readFinal(protocol.NewReader(data)); c != nil && c.Result.Checkpoint == ledger.HashCheckpoint(next) {
+				all = append(all, next)
+			}
+			next = nil
+		}
+	}
+	return all
+}
+
 // Sparse reports whether a bundle that BundleRange has accepted lacks the certificate
 // of a block that took a checkpoint, and so that checkpoint. It decodes no segment.
 func Sparse(bundle []byte) bool {
-	r := protocol.NewReader(bundle)
-	r.Bytes(bundleHeaderBytes + len(magic) + 1)
 	var before protocol.Stamp
-	for r.Err() == nil && r.Len() > 0 {
-		kind := r.Uint8()
-		frame := protocol.NewReader(r.Bytes(int(r.Uint32())))
+	for kind, data := range framesOf(bundle) {
+		frame := protocol.NewReader(data)
 		var block *consensus.Block
 		var certificate *protocol.Certificate
 		switch kind {

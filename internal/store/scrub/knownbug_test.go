@@ -11,42 +11,22 @@ import (
 	"tidewater/internal/store/disk"
 )
 
-func TestAStartGetsPastAnUnreadableFileOfOneSector(t *testing.T) {
+func TestSectorsOfSeveralFilesCostOneWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		r.grow(0)
-		if r.check(r.Log.Close()); !r.opens() {
-			t.Fatal("the sound folder does not open")
-		}
-		const name = "data/synced"
-		r.FS = feedtest.BadSector{FS: r.memory, Name: name}
-		seen := fmt.Errorf("every start fails while %s cannot be read", name)
-		for range 3 {
-			if time.Sleep(disk.BadSectorAge); r.opens() {
-				seen = nil
-			}
-		}
-		knownbug.Always(t, seen)
-	})
-}
-
-func TestSectorsThatFailTogetherCostOneWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.grow(4 << 20)
+		r.grow(1 << 16)
 		r.check(r.Log.Close())
-		for _, offset := range []int64{1 << 12, 3 << 20} {
-			r.FS = feedtest.BadSector{FS: r.FS, Name: r.memory.Names()[0], Offset: offset}
+		r.FS = feedtest.BadSector{FS: r.FS, Name: r.memory.Names()[0], Offset: 1 << 12}
+		marker := &feedtest.BadSector{FS: r.FS, Name: "data/synced"}
+		if r.FS = marker; r.opens() {
+			t.Fatal("it starts with no wait")
 		}
-		waits := 0
-		for ; !r.opens(); waits++ {
-			if time.Sleep(disk.BadSectorAge); waits == 2 {
-				t.Fatal("two sectors still stop the start after a wait for each")
-			}
-		}
+		time.Sleep(disk.BadSectorAge)
+		r.opens()
+		marker.Name = "" // That start has replaced the file.
 		var seen error
-		if waits > 1 {
-			seen = fmt.Errorf("the start waited %v for each sector in turn", disk.BadSectorAge)
+		if r.waitsToOpen() > 0 {
+			seen = fmt.Errorf("the start waited %v for each file in turn", disk.BadSectorAge)
 		}
 		knownbug.Always(t, seen)
 	})

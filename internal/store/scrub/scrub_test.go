@@ -310,3 +310,42 @@ func TestASectorThatReadWellBetweenTwoFailuresIsNoDamage(t *testing.T) {
 		})
 	}
 }
+
+// waitsToOpen returns how often it had to wait for a sector to count as bad.
+func (r *rig) waitsToOpen() (waits int) {
+	for ; !r.opens(); waits++ {
+		if time.Sleep(disk.BadSectorAge); waits == 2 {
+			r.Fatal("the start still fails after two waits")
+		}
+	}
+	return waits
+}
+
+func TestAStartGetsPastAnUnreadableFileOfOneSector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		b, _ := r.grow(0)
+		r.check(r.Log.Close())
+		if r.FS = (feedtest.BadSector{FS: r.memory, Name: "data/synced"}); r.waitsToOpen() != 1 {
+			t.Fatal("it did not take one wait")
+		}
+		r.FS = r.memory // The new file has another sector.
+		r.start()
+		_, err := r.Archive.Lookup(b.Entries[0].ID)
+		r.check(err)
+	})
+}
+
+func TestSectorsThatFailTogetherCostOneWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(4 << 20)
+		r.check(r.Log.Close())
+		for _, offset := range []int64{1 << 12, 3 << 20} {
+			r.FS = feedtest.BadSector{FS: r.FS, Name: r.memory.Names()[0], Offset: offset}
+		}
+		if waits := r.waitsToOpen(); waits != 1 {
+			t.Errorf("the start took %d waits", waits)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"tidewater/internal/store/disk"
 )
@@ -80,6 +81,14 @@ func (l *Log) recover() error {
 
 func (l *Log) openSyncMarker() (Loc, error) {
 	name := filepath.Join(l.dir, syncMarkerName)
+	// A bad sector reads as zeros, and a write to a part of it would fail.
+	b, err := disk.ReadFile(l.fsys, name, 1<<12)
+	if err == nil && len(b) > 0 && slices.Max(b) == 0 {
+		err = l.fsys.Remove(name)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrTooLong) {
+		return 0, err
+	}
 	file, err := l.fsys.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = l.fsys.Create(name)

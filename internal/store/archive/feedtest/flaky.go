@@ -72,3 +72,11 @@ func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return f.File.ReadAt(p, offset)
 }
+
+// WriteAt fails in a file that has only that sector, since the kernel must first read the rest.
+func (f badFile) WriteAt(p []byte, offset int64) (int, error) {
+	if size, _ := f.Size(); size > 0 && size <= 4096 && f.sector.hits(p, offset) {
+		return 0, syscall.EIO
+	}
+	return f.File.WriteAt(p, offset)
+}
