@@ -57,7 +57,7 @@ func FuzzNotesAndMarkers(f *testing.F) {
 		if text != "" && checkMarker(path, testKey(1).Public()) == nil {
 			t.Error("a marker that names no origin of its own counts")
 		}
-		if v := (Volume{note{path: path}, "/data", "/", "/data", placeIn(text, "/data")}); v.check() != nil && v.LastDir() != v.dir {
+		if v := (Volume{note{path: path}, "/data", "/", "/data", placeIn(text, "/data"), true}); v.check() != nil && v.LastDir() != v.dir {
 			t.Error("another folder's note stops the start")
 		}
 	})

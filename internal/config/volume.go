@@ -20,6 +20,8 @@ type Volume struct {
 	// target is dir behind its links, and place is its path within its own file system. In a
 	// container the folder is a mount point whatever lies behind it, so only its place shows a change.
 	target, place string
+	// withNote says that it is on the note's own disk. That tells the system's disk from one with the same paths.
+	withNote bool
 }
 
 // CheckVolume fails if the data folder was on a volume that is not mounted now.
@@ -30,6 +32,7 @@ func (s Settings) CheckVolume(of owner.Owner) (Volume, error) {
 		return Volume{}, fmt.Errorf("data_dir: %w", err)
 	}
 	v := Volume{note: s.note(of, ".volume"), dir: dir, mount: mountOf(dir), target: targetOf(dir)}
+	v.withNote = deviceOf(dir) == deviceOf(filepath.Dir(v.note.path))
 	if v.place, err = placeOf(v.target); err == nil {
 		err = v.check()
 	}
@@ -42,7 +45,10 @@ func (s Settings) CheckVolume(of owner.Owner) (Volume, error) {
 // placeNote counts only beside the first note, which earlier releases read too.
 func (v Volume) placeNote() note { return note{v.note.path + ".place", v.note.besideKey + ".place"} }
 
-// readPair returns the two lines of a note, and its file.
+// apartLine ends that note if the folder was on another disk than the note.
+const apartLine = "\napart"
+
+// readPair returns a note's first line, the rest, and its file.
 func readPair(n note) (first, second, path string, _ error) {
 	text, path, err := n.read()
 	first, second, _ = strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
@@ -63,9 +69,10 @@ func (v Volume) check() error {
 		return err
 	}
 	target, place, _, err := readPair(v.placeNote())
+	place, wasApart := strings.CutSuffix(place, apartLine)
 	uncovered := mount != v.mount && within(mount, v.mount)
 	// Another disk in the old one's stead keeps the place, and one mounted further down shortens it.
-	rebound := target == v.target && v.place != "/" && !strings.HasSuffix(place, v.place)
+	rebound := target == v.target && (v.place != "/" && !strings.HasSuffix(place, v.place) || wasApart && v.withNote)
 	if uncovered || rebound {
 		return fmt.Errorf("%s was on the volume at %s, which is not mounted; mount it, or to do without it on purpose, delete %s", v.dir, mount, path)
 	}
@@ -80,7 +87,11 @@ func (v Volume) LastDir() string {
 
 // Note records the folder and its volume for the next start.
 func (v Volume) Note() error {
-	err := writePair(v.placeNote(), v.target, v.place)
+	place := v.place
+	if !v.withNote {
+		place += apartLine
+	}
+	err := writePair(v.placeNote(), v.target, place)
 	if disk.IsFull(err) {
 		err = nil // an upgrade has no such note to write over, and must start in order to prune
 	}
@@ -113,6 +124,15 @@ func placeIn(table, dir string) string {
 		}
 	}
 	return filepath.Join(root, strings.TrimPrefix(dir, point))
+}
+
+// deviceOf returns that of a path, or of the nearest folder above it that exists.
+func deviceOf(path string) uint64 {
+	var stat syscall.Stat_t
+	if syscall.Stat(path, &stat) != nil && path != filepath.Dir(path) {
+		return deviceOf(filepath.Dir(path))
+	}
+	return uint64(stat.Dev) //nolint:unconvert // Its type varies by system.
 }
 
 // mountOf returns the highest folder above dir on the same device. dir need not exist.

@@ -48,6 +48,7 @@ func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
 		"the bare mount point":         {"8:16 /", "8:1 /var/lib/tidewater", true},
 		"a folder below a mount point": {"8:16 /data", "8:1 /mnt/disk/data", true},
 		"a bind mount within one disk": {"8:1 /srv/disk", "8:1 /var/lib/tidewater", true},
+		"a disk with the same paths":   {"8:16 /var/lib/tidewater", "8:1 /var/lib/tidewater", true},
 		"a new disk":                   {"8:16 /data", "8:32 /data", false},
 		"a disk of its own":            {"8:1 /var/lib/tidewater", "8:16 /", false},
 		"the root's disk, as it was":   {"8:1 /var/lib/tidewater", "8:1 /var/lib/tidewater", false},
@@ -56,7 +57,7 @@ func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
 			note := note{path: filepath.Join(t.TempDir(), "note")}
 			bound := func(source string) Volume {
 				table := "1 0 0:5 / / rw - overlay overlay rw\n2 1 " + source + ` /var/lib/tide\040water rw - ext4 disk rw` + "\n3 1 8:1 /other /var/lib/tide rw - ext4 disk rw\n"
-				return Volume{note: note, dir: dir, mount: dir, target: dir, place: placeIn(table, dir)}
+				return Volume{note: note, dir: dir, mount: dir, target: dir, place: placeIn(table, dir), withNote: strings.HasPrefix(source, "8:1 ")}
 			}
 			must(t, bound(test.before).Note())
 			if err := bound(test.now).check(); test.refused {
