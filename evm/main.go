@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -14,6 +15,12 @@ import (
 	"tidewater/internal/cli"
 )
 
+// setLogs shows only the errors of go-ethereum, whose SetDefault would hide our own warnings too.
+func setLogs() {
+	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, log.LevelError, false)))
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
@@ -21,7 +28,7 @@ func main() {
 		// A localnet starts its operators from this binary.
 		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
-	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, log.LevelError, false)))
+	setLogs()
 	var commands struct {
 		Localnet localnetCommand `cmd:"" help:"Run five operators and a rollup with funded accounts, until Ctrl-C."`
 		Run      runCommand      `cmd:"" help:"Run an executor and its gateway on a network."`

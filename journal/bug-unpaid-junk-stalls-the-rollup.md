@@ -30,7 +30,7 @@ At first the rules began only at the file's `rationFrom`, so a file from the rel
 | At the seam, looked up at the start | Only blocks name their edition, and those can be pruned. Replays with no junk would then wait too. |
 | In each epoch of edition 7, looked up when junk first matters | Chosen. Credit must lapse with the epoch, so that it depends on no earlier answer. |
 
-An executor that was upgraded after the seam counts the credit again from the feed, and stops if a block would change. One that is never upgraded can fork amid junk.
+An executor that was upgraded after the seam counts the credit again from the feed, and stops if a block would change. One that is never upgraded can fork amid junk. A trial of that upgrade showed that go-ethereum's log level hid all of the program's own warnings. `TestTheProgramsOwnLogIsShown` guards the fix.
 
 **What has no cure.** Junk is a well-formed transaction of a sender with no ether. From a fresh carrier, only its check tells it from a first transaction. So a rule that never skips one must check all junk. `TestJunkGetsNoFirstTransactionSkipped` stays open.
 
