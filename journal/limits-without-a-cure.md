@@ -31,7 +31,7 @@ A quorum is q operators: 4 of 5, 7 of 9, or 15 of 21.
 | [Raising `retain` at the upgrade gives `lost`](bug-raised-retain-at-the-upgrade.md) | A true loss leaves the same disk. | Holds | Only the operator's word. A setting for the old size would spare the start that prunes. |
 | [One operator sees a plain `POST` first](bug-small-wrong-answers.md) | The sender gave it to nobody else. | Holds | None, short of refusing such posts. |
 | [A format 1 call is ordered after a later one](bug-format-1-ends-on-a-refusal.md) | It signs no predecessor. | Holds for operators | A client can hold each call until the last is decided, or use a Stream. |
-| [Junk stalls a rollup with no `rationFrom`](bug-unpaid-junk-stalls-the-rollup.md) | Only a recovery tells junk from a payer, so skipping any changes results. | Holds | None that keeps results. A start could warn of the missing field. |
+| [Junk stalls a rollup under edition 6, and can delay a first transaction under 7](bug-unpaid-junk-stalls-the-rollup.md) | Only a recovery tells junk from a payer, so skipping any changes results. | Holds | None that keeps results. |
 | [Bad signatures slow a venue](bug-free-keys-close-a-venue.md) | Anybody may send a revocation, and only a check tells a forged one. | Holds | None while sending is free. |
 | [A trader steers its held taker](bug-taker-backs-out.md) | Steering and a rival's stalling give the same feed. | Holds | Only fees, or accounts that are not free. |
 | [A lane is hidden beside more than 2f laggards](what-a-cut-owes.md) | They and the liars are n-f, and see just what f deaths would show. | Holds | None. From f+1 to 2f it is open, with a cure to try. |
