@@ -10,4 +10,6 @@
 | Tried and failed | Without those minutes, a model tester halted a network for good: one sector failed during one start at two operators of five, which then counted their disks as stale. See `TestASectorThatFailsForSomeMinutesIsNoDamage`. |
 | Also failed | A record that never forgot. The same tester saw that two brief failures, a month apart, would count as one long one. Now each start tries the recorded sectors, and so does any good read of one. Those that the disk gives are forgotten. See `TestASectorThatReadWellBetweenTwoFailuresIsNoDamage`. Two failures with no start, scrub or other read of that sector between them still count as one. |
 | Cost | The node is down or not ready for those 10 minutes. A fault that lasts longer and then passes has counted as damage. Each read that meets such a sector waits for six failures. |
-| Left | A file of one sector, such as `synced` or `owner`, has no other part to compare. Its error names it, and stops the start. Bad sectors that different reads meet cost 10 minutes each, in turn. Both have tests that are expected to fail. |
+| Small files | A file of one sector is compared with other files of the folder, and the whole folder is read this way. An unreadable `synced` is made anew, since a write to part of a bad sector fails. See `TestAStartGetsPastAnUnreadableFileOfOneSector` and `TestAnOperatorStartsThoughItsSmallFilesAreUnreadable`. |
+| Several sectors | The read that meets a new one also reads the rest of that file, so all its waits run together. See `TestSectorsThatFailTogetherCostOneWait`. |
+| Left | Only `owner` says whose votes the folder holds, so a person must delete it. Each file with bad sectors can cost its own 10 minutes; reading terabytes to find them all was not tried. Both have tests that are expected to fail. |

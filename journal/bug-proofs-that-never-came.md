@@ -23,6 +23,16 @@ An operator that is asked again for an ID that it has just denied to that stream
 
 To deny an ID, a pruned operator needs a checkpoint that says that it has no position in the pruned past. The ledger knew only the checkpoints since its start, so it said `pruned` of IDs well inside its retention.
 
-The node now finds the oldest such checkpoint in its log, by a binary search, once for each prune and only when asked. A new disk, or history that is only in volumes, has no such checkpoints, and still says `pruned`.
+The node now finds the oldest such checkpoint in its log, by a binary search, once for each prune and only when asked. On a new disk it searches the certified checkpoints in the reports that it has fetched. An ID older than all its reports still gets `pruned`.
 
-**Test.** `TestAPrunedOperatorDeniesWhatExpiredBeforeItsStart`.
+**Test.** `TestAPrunedOperatorDeniesWhatExpiredBeforeItsStart` and `TestANewDiskDeniesWhatExpiredWithinItsRetention`.
+
+## A trader behind its own lookups of pruned IDs
+
+At a follower, an inquiry that nobody answers holds one of its address's 1,024 places for 10 s. IDs that expired over 10 s ago now have places of their own, so one address can take two shares.
+
+Serving the newest first was rejected on paper: while the horizon lags, those are the ones that nobody can answer yet.
+
+**Test.** `TestLookupsOfPrunedIDsDelayNoProofOfACallThatHasJustExpired`.
+
+**Left.** Other old IDs of that address still wait.
