@@ -40,6 +40,6 @@ Under the cap, an open valve still reorders bystanders.
 
 Relays that miss the deadline need no valve. A thief that stays in 2f+1 lanes, behind a blocker with no key, is forced out ahead of all its weaker blockers. So one liar overturns whatever promise 7 does not protect. `TestRelaysThatMissTheDeadlineGiveOneLiarNothing` is expected to fail, at 140 ms.
 
-**Tried and failed.** An overdue transaction followed its strongest ready blocker, and one that is not ready only if it had no other. That was built in the order and its reference. The test's first case passed, and so did the tests of the promises and `lab/races`. But the thief only had to move its decoy 200 ms behind the keyless blocker. Its own edge was then the weakest on the path, and it overturned the same 140 ms. The change was dropped, and the test has that case too.
+**Tried and failed.** An overdue transaction followed its strongest ready blocker, and one that is not ready only if it had no other. That was built in the order and its reference. The test's first case passed, and so did the tests of the promises and `lab/races`. But the thief only had to put its decoy 150 ms before itself, and the keyless blocker 200 ms before that. Its own edge was then the weakest on the path, and it overturned the same 140 ms. The change was dropped, and the test has that case too.
 
 The cause is that breaking one edge forces a transaction past all its blockers. A cure would break only that edge and walk on. That is another ordering rule, whose work a thief could multiply with decoys, and it was not built.

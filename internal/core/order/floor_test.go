@@ -120,11 +120,12 @@ func TestAnOpenValveGivesLiarsNoMoreThanIsPublished(t *testing.T) {
 // No relay comes within the deadline, so the thief is forced out behind a blocker that has no key.
 func TestRelaysThatMissTheDeadlineGiveOneLiarNothing(t *testing.T) {
 	var seen error
-	// The decoy leads the first walk away from the victim. After the longer gap it would mislead a walk of ready blockers too.
-	for _, gap := range []Stamp{ms, 200 * ms} {
+	// The decoy leads the first walk away from the victim. In the second case it would mislead a walk of ready blockers too.
+	for _, c := range []struct{ from, gap Stamp }{{0, ms}, {1100 * ms, 200 * ms}} {
 		keyless := slowRelays(0)[0]
+		shift(keyless[:10], c.from)
 		decoy := slices.Clone(keyless)
-		shift(decoy[:10], gap)
+		shift(decoy[:10], c.gap)
 		decoy[10] = 1455 * ms
 		if race := (theft{liars: 1, listers: 11, lead: 140 * ms}); race.succeeds(t, [][]Stamp{keyless, decoy}) {
 			seen = fmt.Errorf("one liar of 21 overturns a lead of %v", race.lead.Duration())
