@@ -15,7 +15,7 @@ var (
 	// of transactions. Nothing was sent.
 	ErrFull = sender.ErrFull
 	// ErrNoReceipt ends a transaction that has no receipt Config.Patience after
-	// its expiry. If an operator reported it in time it is still ordered once
+	// its expiry. If an operator reported it in time it may still be ordered once
 	// the network recovers, so look it up before signing a replacement. Test for it with errors.Is.
 	ErrNoReceipt = sender.ErrNoReceipt
 	// ErrOvertaken ends a transaction that has no receipt although a later one of

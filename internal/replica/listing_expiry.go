@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -33,9 +31,94 @@ func (ls *listing) prospectOf(tx *pool.Tx, run *pool.Run, stamp protocol.Stamp) 
 	return undecided
 }
 
-// awaitsLedger reports whether a run must keep its place in line until more blocks are final.
-func (ls *listing) awaitsLedger(run *pool.Run) bool {
-	return slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool {
-		return unlisted(tx) && ls.prospectOf(tx, run, ls.now.Clock) == undecided
-	})
+// maxDoubts bounds the transactions in runs that are set aside, which takes about 3 MiB. The sweep takes the rest.
+const maxDoubts = 1 << 14
+
+// doubts are the runs that have left the lines with a transaction that is undecided, or that comes
+// after one of the same account. Anybody can send such a call, so it must delay no other account's relay.
+type doubts struct {
+	runs     []doubt // in the order in which they left
+	txs      int
+	accounts map[protocol.PublicKey]bool // that have a transaction held back
+	due      bool                        // a review is
+	reviewed protocol.Stamp              // the final time at the last one
+}
+
+type doubt struct {
+	run      *pool.Run
+	word     int
+	since    protocol.Stamp
+	accounts []protocol.PublicKey
+}
+
+func (q *doubts) block(account protocol.PublicKey) {
+	if q.accounts == nil {
+		q.accounts = map[protocol.PublicKey]bool{}
+	}
+	q.accounts[account] = true
+}
+
+func (q *doubts) add(d doubt) {
+	if d.run.Relay&doubted == 0 {
+		d.run.Relay |= doubted
+		q.runs, q.txs = append(q.runs, d), q.txs+d.run.Len()
+	}
+	for _, account := range d.accounts {
+		q.block(account)
+	}
+}
+
+func (q *doubts) takeAll() []doubt {
+	runs := q.runs
+	for _, d := range runs {
+		d.run.Relay &^= doubted
+	}
+	*q = doubts{}
+	return runs
+}
+
+// setAside returns the transactions of a run that must wait, and keeps the run for a review if there are any.
+func (ls *listing) setAside(d doubt, few bool) (held map[*pool.Tx]bool) {
+	q := &ls.relay.doubts
+	fits, patient := q.txs < maxDoubts, few || ls.now.Clock < d.since+protocol.SpanOf(maxTurnWait)
+	d.accounts = nil
+	for _, tx := range d.run.Txs {
+		prospect := ls.prospectOf(tx, d.run, ls.now.Clock)
+		if prospect == missed || prospect == alive && (len(q.accounts) == 0 || !patient) || tx.IsBundle() || !unlisted(tx) || !ls.mayRelay(tx, few) {
+			continue
+		}
+		account := protocol.Tx(tx.Body).Account()
+		if prospect == alive && !q.accounts[account] {
+			continue
+		}
+		if held == nil {
+			held = map[*pool.Tx]bool{}
+		}
+		if held[tx] = true; fits {
+			q.block(account)
+			d.accounts = append(d.accounts, account)
+		}
+	}
+	if d.accounts != nil {
+		q.add(d)
+	}
+	return held
+}
+
+// reviewDoubts relays, in order, what need wait no longer.
+func (ls *listing) reviewDoubts() {
+	q := &ls.relay.doubts
+	if !q.due {
+		return
+	}
+	for _, d := range q.takeAll() {
+		state := ls.prepare(d.run, d.since)
+		if state == prepared {
+			state = ls.listRelayed(d.run, d.word, d.since)
+		}
+		if state != done && d.run.Relay&queued != 0 {
+			q.add(d)
+		}
+	}
+	q.reviewed = ls.execution.result().Time
 }

@@ -66,6 +66,21 @@ func TestAnExpiredCallHoldsUpWhatTheOrderNeedsOnlyBriefly(t *testing.T) {
 	l.wantListed("once it is pending", l.old)
 }
 
+// The stranger's expired call comes before the bystander's, in its frame too, and beside a forgery in its name.
+func TestAnExpiredCallDelaysNoOtherAccount(t *testing.T) {
+	l := newLapse(t)
+	body, err := protocol.SignTx(l.Genesis.Network(), protocol.KeyFromSeed([32]byte{98}), 1, protocol.Millisecond, nil)
+	must(t, err)
+	stranger, forged := pool.TxItem(l.Genesis.Network(), body), slices.Clone(protocol.Tx(l.old.Body))
+	forged[len(forged)-32]++
+	l.hear(1, pool.Bodies, pool.Draft(stranger, l.second), pool.Draft(l.third))
+	l.hear(2, pool.Bodies, pool.Draft(pool.TxItem(l.Genesis.Network(), forged)))
+	l.hear(1, pool.Bodies, pool.Draft(l.frame))
+	l.wantListed("at first", l.second, l.third, l.frame)
+	l.execution.pin([]*pool.Tx{l.pool.Known(stranger.Ref)})
+	l.wantListed("once it is pending", stranger)
+}
+
 func TestADeadCallIsNotListedWithTheRestOfItsFrame(t *testing.T) {
 	for _, ignored := range []bool{false, true} {
 		l := newLapse(t)

@@ -31,6 +31,7 @@ const (
 	sought              // a try has found it without its bodies
 	renewed             // it has gained a lister since its last try
 	gated               // it is a bundle that was held on a peer's word, and the gate has not woken it
+	doubted             // it is among the doubts
 )
 
 // relayRate bounds the transactions that one lane's word alone can bring
@@ -47,6 +48,7 @@ func (ls *listing) relayRate() budget.Rate {
 type relay struct {
 	lines   lines
 	retries retries
+	doubts  doubts
 	allowed [protocol.MaxOperators]budget.Meter
 	// resumeUntil is the certified height up to which the node is resuming.
 	resumeUntil uint64
@@ -64,6 +66,7 @@ type sighting struct {
 func (q *relay) forget() {
 	q.lines.forget()
 	q.retries.forget()
+	q.doubts.takeAll()
 }
 
 // noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator that
@@ -116,6 +119,7 @@ func (ls *listing) moveLines() {
 		return
 	}
 	q.stirred = false
+	ls.reviewDoubts()
 	// A run's own lanes go first, since they keep a client's order even if they frame it differently.
 	patience := protocol.SpanOf(maxTurnWait)
 	for l := range ls.Genesis.N() {
@@ -134,11 +138,7 @@ func (ls *listing) move(line *line, wait protocol.Stamp) progress {
 			if warmAfter(head.entries, i); e.Run.Listed() {
 				continue
 			}
-			state := ls.takeTurn(e, head, wait)
-			if state == doubted && line == &ls.relay.lines.owed && ls.now.Clock >= head.heard+protocol.SpanOf(maxTurnWait) {
-				continue // it keeps its places in its listers' lines
-			}
-			if state != done {
+			if state := ls.takeTurn(e, head, wait); state != done {
 				line.drop(i)
 				return state
 			}
@@ -163,12 +163,8 @@ func (ls *listing) takeTurn(e lane.Entry, of sightings, wait protocol.Stamp) pro
 		return underway
 	}
 	state := ls.prepare(e.Run, e.Stamp)
-	switch {
-	case state != prepared:
-	case ls.awaitsLedger(e.Run):
-		return doubted
-	default:
-		state = ls.listRelayed(e.Run, of.lane)
+	if state == prepared {
+		state = ls.listRelayed(e.Run, of.lane, ls.now.Clock)
 	}
 	if !patient {
 		return done
@@ -183,7 +179,6 @@ const (
 	done     progress = iota // nothing of it is left to list
 	prepared                 // it awaits only its turn
 	underway                 // it awaits its bodies or its check
-	doubted                  // it has expired, and awaits the ledger: see prospect
 	refused                  // for now
 )
 
@@ -250,9 +245,11 @@ func (ls *listing) hearsMost() bool {
 }
 
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
-func (ls *listing) listRelayed(run *pool.Run, word int) progress {
+// An expired call waits among the doubts. since is when the run's turn came.
+func (ls *listing) listRelayed(run *pool.Run, word int, since protocol.Stamp) progress {
 	few := run.Listers.Len() <= ls.Genesis.F()
-	wanted := func(tx *pool.Tx) bool { return ls.prospectOf(tx, run, ls.now.Clock) != missed }
+	held := ls.setAside(doubt{run: run, word: word, since: since}, few)
+	wanted := func(tx *pool.Tx) bool { return !held[tx] && ls.prospectOf(tx, run, ls.now.Clock) != missed }
 	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) || !wanted(run.Txs[i]) }
 	if !ls.affordsRun(run, skip) {
 		return refused
@@ -342,7 +339,7 @@ func (ls *listing) noteSupplied(run *pool.Run) {
 
 func (ls *listing) chaseRelays() {
 	q, late := &ls.relay, !ls.execution.current() && !ls.resuming()
-	if q.lines.stirred = true; late && !ls.sharesLag() || !ls.reporting() || ls.execution.trailing() {
+	if q.lines.stirred, q.doubts.due = true, true; late && !ls.sharesLag() || !ls.reporting() || ls.execution.trailing() {
 		return
 	}
 	for l := range ls.Genesis.N() {

@@ -47,5 +47,6 @@ func (ls *listing) workedThrough(block *consensus.Block) bool {
 			return false
 		}
 	}
-	return len(ls.sweep.left) == 0
+	doubts := &ls.relay.doubts
+	return len(ls.sweep.left) == 0 && (len(doubts.runs) == 0 || doubts.reviewed >= block.Watermark())
 }
