@@ -7,7 +7,7 @@
 | Cause | At most f lanes listed the call in time, and the cut left them behind. The others relayed it after its expiry, when the ledger took it for dead. |
 | Fix | Past the expiry, an operator relays a call only if it cannot die: a final block has made it pending, or 2f+1 lanes list it. Until a final block tells, the call is set aside, with its account's later calls behind it. Those that f+1 lanes list wait for 600 ms at most. Nor is a dead call listed with the rest of its frame, or ahead of one that waited behind it. No agreed rule changes, so this holds in every edition, and proofs of never are as before. |
 | Test | `TestWhatIsRelayedAfterItsExpiryIsOrdered`, `TestAPendingCallIsRelayedAfterItsExpiryAndKeepsItsTurn` and `internal/replica/listing_expiry_test.go`. The simulator's judge now counts late reports of format 1, and found none unordered in 300 seeds. On one core, the witness found `listed-late` in two of three runs before the fix, and in none of three after. All six failed other checks there. |
-| Cost | A call that expires before it is relayed waits for one more agreement, and so do the relays of its account's later calls. |
+| Cost | A call that expires before it is relayed waits for one more agreement, and so do the relays of its account's later calls. So a client can slow its own relays: on simulated links of 140 ms, from 125 to 400 ms. That is past `deadline`, which [a liar could use to gain tilt](bug-slow-relays-lift-the-floor.md#what-is-left). That attack was not played. |
 | Tried and failed | At first the call held up its lanes' whole lines. A model reviewer then sent ten short-lived calls a second, and bystanders' relays took 369 ms, which is [past `deadline`](bug-slow-relays-lift-the-floor.md). `TestAnExpiredCallDelaysNoOtherAccount` guards that. |
 | Not chosen | A grace like that of bundles. A proof of never already takes up to 2.2 s of its 3 s, and a lane can be later than any grace. |
 
