@@ -19,9 +19,10 @@ const (
 	entrustedFile     = "entrusted"
 	maxEntrustedBytes = 1 << 20
 
-	// The record's lists have the names of the axes, those with dueSuffix, and scrubbedList.
-	dueSuffix    = " due"
-	scrubbedList = "scrubbed"
+	// The record's lists have the names of the axes, those with dueSuffix or doubtedSuffix, and scrubbedList.
+	dueSuffix     = " due"
+	doubtedSuffix = " doubted"
+	scrubbedList  = "scrubbed"
 )
 
 // entrusted is what this data folder knows of its place. For each axis it lists all that was ever confirmed or found
@@ -47,6 +48,9 @@ func (b *Bucket) loadEntrusted() error {
 	defer b.mu.Unlock()
 	for list, ranges := range stored {
 		b.entrusted[list] = catchup.Union(slices.Concat(b.entrusted[list], ranges))
+	}
+	for _, by := range axes {
+		*by.in(&b.doubted) = catchup.Union(slices.Concat(*by.in(&b.doubted), stored[by.name+doubtedSuffix]))
 	}
 	b.loaded = true
 	return nil
@@ -93,6 +97,11 @@ func (b *Bucket) saveEntrusted() error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
 	err := b.loadEntrusted()
+	b.mu.Lock()
+	for _, by := range axes {
+		b.record(by.name+doubtedSuffix, *by.in(&b.doubted))
+	}
+	b.mu.Unlock()
 	if b.pledge(); err == nil && b.unsaved.Swap(false) {
 		err = disk.Replace(b.FS, filepath.Join(b.Dir, entrustedFile), func(w io.Writer) error { return json.NewEncoder(w).Encode(b.given()) })
 	}

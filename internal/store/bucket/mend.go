@@ -61,6 +61,7 @@ func (b *Bucket) Mend(ctx context.Context, upstream Upstream) (more bool, err er
 		}
 		gap := gaps[0]
 		listed, err := b.index.holding(ctx, by, gap.From)
+		err = cmp.Or(err, b.judgeDoubted(ctx, listed))
 		if listed = b.index.usable(listed); err == nil && len(listed) == 0 {
 			listed, err = b.mendGap(ctx, upstream, by, &gap)
 		}
@@ -82,6 +83,19 @@ func (b *Bucket) Mend(ctx context.Context, upstream Upstream) (more bool, err er
 		b.unoffered = cover{}
 	}
 	return more, nil
+}
+
+// judgeDoubted reads the volumes that would end a doubt, since a restart forgets which of them caused it.
+func (b *Bucket) judgeDoubted(ctx context.Context, listed []volume) (err error) {
+	b.mu.Lock()
+	doubted := b.doubted
+	b.mu.Unlock()
+	for _, v := range b.index.usable(listed) {
+		if err == nil && doubted.touches(v) {
+			err = b.judge(ctx, v)
+		}
+	}
+	return err
 }
 
 // mendGap cuts a gap short where a name claims the rest, and uploads a part of it. It returns a refusal if no node gives any.

@@ -87,3 +87,22 @@ func TestAVolumeThatAloneStaysUnreadableGetsASpareCopy(t *testing.T) {
 		n.hasAll()
 	})
 }
+
+func TestARestartDoesNotCountWhatWasFoundRottenAsServed(t *testing.T) {
+	n, p := newNode(t), new(peers)
+	n.orderWith(p, 3*retain, false)
+	n.check(errors.Join(n.prune(), n.upload()))
+	harms["rotten"](n.place, n.place.Names()[2])
+	n.inspect()
+	for _, others := range []*peers{{}, p} {
+		_, err := n.Confirm(t.Context())
+		n.check(err)
+		n.start(retain)
+		n.check(n.Patrol(t.Context()))
+		if n.mend(others); (len(n.Served()) == 1) != (others == p) {
+			t.Fatalf("it claims %v, and peers have a copy: %v", n.Served(), others == p)
+		}
+	}
+	n.check(n.prune())
+	n.hasAll()
+}
