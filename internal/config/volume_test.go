@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/owner"
 )
 
@@ -67,6 +69,26 @@ func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNotesMayMoveToTheDiskOfTheData(t *testing.T) {
+	v := Volume{note: note{path: filepath.Join(t.TempDir(), "note")}, dir: "/data", mount: "/", target: "/data", place: "/data"}
+	must(t, v.Note())
+	v.withNote = true
+	must(t, v.check())
+}
+
+func TestAContainerSeesAnUnmountedVolumeThoughItsKeysAreOnAThirdDisk(t *testing.T) {
+	note := note{path: filepath.Join(t.TempDir(), "note")}
+	on := func(device string) Volume {
+		return Volume{note: note, dir: "/data", mount: "/data", target: "/data", place: placeIn("2 1 "+device+" /srv/data /data rw\n", "/data")}
+	}
+	must(t, on("8:16").Note())
+	var seen error
+	if on("8:1").check() == nil {
+		seen = errors.New("it starts on the folder beneath")
+	}
+	knownbug.Always(t, seen)
 }
 
 func TestTheNoteOfAVolumeOutlastsGoingBackAndANewNotesDir(t *testing.T) {
