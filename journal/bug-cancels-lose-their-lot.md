@@ -40,7 +40,7 @@ Counts cannot serve a cancel whose order this door did not see win: one from bef
 Clients now mark each `SendAfter` as urgent, in the last four bits of its expiry. A connection's share goes to its urgent bundles first, with no lot. They may run 16 calls ahead of that share, and in a deep overload the connection's other calls repay it.
 So a flood that marks its calls gets no higher rate. It can owe 16 more calls for each connection, where it could already owe 16 and a bundle of 1,024. A cancel lives up to 15 ms longer.
 
-A model tester found two faults in the first version. It rounded expiries down, which killed cancels that lived 10 ms. And up to 28 of 120 cancels were lost among connections' first 15, because each resend counted again. A copy of a bundle that has passed no longer counts as urgent, and in one more run all 128 were ordered. After those, only 39 of 224 were, since the connections had spent their shares.
+A model tester found two faults in the first version. It rounded expiries down, which killed cancels that lived 10 ms. And up to 28 of 120 cancels were lost among connections' first 15, because each resend counted again. A copy of a bundle that has passed no longer counts as urgent, and in one more run all 128 were ordered. After those, only 39 of 224 were, against 147 unmarked ones: the first 16 had also spent the loan of the connection's other calls. With the two loans kept apart, one run ordered all 128 and then 144 of 224, against 48 of 112 and 169 of 224 unmarked.
 
 | Other design | Why not |
 |---|---|

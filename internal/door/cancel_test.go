@@ -117,6 +117,19 @@ func TestAnOrderFromBeforeTheOverloadCanBeCancelled(t *testing.T) {
 	}
 }
 
+func TestUrgentCallsLeaveAConnectionItsOtherLoan(t *testing.T) {
+	s := newShedder(t, flooded)
+	w := s.dial(1)
+	for range 16 {
+		s.admits(w, s.urgent(1000, nil))
+	}
+	for i := range 16 {
+		if !s.admits(w, s.drawing(1000, true, nil)) {
+			t.Fatalf("call %d wins its lot, and is refused", i)
+		}
+	}
+}
+
 func TestAResentCancelCountsOnce(t *testing.T) {
 	s := newShedder(t, flooded)
 	w := s.dial(1)

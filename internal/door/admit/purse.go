@@ -55,9 +55,9 @@ func (p *Purse) hurries(calls float32) bool {
 	return p.urgent <= smallLoan
 }
 
-// pay spends a bundle's calls, if anything is left or they are hurried. The stream's other calls then repay them.
+// pay spends a bundle's calls, if anything is left or they are hurried. Urgent calls have a loan of their own.
 func (p *Purse) pay(calls float32, hurried bool) bool {
-	left := hurried || p.credit+smallLoan+floodTimes*p.usual > 0
+	left := hurried || p.credit+min(p.urgent, smallLoan)+smallLoan+floodTimes*p.usual > 0
 	if left {
 		p.credit -= calls
 	}
