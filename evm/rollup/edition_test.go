@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/committeetest"
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
@@ -56,6 +57,21 @@ func TestAPositionHasTheEditionOfItsTermOrNoAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReplayGetsPastJunkInAnEpochWhoseReportsArePruned(t *testing.T) {
+	f := feedtest.New(5, 1)
+	committeetest.HandOver(t, f.Genesis, f.Keys, f.Genesis.Latest().Successor(), protocol.Result{Size: 10})
+	latest := &protocol.Certificate{Commit: protocol.Commit{View: f.Genesis.Latest().FirstView(), Result: protocol.Result{Height: 1, Size: 20}}}
+	e := editions{f.Genesis, func(context.Context, uint64) (*protocol.Certificate, error) { return latest, nil },
+		func(_ context.Context, c *protocol.Certificate) (protocol.Edition, error) {
+			if c != latest {
+				return 0, protocol.CodePruned.Err()
+			}
+			return rationEdition, nil
+		}}
+	_, err := e.prove(t.Context(), 9, firstPatience)
+	knownbug.Always(t, err)
 }
 
 func TestOnlyTheCertifiedBlockShowsAnEdition(t *testing.T) {
