@@ -1,6 +1,6 @@
 # Are the tests changed since 376bba9b as strict as before?
 
-A model that had written none of the changes read each one, up to 7bc8307b. A verdict rests on reading unless it names a run.
+A model that had written none of the changes read each one, up to 32f7d4f7. A verdict rests on reading unless it names a run.
 Tests that only gained cases or followed a new name are left out. An expected failure records an old demand, and does not meet it.
 
 | Test, judge or check | Change | Verdict | Does the reason hold? |

@@ -1,6 +1,6 @@
 # Does edition 7 keep the promises, and leave edition 6 alone?
 
-A model that had written none of it read the changes to the rules from 5e0f9c8c to 7bc8307b, in under an hour.
+A model that had written none of it read the changes to the rules from 5e0f9c8c to 32f7d4f7, in under an hour.
 It found no way to lose or move a position, or to sign a false proof of never. All of this rests on reading, except what is under "What was run".
 
 | Switch | Why it is safe | Under edition 6 | What else has it |
@@ -24,13 +24,13 @@ The audit replays blocks with the operators' own ledger. The clients and the con
 
 | Find | State |
 |---|---|
-| [An expired call keeps its place in line](bug-relayed-after-its-expiry.md), and so holds up other accounts' relays, in every edition. One client gave each of five operators ten calls a second that lived 5 ms. A bystander who reached three was then relayed after 369 ms, not 125. That is past `deadline`, where one liar gains more. No liar was run. | Open. |
+| [An expired call kept its place in line](bug-relayed-after-its-expiry.md), and so held up other accounts' relays, in every edition. One client gave each of five operators ten calls a second that lived 5 ms. A bystander who reached three was then relayed after 369 ms, not 125. That is past `deadline`, where one liar gains more. No liar was run. | Fixed for other accounts: 125 ms in a second run. The sender's own relays take 400 to 630 ms, which is a known issue. |
 | A woken process can still vote beside its stand-in, if 2f peers lie or never vouched for that. Among five, one liar and one cut link are enough. | A known issue. |
 | A reserved door no longer admits only its accounts. It takes 16 empty calls a second from strangers, and counts them before it checks signatures. So strangers can use them up, and a follower with a wrong clock then stays `behind`. | A known issue. |
 | The mark of urgency took up to 15 ms from a cancel's life, and a Stream may have a shorter lifetime than that. | Fixed. |
 | Amid junk under edition 7, an executor of 5e0f9c8c makes other blocks, with no error. A new one waits at junk in a past epoch, if all operators have pruned that epoch's last block. | [The manual](../docs/evm.md#junk) gives the steps. |
 | A gateway that is behind now gives its own senders an old nonce, where it gave an error. That keeps ethers waiting, but is an answer as if it were current. | A known issue. |
-| `ErrNoReceipt` says that what one operator reported in time is still ordered. That does not hold if its lane is late. | A known issue. |
+| `ErrNoReceipt` said that what one operator reported in time is still ordered. That does not hold if its lane is late. | A known issue. It now says "may", which is a weaker promise. |
 
 ## Not read
 
