@@ -18,3 +18,7 @@ One of the 300 seeds, 710128, [recovered late from a surge](bug-six-seeds-recove
 The call itself still expires, although one operator reported it in time. That operator refuses it as `expired`, and it gets a proof of never.
 
 The others cannot tell a late lane from a dead one. Were it dead, they would owe the proof within 3 s of the expiry. So they sign it in both cases, and the call must then never be ordered. `TestACallThatOneLateLaneListedInTimeIsOrdered` is expected to fail. The comment on `client.ErrNoReceipt` had promised that such a call is ordered, and now says that it may be.
+
+## One seed still shows it
+
+In simulator seed 505000671, one operator of five is deaf and one lies during a surge. The other three list a call 0.2 s after its expiry, and it is never ordered. How it passed the new rule was not traced, and no fix was tried. `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered` plays it.

@@ -28,16 +28,29 @@ func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
+// One of five is deaf and one lies, and the other three list the call 0.2 s after its expiry.
+func TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, breachOf(t, 505000671, RuleBounded))
+}
+
+// breachOf plays a seed, which may break only the given rule.
+func breachOf(t *testing.T, seed uint64, rule string) error {
+	t.Helper()
+	violation := Run(Draw(seed), nil).Violation
+	if violation == nil {
+		return nil
+	}
+	if violation.Rule != rule {
+		t.Fatal(violation)
+	}
+	return violation
+}
+
 // Two of nine are dead, and links are cut until the surge ends.
 func TestTheUsualLoadIsCarriedThreeSecondsAfterASurgeOnCutLinks(t *testing.T) {
 	t.Parallel()
-	var seen error
-	if violation := Run(Draw(404000359), nil).Violation; violation != nil {
-		if seen = violation; violation.Rule != RuleLoad {
-			t.Fatal(seen)
-		}
-	}
-	knownbug.Sometimes(t, seen)
+	knownbug.Sometimes(t, breachOf(t, 404000359, RuleLoad))
 }
 
 func TestAnImpatientSurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
