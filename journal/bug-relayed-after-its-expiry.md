@@ -19,6 +19,6 @@ The call itself still expires, although one operator reported it in time. That o
 
 The others cannot tell a late lane from a dead one. Were it dead, they would owe the proof within 3 s of the expiry. So they sign it in both cases, and the call must then never be ordered. `TestACallThatOneLateLaneListedInTimeIsOrdered` is expected to fail. The comment on `client.ErrNoReceipt` had promised that such a call is ordered, and now says that it may be.
 
-## One seed still shows it
+## A few seeds still show it
 
-In simulator seed 505000671, one operator of five is deaf and one lies during a surge. The other three list a call 0.2 s after its expiry, and it is never ordered. How it passed the new rule was not traced, and no fix was tried. `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered` plays it.
+In simulator seed 505000671, one operator of five is deaf and one lies during a surge. The other three list a call 0.2 s after its expiry, and it is never ordered. Seeds 505003210 and 505003663 do so with two lanes, the first with no liar. All three have a surge in which some doors refused the call. How it passed the new rule was not traced, and no fix was tried. `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered` plays it.
