@@ -35,7 +35,8 @@
 // checked only if Keccak-256 of its last entry's position and time, in 8 bytes each, big-endian, begins with n zero bits.
 // Otherwise it is skipped with [ErrUnchecked].
 //
-// The ration holds for positions that were ordered under edition 7 of the network's rules or a later one.
+// The ration holds for positions that were ordered under edition 7 of the network's rules or a later one,
+// and as the Config's RationFrom and RationOnlyFrom say. Credit also lapses at each of those two.
 package rollup
 
 import (
@@ -58,16 +59,19 @@ import (
 // new block follows a full block at once.
 const GasLimit = 100_000_000
 
-// Config defines a rollup. All of it but RationFrom counts in the hash of block 0.
+// Config defines a rollup. All of it but the ration's positions counts in the hash of block 0.
 type Config struct {
 	// ChainID tells apart the rollups that share a network.
 	ChainID uint64 `json:"chainId"`
 	// From is the first position of the feed that is executed. The rollup ignores
 	// earlier positions.
 	From uint64 `json:"from"`
-	// RationFrom, if not nil, is the position from which junk is rationed, whatever the
-	// network's edition. A running chain may name one that no executor has reached.
+	// RationFrom, if not nil, is a position from which junk is rationed, whatever the network's edition.
+	// It changes nothing before that, so executors that have not reached it may adopt it one at a time.
 	RationFrom *uint64 `json:"rationFrom,omitempty"`
+	// RationOnlyFrom, if not nil, says that nothing before it is rationed, and all from it on. It is for an executor
+	// that cannot follow the edition, and must be a position that an executor's error or log gave.
+	RationOnlyFrom *uint64 `json:"rationOnlyFrom,omitempty"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`
 	FeeRecipient common.Address     `json:"feeRecipient"`
@@ -90,6 +94,14 @@ func ParseConfig(text []byte) (config Config, err error) {
 		}
 	}
 	return config, nil
+}
+
+// position returns the first executed position from a named one on, or never.
+func (c Config) position(named *uint64) uint64 {
+	if named == nil {
+		return never
+	}
+	return max(*named, c.From)
 }
 
 // genesis pins the rules to Osaka, so that a newer go-ethereum changes no hash.

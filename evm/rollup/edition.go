@@ -65,7 +65,9 @@ func (e editions) rations(ctx context.Context, position uint64) (bool, error) {
 		}
 		if round > 0 {
 			warning.Do(func() {
-				slog.Warn("the executor waits for a block that shows whether junk is rationed at this position; if no operator has one, see rationFrom in docs/evm.md", "position", position, "error", err)
+				_, epochFrom := seamsOf(e.genesis).termOf(never)
+				slog.Warn("the executor waits for a block that shows whether junk is rationed at this position; if no operator has one, see rationOnlyFrom in docs/evm.md",
+					"position", position, "currentEpochFrom", epochFrom, "error", err)
 			})
 		}
 	}

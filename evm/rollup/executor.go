@@ -68,9 +68,7 @@ func (e *executor) apply(items []item) error {
 		e.slotEnd, e.next = (it.entry.Time/slotLength+1)*slotLength, it.entry.Position+1
 		e.time = max(e.time, it.entry.Time)
 		termStart := max(it.termStart, e.chain.from)
-		if it.entry.Position == termStart {
-			e.ration.nextTerm(termStart)
-		}
+		e.ration.reach(it.entry.Position, termStart)
 		if it.tx == nil {
 			continue
 		}

@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -66,9 +67,11 @@ type run struct {
 	err                 error
 }
 
-// execute takes a folder to the end of the feed, with a rollup file that has no rationFrom.
-func (n *network) execute(t *testing.T, dir string) (result run) {
-	chain := must(Open(dir, config, protocol.Hash{}))
+// execute takes a folder to the end of the feed, with a rollup file that names no ration.
+func (n *network) execute(t *testing.T, dir string) run { return n.executeWith(t, dir, config) }
+
+func (n *network) executeWith(t *testing.T, dir string, file Config) (result run) {
+	chain := must(Open(dir, file, protocol.Hash{}))
 	defer chain.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -175,8 +178,61 @@ func TestALateUpgradeChangesNoBlockAndLosesNoCredit(t *testing.T) {
 		if got.err == nil || !strings.Contains(got.err.Error(), "would change block 1") || got.head != before.head {
 			t.Errorf("a chain that the ration would have changed goes on: %v", got.err)
 		}
-		if executed, _ := block(t, dir, new(n.size()), 1, carried('a', 1, 1)); executed != 1 {
-			t.Error("it does not go on with a rationFrom, as its error advises")
+		_, advice, _ := strings.Cut(got.err.Error(), "here ")
+		file := config
+		must(0, json.Unmarshal([]byte("{"+advice+"}"), &file))
+		n.slot(carried('a', 1, 1), carried('a', 2, 1))
+		got, replayed := n.executeWith(t, dir, file), n.executeWith(t, t.TempDir(), file)
+		if got.err != nil || len(got.executed) != 2 || len(got.unchecked) == 0 || got.head != replayed.head {
+			t.Errorf("as its error advises, it executes %v of 2 and reaches %v, and a replay %v: %v", got.executed, got.head, replayed.head, got.err)
+		}
+		if _, err := Open(dir, config, protocol.Hash{}); err == nil || !strings.Contains(err.Error(), "rationOnlyFrom") {
+			t.Errorf("a file that drops the advice gives %v", err)
+		}
+	}
+}
+
+func TestExecutorsAgreeWhileTheyAdoptRationFromInTurn(t *testing.T) {
+	const slots, perSlot = 6, 102
+	named, flood := config, junk(perSlot-2, freshKeys)
+	named.RationFrom = new(uint64(4*perSlot + perSlot/2))
+	for _, seam := range []int{0, 2, 5} { // the slot in which the network's edition begins to ration
+		n, early, late := &network{rationFrom: uint64(seam * perSlot)}, t.TempDir(), t.TempDir()
+		var live run
+		for slot := range slots {
+			if slot == seam && slot > 0 {
+				n.handOver()
+			}
+			if slot == 0 {
+				n.slot(carried('a', 0, 2), flood)
+				n.executeAsReleased(t, early)
+				n.executeAsReleased(t, late)
+				continue
+			}
+			n.slot(flood, carried('a', uint64(slot), 1), carried(byte(slot), uint64(slot), 1))
+			file := config
+			if slot > 3 {
+				file = named
+			}
+			var other run
+			live, other = n.executeWith(t, early, named), n.executeWith(t, late, file)
+			if live.err != nil || other.err != nil || live.head != other.head || !slices.Equal(live.unchecked, other.unchecked) {
+				t.Fatalf("with a seam at %d, slot %d leaves %d and %d unchecked: %v, %v", seam, slot, len(live.unchecked), len(other.unchecked), live.err, other.err)
+			}
+			if rationed := slot >= min(seam, 4); rationed != (len(live.unchecked) > 0) {
+				t.Errorf("with a seam at %d, slot %d leaves %d unchecked", seam, slot, len(live.unchecked))
+			}
+		}
+		if replayed := n.executeWith(t, t.TempDir(), named); replayed.head != live.head {
+			t.Errorf("with a seam at %d, a replay differs: %v", seam, replayed.err)
+		}
+		// A replay that cannot learn the editions needs only the value that the others log.
+		chain := must(Open(early, named, protocol.Hash{}))
+		logged := named
+		logged.RationOnlyFrom = new(chain.rationing.From)
+		must(0, chain.Close())
+		if replayed := n.executeWith(t, t.TempDir(), logged); replayed.head != live.head || replayed.asked > 0 {
+			t.Errorf("with a seam at %d, a replay from the logged position differs, or asks %d times: %v", seam, replayed.asked, replayed.err)
 		}
 	}
 }

@@ -34,9 +34,12 @@ func creditKey(account protocol.PublicKey) []byte {
 
 // rationing is what a folder keeps of its ration, beside the credit.
 type rationing struct {
-	// From is the file's RationFrom if Named. Otherwise it is never, or the start of the first term in which the ration was needed.
+	// From is the file's RationOnlyFrom if Named. Otherwise it is never, until it becomes Latest or
+	// the start of the first term in which the ration was needed.
 	From  uint64
 	Named bool
+	// Latest is the file's RationFrom, or never.
+	Latest uint64
 	// CreditFrom is the position from which credit is counted. Each stored credit has its own, and lapses when this one changes.
 	CreditFrom uint64
 	// Cursor is the one that this was written with. An earlier release moves only its own.
@@ -63,11 +66,19 @@ func (r *ration) countFrom(position uint64) {
 	r.nextBlock()
 }
 
-func (r *ration) nextTerm(start uint64) {
-	if r.Named {
-		start = max(start, r.From)
+// reach is told each position and the start of its term, before that position is executed.
+func (r *ration) reach(position, termStart uint64) {
+	if position == r.Latest && r.From == never {
+		r.From = position
+		r.log()
 	}
-	r.countFrom(start)
+	if position != termStart && position != r.Latest {
+		return
+	}
+	if r.Named {
+		position = max(position, r.From)
+	}
+	r.countFrom(position)
 }
 
 func (r *ration) nextBlock() {
@@ -106,7 +117,7 @@ func (r *ration) decide(rations bool, termStart uint64) error {
 
 func (r rationing) log() {
 	if r.From != never {
-		slog.Info("junk is rationed", "rationFrom", r.From)
+		slog.Info("junk is rationed", "rationOnlyFrom", r.From)
 	}
 }
 
@@ -138,28 +149,32 @@ func (r *ration) charge(it *item, gas uint64) {
 
 // loadRationing refuses a folder that has executed any position by other rules than the Config's.
 func (c *Chain) loadRationing(config Config) (rationing, error) {
-	cursor := c.Cursor()
-	used := getValue(c, rationKey, rationing{From: never, CreditFrom: cursor})
-	if used.From < used.Cursor {
-		if used.Cursor < cursor {
-			return used, fmt.Errorf("an earlier release went on from position %d, and ignored the ration: %w", used.Cursor, errDamaged)
-		}
-		if config.RationFrom == nil && used.Named || config.RationFrom != nil && max(*config.RationFrom, config.From) != used.From {
-			return used, fmt.Errorf("its blocks were made with a rationFrom of %d, so the rollup file must keep that", used.From)
+	cursor, latest, only := c.Cursor(), config.position(config.RationFrom), config.position(config.RationOnlyFrom)
+	used := getValue(c, rationKey, rationing{From: never, Latest: never, CreditFrom: cursor})
+	switch {
+	case used.Cursor < cursor && (used.From < used.Cursor || used.Latest < cursor):
+		return used, fmt.Errorf("an earlier release went on from position %d, and ignored the ration: %w", used.Cursor, errDamaged)
+	case latest != used.Latest && used.Latest < cursor:
+		return used, fmt.Errorf("its blocks were made with a rationFrom of %d, so the rollup file must keep that", used.Latest)
+	case latest != used.Latest && latest < cursor:
+		return used, fmt.Errorf("it has reached position %d, so the rollup file's rationFrom may not be earlier", cursor)
+	}
+	if used.Latest = latest; used.From < used.Cursor {
+		if only != used.From && (only != never || used.Named) {
+			return used, fmt.Errorf("its junk was rationed from position %d, so the rollup file's rationOnlyFrom must be that", used.From)
 		}
 		return used, nil
 	}
 	if used.Cursor < cursor || used.Named {
 		used.CreditFrom = cursor
 	}
-	if config.RationFrom == nil {
-		return rationing{From: never, CreditFrom: used.CreditFrom}, nil
+	if only < cursor && only != used.CreditFrom {
+		return used, fmt.Errorf("it has reached position %d with no ration, so the rollup file's rationOnlyFrom may not be earlier", cursor)
 	}
-	from := max(*config.RationFrom, config.From)
-	if from < cursor && from != used.CreditFrom {
-		return used, fmt.Errorf("it has reached position %d with no ration, so the rollup file's rationFrom may not be earlier", cursor)
+	if used.From, used.Named = only, only != never; used.Named {
+		used.CreditFrom = only
 	}
-	return rationing{From: from, Named: true, CreditFrom: from}, nil
+	return used, nil
 }
 
 func (r *ration) write(batch ethdb.Batch, cursor uint64) error {

@@ -44,7 +44,8 @@ func (c *Chain) recount(ctx context.Context, feed source, observer Observer, lac
 			return c.write(c.Cursor(), &e.ration, nil, nil)
 		}
 	}
-	return fmt.Errorf("%s, and its credit cannot be counted: %w; to go on, stop every executor, and then give them a rollup file whose rationFrom none has reached", lack.Error(), err)
+	return fmt.Errorf("%s, and its credit cannot be counted: %w; if another executor goes on, copy its folder; once all have stopped so, give their rollup file the highest value that they name, here \"rationOnlyFrom\": %d",
+		lack.Error(), err, c.Cursor())
 }
 
 // rewind makes e a recount that starts after the last block that ends by a position.
