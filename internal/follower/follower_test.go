@@ -236,7 +236,8 @@ func TestWhatHasExpiredByTheOperatorsClockIsRefused(t *testing.T) {
 	f := start(t, Config{Genesis: network.Genesis})
 	f.awaitReady(t)
 	tx := network.Sign(1, 8)
-	network.SetState(desk.State{Clock: 25 * protocol.Second})
+	// The feed's time steps with the clock. Until the next block, the operators would otherwise admit to 25 s of lag.
+	network.SetState(desk.State{Clock: 25 * protocol.Second, Final: network.State().Clock + 25*protocol.Second})
 	if _, err := f.client.Submit(t.Context(), tx); protocol.CodeOf(err) != protocol.CodeExpired {
 		t.Fatalf("got %v", err)
 	}
