@@ -1,14 +1,12 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
 )
@@ -43,16 +41,10 @@ func TestAnOperatorStartsThoughItsSmallFilesAreUnreadable(t *testing.T) {
 func TestAStartGetsPastAnUnreadableOwnerFile(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
+	receipt := n.submit()
+	n.await(0, receipt)
 	n.spoil("owner")
-	ctx, stop := context.WithCancel(n.ctx)
-	defer stop()
-	config := n.configs[0]
-	config.Claimed = func() error { stop(); return nil }
-	seen := Run(ctx, config)
-	if ctx.Err() != nil {
-		seen = nil
-	} else if seen == nil || !strings.Contains(seen.Error(), "delete that one file") {
-		t.Fatalf("it does not say what to do: %v", seen)
-	}
-	knownbug.Always(t, seen)
+	n.start(0)
+	n.awaitReady(0)
+	n.await(0, receipt)
 }

@@ -28,6 +28,12 @@ const leastVersion = 4
 // VolumesVersion is the first whose releases all read volumes.
 const VolumesVersion = 5
 
+// copyFile stands in for an owner file that is unreadable or damaged. Every later release must keep it in step.
+const copyFile = wal.OwnerFile + ".copy"
+
+// uncopiedVersion is the highest that a release may have marked without keeping the copy in step.
+const uncopiedVersion = 5
+
 // Every version of the file must begin with these lines.
 const header = "version %d\nnetwork %s\noperator %d\n"
 
@@ -43,34 +49,62 @@ type Owner struct {
 // Check returns the version of o's data in dir, or 0 if nobody has claimed dir.
 // It fails if this program must not touch the folder, and changes nothing.
 func (o Owner) Check(fsys disk.FS, dir string) (version int, err error) {
-	version, err = o.read(fsys, dir)
-	if err == nil && version > Version {
-		err = fmt.Errorf("%s has been used by a later release (data version %d, and this program knows %d); a downgrade is not safe, so start that release again",
-			dir, version, Version)
-	}
-	return version, err
+	c, _, err := o.check(fsys, dir)
+	return c.version, err
 }
 
-func (o Owner) read(fsys disk.FS, dir string) (version int, err error) {
-	name := filepath.Join(dir, wal.OwnerFile)
-	text, err := disk.ReadFile(fsys, name, 1024)
-	// A restored copy that lost power before it was synced has an empty file.
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
-		return 0, nil
+// claim is what an owner file says. It is zero if the file is empty.
+type claim struct {
+	version  int
+	network  string
+	operator int
+}
+
+func (o Owner) claim(version int) claim { return claim{version, o.Network.String(), o.Operator} }
+
+func (o Owner) made(c claim) bool { return c.version > 0 && c == o.claim(c.version) }
+
+func (o Owner) check(fsys disk.FS, dir string) (c claim, fromCopy bool, err error) {
+	switch c, fromCopy, err = readFolder(fsys, dir); {
+	case err != nil || c.version == 0:
+		return claim{}, false, err
+	case !o.made(c):
+		return claim{}, false, fmt.Errorf("%s belongs to another operator or network: it is operator %d's of %s, and this is operator %d of %s",
+			dir, c.operator, c.network, o.Operator, o.Network)
+	case c.version > Version:
+		err = fmt.Errorf("%s has been used by a later release (data version %d, and this program knows %d); a downgrade is not safe, so start that release again",
+			dir, c.version, Version)
+	}
+	return c, fromCopy, err
+}
+
+// readFolder returns the claim on dir. A folder with no owner file has none, whatever the copy says.
+func readFolder(fsys disk.FS, dir string) (c claim, fromCopy bool, err error) {
+	c, err = readFile(fsys, filepath.Join(dir, wal.OwnerFile))
+	if c.version > 0 || errors.Is(err, fs.ErrNotExist) {
+		return c, false, nil
+	}
+	if c, _ = readFile(fsys, filepath.Join(dir, copyFile)); c.version > 0 {
+		c.version = max(c.version, uncopiedVersion)
+		return c, true, nil
 	}
 	if err != nil {
-		return 0, err
+		err = fmt.Errorf("%w, and there is no sound %s; if the disk works otherwise, and the folder is this operator's for certain, delete that one file, %s",
+			err, copyFile, wal.OwnerFile)
 	}
-	var network string
-	var operator int
-	if _, err := fmt.Fscanf(strings.NewReader(string(text)), header, &version, &network, &operator); err != nil || version < 1 {
-		return 0, fmt.Errorf("%s is damaged: it says %q; if the folder is this operator's for certain, delete that one file", name, text)
+	return claim{}, false, err
+}
+
+func readFile(fsys disk.FS, name string) (c claim, _ error) {
+	text, err := disk.ReadFile(fsys, name, 1024)
+	// A restored copy that lost power before it was synced has an empty file.
+	if err != nil || len(text) == 0 {
+		return claim{}, err
 	}
-	if network != o.Network.String() || operator != o.Operator {
-		return 0, fmt.Errorf("%s belongs to another operator or network: it is operator %d's of %s, and this is operator %d of %s",
-			dir, operator, network, o.Operator, o.Network)
+	if _, err := fmt.Fscanf(strings.NewReader(string(text)), header, &c.version, &c.network, &c.operator); err != nil || c.version < 1 {
+		return claim{}, fmt.Errorf("%s is damaged: it says %q", name, text)
 	}
-	return version, nil
+	return c, nil
 }
 
 // CheckFeed fails if a log that nobody has claimed, such as a follower's, holds the feed of another network.
@@ -88,18 +122,46 @@ func CheckFeed(log *wal.Log, g *protocol.Genesis) error {
 // Claim marks dir as o's, and as used by this release. The caller must hold its lock.
 func (o Owner) Claim(fsys disk.FS, dir string) error { return o.Mark(fsys, dir, leastVersion) }
 
-// Mark is Claim for at least the given version.
+// Mark is Claim for at least the given version. It also mends the owner file or its copy.
 func (o Owner) Mark(fsys disk.FS, dir string, least int) error {
-	version, err := o.Check(fsys, dir)
-	if err != nil || version >= least {
+	old, fromCopy, err := o.check(fsys, dir)
+	if err != nil {
 		return err
 	}
-	name := filepath.Join(dir, wal.OwnerFile)
-	err = disk.Replace(fsys, name, func(w io.Writer) error {
-		_, err := fmt.Fprintf(w, header+remark, least, o.Network, o.Operator)
+	c := o.claim(max(old.version, least))
+	if err := o.writeCopy(fsys, filepath.Join(dir, copyFile), c); err != nil || c == old && !fromCopy {
+		return err
+	}
+	err = c.write(fsys, filepath.Join(dir, wal.OwnerFile), o.made(old) && !fromCopy)
+	if c == old && disk.IsFull(err) {
+		return nil // The copy serves until retention has made room.
+	}
+	return err
+}
+
+// writeCopy leaves no copy that says anything else. On a full disk it may leave none.
+func (o Owner) writeCopy(fsys disk.FS, name string, c claim) error {
+	old, _ := readFile(fsys, name)
+	if old == c {
+		return nil
+	}
+	err := c.write(fsys, name, o.made(old))
+	if !disk.IsFull(err) {
+		return err
+	}
+	if old.version == 0 {
+		return nil
+	}
+	return errors.Join(fsys.Remove(name), fsys.SyncDir(filepath.Dir(name)))
+}
+
+// write stores c. sameOwner says that the file differs from it only in its version.
+func (c claim) write(fsys disk.FS, name string, sameOwner bool) error {
+	err := disk.Replace(fsys, name, func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, header+remark, c.version, c.network, c.operator)
 		return err
 	})
-	if version == 0 || !disk.IsFull(err) {
+	if !sameOwner || !disk.IsFull(err) {
 		return err
 	}
 	// Retention cannot free a full disk before the claim. In place only the version's digit changes, which no crash can tear.
@@ -107,12 +169,12 @@ func (o Owner) Mark(fsys disk.FS, dir string, least int) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(io.NewOffsetWriter(file, 0), header, least, o.Network, o.Operator)
+	_, err = fmt.Fprintf(io.NewOffsetWriter(file, 0), header, c.version, c.network, c.operator)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // Holds reports whether dir has o's data, of any version.
 func (o Owner) Holds(fsys disk.FS, dir string) bool {
-	version, _ := o.read(fsys, dir)
-	return version > 0
+	c, _, _ := readFolder(fsys, dir)
+	return o.made(c)
 }
