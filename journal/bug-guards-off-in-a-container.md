@@ -9,6 +9,6 @@
 | Test | `TestAContainerSeesThatTheHostsVolumeIsNotMounted`, `TestAnOperatorNeedsAFolderForItsNotes`, `TestANoteThatCannotBeWrittenStopsTheOperator` |
 | Cost | An operator with a read-only key, or with its key inside `data_dir`, must set `notes_dir`. One that binds another host folder must delete the note once. |
 | Tried and failed | The first fix added lines to the old note, which turned the guard off for one who went back a release. It also ignored the old notes once `notes_dir` was set, and let two operators overwrite each other's there. A model tester found all three. |
-| The same path on both disks | A model tester found that this hid the change. The note now also says if the folder was on another disk than the note, and a start refuses one that no longer is. A second tester found that this refused notes that had moved, so it applies only to a folder that is a mount point. |
+| The same path on both disks | A model tester found that this hid the change. The note now also says if the folder was on another disk than the note, and a start refuses one that no longer is. A second tester found that this refused notes that had moved, so it was limited to a folder that is a mount point. A third found that this missed a folder below the container's mount point. It now applies to any folder off the root's disk (`TestAContainerSeesAnUnmountedVolumeAboveItsDataFolder`). One who moves the notes onto such a disk must delete the note once. |
 | Not chosen | Refusing every empty folder until a person marks it would end the unaided refill of a lost disk. A device's number can change at a reboot, and would refuse a sound disk. |
-| What is left | With the same path on both disks and the notes on a third, the change still goes unseen. The note of the last report trails by a second. An upgrade on a full disk writes the second note only at the start after. Nothing can tell that `notes_dir` is itself thrown away with the container. |
+| What is left | With the notes on a third disk, the change still goes unseen if the path on the volume ends with the path beneath. Paths cannot tell that from a new disk mounted further down. If it is longer, the real volume is then refused until the note is deleted. The note of the last report trails by a second. An upgrade on a full disk writes the second note only at the start after. Nothing can tell that `notes_dir` is itself thrown away with the container. |

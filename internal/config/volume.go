@@ -72,7 +72,7 @@ func (v Volume) check() error {
 	place, wasApart := strings.CutSuffix(place, apartLine)
 	uncovered := mount != v.mount && within(mount, v.mount)
 	// Another disk in the old one's stead keeps the place, and one mounted further down shortens it.
-	rebound := target == v.target && (v.place != "/" && !strings.HasSuffix(place, v.place) || v.mount == v.target && wasApart && v.withNote)
+	rebound := target == v.target && (v.place != "/" && !strings.HasSuffix(place, v.place) || v.mount != "/" && wasApart && v.withNote)
 	if uncovered || rebound {
 		return fmt.Errorf("%s was on the volume at %s, which is not mounted; mount it, or to do without it on purpose, delete %s", v.dir, mount, path)
 	}

@@ -71,6 +71,13 @@ func TestAContainerSeesThatTheHostsVolumeIsNotMounted(t *testing.T) {
 	}
 }
 
+func TestAContainerSeesAnUnmountedVolumeAboveItsDataFolder(t *testing.T) {
+	v := Volume{note: note{path: filepath.Join(t.TempDir(), "note")}, dir: "/data/d", mount: "/data", target: "/data/d", place: "/srv/data/d"}
+	must(t, v.Note())
+	v.withNote = true
+	wantError(t, v.check(), "the volume at /data, which is not mounted")
+}
+
 func TestNotesMayMoveToTheDiskOfTheData(t *testing.T) {
 	v := Volume{note: note{path: filepath.Join(t.TempDir(), "note")}, dir: "/data", mount: "/", target: "/data", place: "/data"}
 	must(t, v.Note())
@@ -80,13 +87,15 @@ func TestNotesMayMoveToTheDiskOfTheData(t *testing.T) {
 
 func TestAContainerSeesAnUnmountedVolumeThoughItsKeysAreOnAThirdDisk(t *testing.T) {
 	note := note{path: filepath.Join(t.TempDir(), "note")}
-	on := func(device string) Volume {
-		return Volume{note: note, dir: "/data", mount: "/data", target: "/data", place: placeIn("2 1 "+device+" /srv/data /data rw\n", "/data")}
+	on := func(source string) Volume {
+		return Volume{note: note, dir: "/data", mount: "/data", target: "/data", place: placeIn("2 1 "+source+" /data rw\n", "/data")}
 	}
-	must(t, on("8:16").Note())
 	var seen error
-	if on("8:1").check() == nil {
-		seen = errors.New("it starts on the folder beneath")
+	for _, volume := range []string{"8:16 /srv/data", "8:16 /a/srv/data"} {
+		must(t, on(volume).Note())
+		if on("8:1 /srv/data").check() == nil {
+			seen = errors.Join(seen, fmt.Errorf("it starts on the folder beneath %s", volume))
+		}
 	}
 	knownbug.Always(t, seen)
 }
