@@ -136,3 +136,70 @@ func TestTheBackendsRefusalRecallsTheStartOfAFrameWhoseRestWaits(t *testing.T) {
 		t.Errorf("the start is recalled: %v; the rest has lost its turn: %v", f.Recalled.Load(), f.Withdrawn.Load())
 	}
 }
+
+// shortLived is a transaction of the same account as call, which expires in a heartbeat and a half.
+func (r *rig) shortLived(number uint64) protocol.Tx {
+	return r.SignUntil(251*number, 8, r.clock()+protocol.SpanOf(3*protocol.Heartbeat/2))
+}
+
+// outlive has frames wait behind a refusal until those that are short-lived have just expired.
+func (w *wire) outlive(frames ...protocol.Tx) {
+	refused := w.call(1)
+	w.lag = 2 * protocol.Heartbeat
+	w.submitInVain(refused)
+	for _, tx := range frames {
+		w.submit(tx)
+	}
+	w.idle(2 * protocol.Heartbeat)
+	w.release(refused)
+}
+
+// Another operator may have listed the orders in time. The backend passes over those that nobody did.
+func TestACallThatExpiresWhileItWaitsHoldsBackItsOwnAccount(t *testing.T) {
+	for _, relayed := range []bool{false, true} {
+		r := newRig(t, nil)
+		w, first, second, cancel := r.dialOrdered(), r.shortLived(2), r.shortLived(3), r.call(4)
+		w.outlive(first, second, cancel)
+		r.expectAdmitted()
+		if !relayed {
+			r.wait(4 * protocol.Heartbeat)
+			r.expectAdmitted(first, second, cancel)
+			continue
+		}
+		r.desk.Relayed(r.ID(first))
+		r.wait(protocol.Heartbeat)
+		r.expectAdmitted(first)
+		r.desk.Relayed(r.ID(second))
+		r.wait(protocol.Heartbeat)
+		r.expectAdmitted(second, cancel)
+	}
+}
+
+func TestACallThatExpiresWhileItWaitsHoldsBackNoOtherAccount(t *testing.T) {
+	for _, afterItsTurn := range []bool{false, true} {
+		r := newRig(t, nil)
+		w, order, other := r.dialOrdered(), r.shortLived(2), r.lookalike()
+		if afterItsTurn {
+			w.outlive(order)
+			r.expectAdmitted()
+			w.submit(other)
+		} else {
+			w.outlive(order, other)
+		}
+		r.expectAdmitted(order, other)
+	}
+}
+
+func TestCallsThatExpireDuringSuchAHoldDoNotProlongIt(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dialOrdered()
+	w.outlive(r.shortLived(2))
+	for number := range uint64(6) {
+		w.submit(r.shortLived(3 + number))
+		r.wait(protocol.Heartbeat)
+	}
+	r.admitted()
+	next := r.shortLived(9)
+	w.submit(next)
+	r.expectAdmitted(next)
+}

@@ -135,7 +135,8 @@ func (ls *listing) admit(a *Arrival) {
 // place lists what is admitted of a frame, or holds it until its turn, or turns it away.
 // A held bundle is neither logged nor awaited before its turn, so the gate's limit covers all that it costs.
 func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
-	skip := func(i int) bool { return !a.admitted(i) }
+	// A call can expire after the desk has admitted it, as while it waits for its turn. It is awaited all the same.
+	skip := func(i int) bool { return !a.admitted(i) || ls.prospectOf(run.Txs[i], run, a.Stamp) != alive }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
 	case !ls.awaited.fits(a):
 		ls.turnAway(a, run, protocol.CodeBusy)

@@ -100,3 +100,22 @@ func TestACallThatExpiredAtTheDeskIsNotListedAheadOfTheNext(t *testing.T) {
 	l.hear(1, pool.Bodies, pool.Draft(l.third))
 	l.wantListed("on a peer's word for the last", l.second, l.third)
 }
+
+// The desk admitted the frame in time, and it waited for its turn.
+func TestACallThatExpiredAtTheDeskIsListedOnlyIfItCannotDie(t *testing.T) {
+	for _, fate := range []string{"undecided", "dead", "pending"} {
+		l := newLapse(t)
+		items := []pool.Item{l.old, l.second}
+		l.read(Frame{Items: items, Refused: []bool{true, true}, Checked: true})
+		want := items[1:]
+		switch fate {
+		case "dead":
+			l.passExpiry()
+		case "pending":
+			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+			want = items
+		}
+		l.read(Frame{Stamp: l.now.Clock, Items: items, Accounts: 1, Recalled: new(atomic.Bool)})
+		l.wantListed("if it is "+fate, want...)
+	}
+}

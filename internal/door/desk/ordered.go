@@ -25,6 +25,7 @@ type streamQueue struct {
 	waiting   map[protocol.ID]*Frame // by each ID that is admitted
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
 	recalled *atomic.Bool
+	outlived outlived
 }
 
 func (c *Client) openQueue() {
@@ -277,7 +278,7 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 }
 
 func (j *judge) passInTurn(q *streamQueue) {
-	for _, inTurn := q.Next(); inTurn && j.hasRoom(); _, inTurn = q.Next() {
+	for _, inTurn := q.Next(); inTurn && j.hasRoom() && !j.holdOutlived(q); _, inTurn = q.Next() {
 		j.pass(q.Take())
 	}
 }
