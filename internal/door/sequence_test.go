@@ -383,3 +383,22 @@ func TestNoCallStaysQueuedOnceItsClientHasEndedIt(t *testing.T) {
 	r.wait(protocol.Heartbeat)
 	r.expectAdmitted(later)
 }
+
+// No receipt could have let the client release its order, and the node tells it not to send here anyway.
+func TestNoAccountPassesARefusalWhileTheNodeIsNotReady(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, other, next := r.dialOrdered(), r.call(1), r.Sign(1, 8), r.Sign(2, 8)
+	w.submitInVain(order)
+	w.submit(other)
+	r.lag = 2200 * time.Millisecond
+	if r.idle(2500 * time.Millisecond); w.refused(protocol.CodeBusy) != 1 {
+		t.Fatalf("the client heard %v", w.heard)
+	}
+	r.lag = 0
+	r.idle(3 * time.Second)
+	w.release(other)
+	w.submit(next)
+	r.idle(1500 * time.Millisecond)
+	r.wait(time.Second)
+	r.expectAdmitted(next) // once it is ready, one account shuts out no other
+}

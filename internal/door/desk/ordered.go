@@ -339,7 +339,8 @@ func (j *judge) reviewQueue(c *Client, complete time.Duration) {
 	// A wait counts as lag, or what was admitted might not be final in time.
 	patience := min(maxTurnWait, maxTurnLag-j.desk.lateness(j.state))
 	c.queue.read = max(c.queue.read, complete)
-	c.queue.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Pass: j.pass, Refuse: j.giveUp})
+	c.queue.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Stalled: j.desk.unready(j.state) != "",
+		Pass: j.pass, Refuse: j.giveUp})
 	j.noteDue(c)
 	j.sendRefusals(c)
 	// Each frame that waits in vain holds up the next, so a client that releases nothing would be refused for ever.

@@ -15,6 +15,8 @@ type Review[F any] struct {
 	Lapsed protocol.Stamp
 	// Stale ends the wait of the frames that came by then.
 	Stale time.Duration
+	// Stalled says that no receipt or relay could have lifted a mark, so none is passed by other accounts.
+	Stalled bool
 	// Pass takes a frame that goes on. Refuse takes one that cannot, and returns what must stand in its place.
 	Pass   func(F)
 	Refuse func(F) Refusal
@@ -24,7 +26,7 @@ type Review[F any] struct {
 const leastUntidy = 16
 
 // Review lifts the marks that have lapsed, and ends the waits that have run out. Such a frame
-// is refused if it would pass a mark of one of its accounts, and otherwise goes on.
+// is refused if it would pass a mark of one of its accounts, or any in a stall, and otherwise goes on.
 // It costs nearly nothing unless one of those may be due, or the queue has doubled.
 func (q *Queue[F]) Review(r Review[F]) {
 	if r.Lapsed <= q.firstLapse && r.Stale < q.firstSince && q.entries() <= 2*q.tidied+leastUntidy {
@@ -69,7 +71,11 @@ func (q *Queue[F]) endWaits(r Review[F]) {
 			failed |= p.Accounts
 			q.refuse(p, r.Refuse(p.Frame))
 		}
-		if p.mark.stands() && at < stale {
+		switch {
+		case !p.mark.stands() || at >= stale:
+		case r.Stalled:
+			barred = EveryAccount
+		default:
 			p.mark.outwaited, barred = true, barred|p.mark.accounts
 		}
 	}
