@@ -21,6 +21,8 @@ type waits struct {
 	// backBy is when each operator that was out must be back, or zero once it is.
 	backBy []time.Duration
 	wasHit set.Set
+	// votedAt is when each operator was last seen to vote on a disk that had been stale.
+	votedAt [protocol.MaxOperators]time.Duration
 	// outageEnd is the last start or end of a fault that left more than f out. Catching up does not move it.
 	outageEnd time.Duration
 }
@@ -50,6 +52,7 @@ func (j *judge) receivers(id protocol.ID) (receivers set.Set) {
 // timeWaits goes on until the run ends. It knows only the scenario's faults, and not those that a story adds.
 func (j *judge) timeWaits() {
 	j.after(timeEvery, j.timeWaits)
+	j.noteVotes()
 	hit := j.hit()
 	out := hit.Or(j.returning(hit))
 	// The first block needs every operator.
@@ -104,10 +107,21 @@ func (j *judge) returning(hit set.Set) (returning set.Set) {
 	return returning
 }
 
-// staleLacksQuorum reports whether an operator on a stale disk cannot come back yet, since faults leave it no quorum of others.
+func (j *judge) noteVotes() {
+	for operator, m := range j.machines[:j.Operators] {
+		if p := m.process; j.lacksVote(m) && p != nil && p.born >= m.staleSince && p.replica.Status().Consensus.Voting {
+			j.votedAt[operator] = j.now
+		}
+	}
+}
+
+// lacksVote reports whether an operator has not voted since its disk became stale.
+func (j *judge) lacksVote(m *machine) bool { return m.stale && j.votedAt[m.operator] <= m.staleSince }
+
+// staleLacksQuorum reports whether an operator on a stale disk cannot vote yet, since faults leave it no quorum of others.
 func (j *judge) staleLacksQuorum(hit, out set.Set) bool {
 	return j.Operators-1-hit.Len() < j.genesis.Quorum() &&
-		slices.ContainsFunc(j.machines[:j.Operators], func(m *machine) bool { return m.stale && out.Without(hit).Has(m.operator) })
+		slices.ContainsFunc(j.machines[:j.Operators], func(m *machine) bool { return j.lacksVote(m) && out.Without(hit).Has(m.operator) })
 }
 
 // unordered names something without a position that f+1 honest operators received.

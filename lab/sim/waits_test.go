@@ -43,6 +43,29 @@ func TestAnEmptyDiskComesBackOnceAQuorumOfOthersIsUp(t *testing.T) {
 	}
 }
 
+// The feed stops at 12 s, as the last fault that could excuse a stale disk ends.
+func TestTheJudgeExcusesAStaleDiskOnlyWhileItLacksAQuorum(t *testing.T) {
+	t.Parallel()
+	const stops = 12 * second
+	empty := Fault{Kind: EmptyDisk, Who: []int{2}, At: 3 * second, For: second}
+	for name, faults := range map[string][]Fault{
+		"the quorum is back": {empty, {Kind: Kill, Who: []int{4}, At: 3500 * ms, For: stops - 3500*ms}},
+		"it has voted since": {empty, {Kind: Kill, Who: []int{4}, At: 10 * second, For: 16 * second}, {Kind: Pause, Who: []int{2}, At: 10 * second, For: 2 * second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(story(26*second, faults...), nil)
+			w.after(stops, func() {
+				w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus && w.now < w.Storm }
+			})
+			v := w.guard(w.play).Violation
+			if waited := w.now - stops; v == nil || v.Rule != RuleBounded || waited < orderAfterOutage || waited > orderAfterOutage+second {
+				t.Errorf("%v after the feed stopped, the judge says %v", waited, v)
+			}
+		})
+	}
+}
+
 // listInALateLane has one operator list a transaction in time, while its segments are a second late.
 func listInALateLane(t *testing.T) (received, ordered bool) {
 	t.Helper()
