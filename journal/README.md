@@ -18,6 +18,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
 | [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |
+| [A split swapped calls](bug-swapped-after-a-split.md) | Why the hold behind a refusal ended, and what a node that is not ready does now. |
 
 ## The order
 

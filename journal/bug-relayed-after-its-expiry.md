@@ -19,6 +19,26 @@ The call itself still expires, although one operator reported it in time. That o
 
 The others cannot tell a late lane from a dead one. Were it dead, they would owe the proof within 3 s of the expiry. So they sign it in both cases, and the call must then never be ordered. `TestACallThatOneLateLaneListedInTimeIsOrdered` is expected to fail. The comment on `client.ErrNoReceipt` had promised that such a call is ordered, and now says that it may be.
 
-## A few seeds still show it
+## The same mistake at the door
 
-In simulator seed 505000671, one operator of five is deaf and one lies during a surge. The other three list a call 0.2 s after its expiry, and it is never ordered. Seeds 505003210 and 505003663 do so with two lanes, the first with no liar. All three have a surge in which some doors refused the call. About one seed in 800 fails so. How it passed the new rule was not traced, and no fix was tried. `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered` plays it.
+| | |
+|---|---|
+| Found by | The simulator, in 8 of 8,000 seeds, such as 505000671. |
+| How it showed | In a surge, more than f lanes listed a call up to 0.6 s after its expiry, and it was never ordered. |
+| Cause | None of those honest reports was a relay. The desk admitted the call in time, and it waited behind a refusal on an ordered stream. The lane listed it when its turn came, and nothing judged its expiry again. |
+| Fix | The lane takes the desk's calls by the same rule as a peer's. It passes over one that can die, and goes on following it, so the client gets a receipt or a proof of never. Such a call holds its account's later calls until a block tells its fate, like one that arrives too late. |
+| Test | `TestACallThatExpiredAtTheDeskIsListedOnlyIfItCannotDie`, `TestACallThatExpiresWhileItWaitsHoldsBackItsOwnAccount` with the two after it, and `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered`. `TestTrustedClientsCannotGetAnHonestLaneBarred` had calls that expired at time 0, and now gives them 1 s. |
+| Cost | Some calls that a late report used to get ordered now expire. The hold lasts about one agreement, and more short-lived calls can expire in it. |
+| Not chosen | To refuse the frame as `busy`. That recalls all that is on its way from the connection, so anyone at a follower could get bystanders refused. Nor may every expired call hold: those that expire in one hold would cause the next, and a steady client would lose all its calls. |
+
+So a call that expires after the first hold began holds nothing, and neither does one on a connection where another account's call waits. If another lane listed it in time, it is ordered after later calls, and the client marks the receipt.
+
+A sweep had the Go client send about 200 calls a second through a split, while doors refused at random. The calls lived 0.5 to 3 s. Each cell counts runs out of 108.
+
+| | One account: promise 4 broke | One account: a swap | 16 accounts: promise 4 broke | 16 accounts: a swap |
+|---|---|---|---|---|
+| Before | 7 | 0 | 2 | 9 |
+| The lane's rule alone | 0 | 3 | Not run | Not run |
+| With the hold | 0 | 2 | 0 | 11 |
+
+The nine earlier swaps are of calls that expired before their relay, which only their own account waits for. `TestACallThatExpiresBeforeItsRelayKeepsItsTurnAmongOtherAccounts` shows that, and is expected to fail.
