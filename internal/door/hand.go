@@ -60,17 +60,20 @@ func (d *Door) ages(readUpTo time.Duration) (sent, pending time.Duration) {
 	return now, now - complete
 }
 
-func (b *batches) takeReady() *Batch {
+// takeReady takes the older of the classes' next batches, so that a flood in one does not keep the other waiting.
+func (b *batches) takeReady() (batch *Batch) {
 	for c := range b.classes {
 		q, other := &b.classes[c], &b.classes[1-c]
-		if len(q.batches) > 0 && q.batches[0].checked && q.batches[0].after <= other.handed {
-			batch := q.batches[0]
-			q.batches, q.claimed, q.handed = slices.Delete(q.batches, 0, 1), q.claimed-1, batch.number
-			q.noteOldest()
-			return batch
+		if len(q.batches) > 0 && q.batches[0].checked && q.batches[0].after <= other.handed && (batch == nil || q.batches[0].oldest < batch.oldest) {
+			batch = q.batches[0]
 		}
 	}
-	return nil
+	if batch != nil {
+		q := &b.classes[batch.class]
+		q.batches, q.claimed, q.handed = slices.Delete(q.batches, 0, 1), q.claimed-1, batch.number
+		q.noteOldest()
+	}
+	return batch
 }
 
 // Pulse tells the desk how far the door has read, unless a batch is about to. It waits for nothing.

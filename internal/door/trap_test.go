@@ -167,6 +167,43 @@ func TestTrapAForgerCannotSpoilTheChecksOfProvenStreams(t *testing.T) {
 	}
 }
 
+// tappedLink shows each batch to a test before the desk gets it.
+type tappedLink struct {
+	line *desk.Line
+	tap  func(*deskapi.Batch)
+}
+
+func (l *tappedLink) Hand(batch *deskapi.Batch) {
+	l.tap(batch)
+	l.line.Hand(batch)
+}
+
+// The door's lease lapses if one frame waits long, so neither class may keep the other waiting.
+func TestTrapCheckedBatchesGoToTheDeskOldestFirst(t *testing.T) {
+	r, link := newRig(t, nil), &tappedLink{tap: func(*deskapi.Batch) {}}
+	r.door = door.New(r.config)
+	link.line = r.desk.Attach(r.door.Join(link))
+	maker := r.dial(1)
+	r.prove(maker)
+	var batches []*door.Batch
+	for i, w := range []*wire{r.dial(2), maker, r.dial(3), maker} {
+		r.now += millisecond
+		w.submit(r.Sign(uint64(5000+i), 8))
+		batches = append(batches, r.next())
+	}
+	var nonces []uint64
+	link.tap = func(batch *deskapi.Batch) {
+		if nonces = append(nonces, batch.Items[0].Body.Tx().Nonce()); len(nonces) == 1 {
+			for _, later := range batches[1:] { // They are checked while the desk is busy.
+				r.door.Finish(later)
+			}
+		}
+	}
+	if r.door.Finish(batches[0]); !slices.Equal(nonces, []uint64{5000, 5001, 5002, 5003}) {
+		t.Errorf("the desk got %v", nonces)
+	}
+}
+
 func TestTrapBadVerdictsAreRemembered(t *testing.T) {
 	r := newRig(t, nil)
 	first, second, third, forged := r.dial(1), r.dial(2), r.dial(3), flipped(r.Sign(1, 8), -10)
