@@ -44,7 +44,7 @@ func (s *Server) accept(ctx context.Context, listener net.Listener, callers *han
 			_ = victim.Close()
 		}
 		if s.config.TLS == nil && !t.caller.proxied {
-			callers.give(s.headsOf(t))
+			callers.give(&heads{halfCloser: t})
 		} else {
 			handshakes.Go(func() { s.shakeHands(present, t, callers) })
 		}
@@ -69,7 +69,7 @@ func (s *Server) shakeHands(present context.Context, t *transport, callers *hand
 		return
 	}
 	if s.config.TLS == nil {
-		callers.give(s.headsOf(t))
+		callers.give(&heads{halfCloser: t})
 		return
 	}
 	h := &handshake{permits: s.permits, line: s.permits.lineOf(t.address), present: present, deadline: time.Now().Add(s.patience.handshake)}
@@ -80,7 +80,7 @@ func (s *Server) shakeHands(present context.Context, t *transport, callers *hand
 	t.caller.handshake = nil
 	switch _, notTLS := errors.AsType[tls.RecordHeaderError](err); {
 	case err == nil:
-		callers.give(secureHeads{s.headsOf(conn), conn})
+		callers.give(secureHeads{&heads{halfCloser: conn}, conn})
 	case notTLS: // net/http finds the same error, and explains it to a client that forgot TLS.
 		callers.give(conn)
 	default:

@@ -9,13 +9,13 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
-	"sync"
-	"time"
 )
 
 var (
 	manyHeaders = fmt.Sprintf("a request may have at most %d headers", maxHeaders)
 	httpVersion = regexp.MustCompile(`HTTP/\d\.\d\r?\n`)
+	// overflow ends a head so that fewHeaders refuses it, even if net/http folds or drops the lines before.
+	overflow = strings.Repeat("x:\r\n", maxHeaders+1) + "Connection: close\r\n\r\n"
 )
 
 // fewHeaders refuses a request that has too many headers, or declares too many trailers.
@@ -39,42 +39,37 @@ type halfCloser interface {
 	CloseWrite() error
 }
 
-// heads is a caller as net/http sees it. It bounds the lines of a request's head
-// while that arrives, since net/http bounds only its bytes.
+// heads is a caller as net/http sees it. It bounds the lines of a request's head while that arrives,
+// since net/http bounds only its bytes. Past the bound, the caller seems to send overflow and no more.
 type heads struct {
 	halfCloser
-	patience time.Duration // to take a refusal
-	refusal  sync.Once
 
-	lines int    // of the head that is arriving
-	tail  string // of the line that is arriving
-}
-
-func (s *Server) headsOf(conn halfCloser) *heads {
-	return &heads{halfCloser: conn, patience: s.patience.write}
+	lines int       // of the head that is arriving
+	tail  string    // of the line that is arriving
+	rest  io.Reader // replaces the caller once a head is cut short
 }
 
 func (h *heads) Read(p []byte) (int, error) {
-	if h.lines > maxHeaders+2 { // with the first line, and Host
-		h.refusal.Do(func() { // The connection ends, whether or not this arrives.
-			_ = h.SetWriteDeadline(time.Now().Add(h.patience))
-			_, _ = io.WriteString(h, "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n\r\n"+manyHeaders)
-		})
-		return 0, io.EOF
+	if h.rest != nil {
+		return h.rest.Read(p)
 	}
 	n, err := h.halfCloser.Read(p)
-	h.count(p[:n])
-	return n, err
+	return h.count(p[:n]), err
 }
 
-// count takes the next bytes. A head begins with a line that ends in HTTP's version, and ends with an empty one.
-func (h *heads) count(text []byte) {
+// count takes the next bytes, and returns how many come before any cut.
+// A head begins with a line that ends in HTTP's version, and ends with an empty one.
+func (h *heads) count(text []byte) (kept int) {
 	const ending = len("HTTP/1.1\r\n")
 	for part := range bytes.Lines(text) {
+		if h.rest != nil {
+			break
+		}
+		kept += len(part)
 		h.tail += string(part[max(len(part)-ending, 0):])
 		h.tail = h.tail[max(len(h.tail)-ending, 0):]
 		if !strings.HasSuffix(h.tail, "\n") {
-			return
+			break
 		}
 		switch {
 		case h.tail == "\n" || h.tail == "\r\n":
@@ -82,8 +77,11 @@ func (h *heads) count(text []byte) {
 		case h.lines > 0 || httpVersion.MatchString(h.tail):
 			h.lines++
 		}
-		h.tail = ""
+		if h.tail = ""; h.lines > maxHeaders+2 { // with the first line, and Host
+			h.rest = strings.NewReader(overflow)
+		}
 	}
+	return kept
 }
 
 // secureHeads is heads over TLS.

@@ -28,6 +28,7 @@ func TestARequestWithVeryManyHeadersIsRefused(t *testing.T) {
 		for what, rest := range map[string]string{
 			"headers":            names("a%d:\r\n", maxHeaders+1) + "\r\n",
 			"unfinished headers": names("a%d:\r\n", maxHeaders+1),
+			"folded lines":       "a: b\r\n" + names(" c%d\r\n", maxHeaders+1) + "\r\n",
 			"declared trailers":  "Transfer-Encoding: chunked\r\nTrailer: " + names("a%d,", maxHeaders+1) + "\r\n\r\n0\r\n\r\n",
 		} {
 			if status := request(f.secured(f.connect(1)), healthHead+rest); status != http.StatusRequestHeaderFieldsTooLarge {
@@ -54,8 +55,9 @@ func TestHeadersCannotWaitBehindAnotherRequest(t *testing.T) {
 	eachKind(t, func(t *testing.T, k kind) {
 		f := serve(t, k, Config{}, func(f *fixture) { f.patience.handshake = time.Hour })
 		conn := f.secured(f.connect(1))
-		must(io.WriteString(conn, healthHead+"\r\n"+healthHead+names("a%d:\r\n", 3*maxHeaders)))
-		if answers, err := io.ReadAll(conn); os.IsTimeout(err) || !strings.Contains(string(answers), manyHeaders) {
+		must(io.WriteString(conn, healthHead+"\r\nGET /health HTTP/1.1\r\nHost: door\r\n"+names("a%d:\r\n", 3*maxHeaders)))
+		answers, err := io.ReadAll(conn)
+		if os.IsTimeout(err) || !strings.HasPrefix(string(answers), "HTTP/1.1 200") || !strings.Contains(string(answers), manyHeaders) {
 			t.Errorf("the connection gave %q, and then %v", answers, err)
 		}
 	})
@@ -75,14 +77,15 @@ func TestABodyOfManyLinesLeavesItsConnectionOpen(t *testing.T) {
 
 func FuzzHeadsCountAlikeHoweverTheyAreCut(f *testing.F) {
 	f.Add([]byte(healthHead+"\r\nbody\n"+healthHead+"a:\n"), 20)
+	f.Add([]byte(healthHead+names("a%d:\r\n", 2*maxHeaders)), 7)
 	f.Fuzz(func(t *testing.T, text []byte, size int) {
 		var whole, cut heads
-		whole.count(text)
+		kept := whole.count(text)
 		for part := range slices.Chunk(text, max(size, 1)) {
-			cut.count(part)
+			kept -= cut.count(part)
 		}
-		if whole.lines != cut.lines {
-			t.Errorf("it counts %d lines at once, and %d in parts", whole.lines, cut.lines)
+		if whole.lines != cut.lines || kept != 0 {
+			t.Errorf("it counts %d lines at once, and %d in parts; it keeps %d more bytes at once", whole.lines, cut.lines, kept)
 		}
 	})
 }
