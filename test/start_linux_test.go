@@ -21,6 +21,24 @@ func TestAnOperatorRunsWithItsDataLimited(t *testing.T) {
 	limited.interrupt(t)
 }
 
+func TestAFollowerFitsItselfToItsLimits(t *testing.T) {
+	dir := t.TempDir()
+	_, err := localnet.Create(binary, dir, localnet.Options{Operators: 5})
+	must(t, err)
+	port, err := localnet.FreePorts(1)
+	must(t, err)
+	const memory = 256 << 20 // half of the limit on data
+	admin := fmt.Sprint("127.0.0.1:", port)
+	startBackground(t, dir, "sh", "-c", `ulimit -d 524288 && GOMAXPROCS=2 GOMEMLIMIT= exec "$0" follow --listen 127.0.0.1:0 --admin-listen "$1"`, binary, admin)
+	eventually(t, "it serves its metrics", func() bool { status, _ := fetch("http://" + admin + "/metrics"); return status == http.StatusOK })
+	metrics := scrape(t, admin)
+	for name, most := range map[string]float64{"go_gc_gomemlimit_bytes": memory, "tidewater_gateway_stream_limit": memory / (16 << 10)} {
+		if value := metrics[name].GetMetric()[0].GetGauge().GetValue(); value > most {
+			t.Errorf("%s is %.0f, and must be at most %.0f", name, value, most)
+		}
+	}
+}
+
 func TestAnOperatorLeavesAddressesForItsThreads(t *testing.T) {
 	n := startNetwork(t)
 	must(t, n.Stop(0))

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/follower"
+	"tidewater/internal/tune"
 )
 
 type followCommand struct {
@@ -48,9 +49,11 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 		return fmt.Appendf(nil, "genesis = %q\ndata_dir = %q\nlisten = %q\nretain = %q\nbucket = %q\n", c.Genesis, c.DataDir, c.Listen, c.Retain, c.Bucket), nil
 	}
 	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate}, func(ctx context.Context) error {
+		memory := config.FollowerMemory()
+		tune.Limit(memory)
 		return c.serve(ctx, follower.Config{
 			Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: certificate.Config(), Upstreams: c.Via, From: c.From, RetainBytes: retain, Logger: logger,
-			TrustedProxies: proxies, Bucket: place, Reports: c.KeepReports, Support: c.Support,
+			TrustedProxies: proxies, Bucket: place, Reports: c.KeepReports, Support: c.Support, Memory: memory,
 		})
 	})
 }

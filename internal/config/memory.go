@@ -33,6 +33,9 @@ func parseMemory(text string, usual, least int64) (int64, error) {
 	return min(size, available), nil
 }
 
+// FollowerMemory returns what a follower may use. It has no setting for that.
+func FollowerMemory() int64 { return max(tune.Available(), minDoorMemory) }
+
 // FormatSize writes a size as a setting takes it, rounded down to a MiB.
 func FormatSize(bytes int64) string {
 	if bytes%(1<<30) == 0 {

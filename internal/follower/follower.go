@@ -37,6 +37,7 @@ import (
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/scrub"
 	"tidewater/internal/store/wal"
+	"tidewater/internal/tune"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -48,6 +49,10 @@ const (
 	committeeInterval = 500 * time.Millisecond
 	// maxUnsynced makes a replay wait for a disk that is slower than the network.
 	maxUnsynced = 64 << 20
+	// recentBytes is how much of the feed is served from memory.
+	recentBytes = 64 << 20
+	// fullMemory is the memory from which the tables and queues have their full size.
+	fullMemory = 4 << 30
 )
 
 // Config describes a follower. Genesis, DataDir and Listen (or Listener) are required.
@@ -68,6 +73,8 @@ type Config struct {
 	From uint64
 	// RetainBytes, unless zero, is the size beyond which the oldest pages are deleted.
 	RetainBytes int64
+	// Memory is what the process may use, in bytes. Zero stands for fullMemory.
+	Memory int64
 	// Reports makes it keep and serve the operators' reports too, so that it can be audited. It is off since
 	// an operator hashes its traffic again for each such follower. Turn it on at archives. See journal/volumes.md.
 	Reports bool
@@ -116,6 +123,7 @@ type follower struct {
 // disk does, or if its archive is empty and no upstream node keeps its first position.
 func Run(ctx context.Context, config Config) (err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Memory = min(cmp.Or(config.Memory, fullMemory), fullMemory)
 	listener := config.Listener
 	if listener == nil {
 		if listener, err = net.Listen("tcp", config.Listen); err != nil {
@@ -132,6 +140,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if f.now == nil {
 		f.now = clock.Stopwatch()
 	}
+	f.copies.outbound.memory = config.Memory
 	f.verdict.Store(&verdict{reason: "starting"})
 	f.forgone.Store(new(forgone))
 	// A follower would write to an operator's log, and prune it by its own setting.
@@ -155,7 +164,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { _ = f.archive.Seal() }() // on failure, the next start fetches the unsealed part again
-	f.accounts = filter.NewIndex(f.next.Load(), filter.IndexSize)
+	f.accounts = filter.NewIndex(f.next.Load(), uint64(tune.TableSize(filter.IndexSize, config.Memory)))
 	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true, ForStrangers: true}); err != nil {
 		return err
 	}
@@ -174,7 +183,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	c, registry := f.config, monitor.NewRegistry()
 	settings := desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
-		Gather: f.gather,
+		Gather: f.gather, Memory: c.Memory,
 	}
 	if f.bucket != nil {
 		settings.Bucket = f.bucket
@@ -184,7 +193,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	}
 	inner := desk.New(settings)
 	server := door.New(door.Config{Genesis: c.Genesis, Calls: f.routes(inner), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
-		TrustedProxies: c.TrustedProxies})
+		TrustedProxies: c.TrustedProxies, Memory: c.Memory})
 	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
 	every := func(interval time.Duration, do func() error) {

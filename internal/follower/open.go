@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/scrub"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -28,6 +29,7 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 	open := func(from uint64) (err error) {
 		f.archive, err = archive.Open(f.log, c.Genesis, archive.Options{
 			RetainBytes: c.RetainBytes,
+			RecentBytes: tune.TableSize(recentBytes, c.Memory),
 			From:        from,
 			Reserve:     true,
 			Keep:        f.bucket.Keep,

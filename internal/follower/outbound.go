@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/budget"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -35,6 +36,8 @@ const (
 
 // outbound shares the way upstream among senders. A bundle can wait there for all its lifetime. The zero value is ready.
 type outbound struct {
+	memory int64 // of the process: see tune.TableSize
+
 	mu        sync.Mutex
 	bytes     int
 	bySource  map[*desk.Source]int
@@ -74,7 +77,7 @@ func (o *outbound) take(now time.Duration, source *desk.Source, items []deskapi.
 // hasRoom lets a connection have half as much as is free, and an address as much. Beyond
 // that only the address's light connections go on, and they too leave room for other addresses.
 func (o *outbound) hasRoom(source *desk.Source, bytes int) bool {
-	free, own, shared := maxOutboundBytes-o.bytes-bytes, o.bySource[source]+bytes, o.byAddress[source.Address]+bytes
+	free, own, shared := tune.TableSize(maxOutboundBytes, o.memory)-o.bytes-bytes, o.bySource[source]+bytes, o.byAddress[source.Address]+bytes
 	return own <= free/2 && shared <= free || own <= free/512 && shared <= 8*free
 }
 

@@ -41,6 +41,13 @@ func TestNoSenderTakesAllOfTheWayUpstream(t *testing.T) {
 	}
 }
 
+func TestTheWayUpstreamFitsASmallMemory(t *testing.T) {
+	o, source := &outbound{memory: 256 << 20}, new(desk.Source)
+	if !o.hasRoom(source, 2*protocol.MaxClientFrame) || o.hasRoom(source, int(o.memory/16)) {
+		t.Error("it has no room for the largest frame, or gives one sender a sixteenth of the memory")
+	}
+}
+
 func TestRepeatsGoUpstreamOnlyAtTheirRate(t *testing.T) {
 	o, passed := new(outbound), 0
 	body := numbered(t, doortest.Start(t, nil), 0, protocol.MaxBundleCalls)
