@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Contract, ContractFactory, JsonRpcProvider, Wallet } from "ethers";
+import { Contract, ContractFactory, JsonRpcProvider, Wallet, WebSocketProvider } from "ethers";
 import { createWalletClient, http, parseAbi, publicActions, toEventSelector } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { localhost } from "viem/chains";
@@ -79,6 +79,17 @@ describe("wallets", { concurrency: true }, () => {
     await hear(5n);
     assert.deepEqual(heard.filter((value) => value > 0n && value < 5n), [1n, 2n, 3n, 4n]);
     await contract.off("Set");
+
+    // On a WebSocket, a wait that does not end at once needs a subscription.
+    const socket = new WebSocketProvider(url.replace("http", "ws"));
+    const own = await contract.set(6n);
+    const head = () => new Promise((done) => socket.once("block", done));
+    const confirmed = socket.waitForTransaction(own.hash, 2);
+    await head();
+    await contract.set(7n);
+    assert.equal((await confirmed).hash, own.hash);
+    await socket.getBalance(to); // after the subscription's end is answered, which destroy would reject
+    await socket.destroy();
 
     await assert.rejects(wallet.sendTransaction({ to, nonce: 0, value: 1n }), { code: "NONCE_EXPIRED" });
     await assert.rejects(wallet.sendTransaction({ data: reverts }), { code: "CALL_EXCEPTION" });
