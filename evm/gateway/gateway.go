@@ -392,6 +392,7 @@ func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
 			s.user.adoptAll()
 			g.lose(s, why)
 		case decides && errors.Is(outcome.Skipped, core.ErrNonceTooHigh): // a lower nonce was lost
+			s.adoptWithPrevious()
 			g.lose(s, why)
 		case decides:
 			g.end(s, why)

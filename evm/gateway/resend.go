@@ -32,12 +32,25 @@ func (u *user) adoptAll() {
 	}
 }
 
+// adoptWithPrevious makes the gateway resend s for as long as the nonce before it, unless s has a time of its own.
+func (s *submission) adoptWithPrevious() {
+	s.user.mu.Lock()
+	defer s.user.mu.Unlock()
+	if previous := s.previous(); previous != nil {
+		s.resendUntil = cmp.Or(s.resendUntil, previous.resendUntil)
+	}
+}
+
+// previous returns the submission of the nonce before, if that has no outcome yet. The caller holds the user's lock.
+func (s *submission) previous() *submission { return s.user.sent[s.tx.Nonce()-1] }
+
 // Amid junk, each copy of a user's first transaction has one draw: see rollup.ErrUnchecked.
 const moreCopies, maxCopiesBytes = 8, protocol.MaxBundleSize * 7 / 8
 
-// nextCopies returns how many copies of s to send now. The caller holds the user's lock.
+// nextCopies returns how many copies of s to send now. Only the lowest nonce needs several, since
+// it earns credit for the rest. The caller holds the user's lock.
 func (s *submission) nextCopies(parts int) int {
-	if why := s.user.lost[s.tx.Nonce()]; why == nil || !why.unchecked {
+	if why := s.user.lost[s.tx.Nonce()]; why == nil || !why.unchecked || s.previous() != nil {
 		return 1
 	}
 	return max(1, min(moreCopies*s.copies, maxCopiesBytes/int(s.tx.Size()), protocol.MaxBundleCalls/parts))

@@ -91,3 +91,30 @@ func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatFollowsAnUncheckedTransactionIsSentAgainInOneCopy(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		skip := func(s sent, why error) {
+			r.Saved(1, []rollup.Outcome{{Hash: s.tx.Hash(), Account: s.account, Skipped: why}})
+		}
+		send := func(nonce uint64) { must(r.submit(t.Context(), r.transfer(alice, nonce))) }
+		send(0)
+		skip(<-r.sent, rollup.ErrUnchecked)
+		for nonce := range uint64(3) { // which were not yet on their way at that outcome
+			send(nonce + 1)
+		}
+		for _, why := range []error{nil, core.ErrNonceTooHigh, core.ErrNonceTooHigh, rollup.ErrUnchecked} {
+			if s := <-r.sent; why != nil {
+				skip(s, why)
+			}
+		}
+		if time.Sleep(2 * resendEvery); len(r.sent) != 3 {
+			t.Fatalf("%d of 3 were sent again", len(r.sent))
+		}
+		for range 3 {
+			if s := <-r.sent; s.calls != 1 {
+				t.Errorf("nonce %d went in %d copies", s.tx.Nonce(), s.calls)
+			}
+		}
+	})
+}
