@@ -25,7 +25,11 @@ type Places struct {
 
 	mu    sync.Mutex
 	taken []*place
+	aside int
 }
+
+// asidePerPlace bounds the calls that wait with no place.
+const asidePerPlace = 8
 
 // place is the writer of one answer.
 type place struct {
@@ -48,13 +52,45 @@ func (p *Places) Guard(handler http.Handler) http.Handler {
 		own.ctx, own.oust = context.WithCancel(r.Context())
 		defer own.oust()
 		if !p.enter(own) {
-			Error(w, protocol.Errorf(protocol.CodeLimit, "this node sends at most %d %s at once", p.Limit, p.What))
+			Error(w, p.full())
 			return
 		}
 		defer p.leave(own)
 		defer own.rest()
 		handler.ServeHTTP(own, r.WithContext(own.ctx))
 	})
+}
+
+func (p *Places) full() error {
+	return protocol.Errorf(protocol.CodeLimit, "this node sends at most %d %s at once", p.Limit, p.What)
+}
+
+// Aside frees the place of an answer that has not begun, while it waits for something other than its reader. If
+// many do so already, it does not wait. It fails if no place is left afterwards, and then only an error may be sent.
+func Aside(w http.ResponseWriter, wait func()) error {
+	own, guarded := w.(*place)
+	if !guarded {
+		wait()
+		return nil
+	}
+	p := own.places
+	defer p.countAside(-1)
+	if p.countAside(1) > asidePerPlace*p.Limit {
+		return nil
+	}
+	own.rest()
+	p.leave(own)
+	if wait(); !p.enter(own) {
+		return p.full()
+	}
+	return nil
+}
+
+func (p *Places) countAside(change int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.aside += change
+	return p.aside
 }
 
 // Linger gives a place to a call whose caller may have gone, and so counts as slow. ousted is closed once it has no place.

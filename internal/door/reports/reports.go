@@ -67,7 +67,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if to == math.MaxUint64 || partial != 0 {
 		to = max(from, min(to, h.lastBlock()))
 	}
-	h.awaitBlock(r.Context(), to)
+	if err := h.awaitBlock(r.Context(), w, to); err != nil {
+		answer.Error(w, err)
+		return
+	}
 	needed := to
 	if partial != 0 {
 		needed = from
@@ -121,12 +124,19 @@ func (h *Handler) lastBlock() uint64 {
 	return top
 }
 
-func (h *Handler) awaitBlock(ctx context.Context, height uint64) {
-	ctx, cancel := context.WithTimeout(ctx, exportWait)
-	defer cancel()
-	for top, current := h.Reports.Top(); (top < height || !current) && ctx.Err() == nil; top, current = h.Reports.Top() {
-		time.Sleep(lookEvery)
+// awaitBlock holds no place while it waits, since anybody may ask for a block that is far ahead.
+func (h *Handler) awaitBlock(ctx context.Context, w http.ResponseWriter, height uint64) error {
+	lacking := func() bool { top, current := h.Reports.Top(); return top < height || !current }
+	if !lacking() {
+		return nil
 	}
+	return answer.Aside(w, func() {
+		ctx, cancel := context.WithTimeout(ctx, exportWait)
+		defer cancel()
+		for lacking() && ctx.Err() == nil {
+			time.Sleep(lookEvery)
+		}
+	})
 }
 
 // inBucket reports whether the bucket may have what the disk lacks for some reason.
