@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,8 @@ const (
 	// maxNeighbours bounds the other files that are tried for a file of one sector.
 	maxNeighbours = 4
 	surveyStep    = 1 << 20
+	// maxSurveyBytes bounds the other files that are read for a new bad sector. It has room for a whole file of the log.
+	maxSurveyBytes = 256 << 20
 )
 
 // PastBadSectors returns a file system for one folder, on which a sector that stays unreadable for BadSectorAge, while others can be read,
@@ -96,6 +99,7 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 	old, added := f.fsys.suspects.confirm(f.name, bad)
 	if added {
 		f.survey(size)
+		f.fsys.surveyBeside(f.name)
 	}
 	if !old {
 		return 0, fmt.Errorf("%w; if that sector still fails after %v, it will count as damaged", failure, BadSectorAge)
@@ -142,20 +146,45 @@ func (f sectorFile) survey(size int64) {
 	f.fsys.suspects.confirm(f.name, bad)
 }
 
+// surveyBeside does the same for the folder's other files, smallest first. So it reaches
+// those that every start reads: the small ones, and the newest of the log.
+func (s sectorFS) surveyBeside(surveyed string) {
+	var others []string
+	sizes := map[string]int64{}
+	names, _ := s.List(s.suspects.dir) // What is not surveyed has a wait of its own.
+	for _, name := range names {
+		if name = filepath.Join(s.suspects.dir, name); name != surveyed {
+			s.with(name, func(f sectorFile) { sizes[name], _ = f.Size() })
+			others = append(others, name)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b string) int { return cmp.Compare(sizes[a], sizes[b]) })
+	left := int64(maxSurveyBytes)
+	for _, name := range others {
+		if left -= sizes[name]; left < 0 || s.suspects.count.Load() >= maxBadSectors {
+			return
+		}
+		s.with(name, func(f sectorFile) { f.survey(sizes[name]) })
+	}
+}
+
+// with does nothing if the file cannot be opened.
+func (s sectorFS) with(name string, use func(sectorFile)) {
+	if file, err := s.FS.Open(name); err == nil {
+		defer file.Close()
+		use(sectorFile{file, s, name})
+	}
+}
+
 // responds reports whether some part of the file can be read now, and not only from the page cache.
 // A file of one sector has no other part, so there any of a few other files will do.
 func (f sectorFile) responds(size int64) bool {
 	if size <= directAlignment {
 		dir := filepath.Dir(f.name)
 		names, _ := f.fsys.List(dir) // If that fails, nothing responds.
-		return slices.ContainsFunc(names[:min(len(names), maxNeighbours)], func(name string) bool {
-			name = filepath.Join(dir, name)
-			other, err := f.fsys.FS.Open(name)
-			if err != nil {
-				return false
-			}
-			defer other.Close()
-			return sectorFile{other, f.fsys, name}.gives(0)
+		return slices.ContainsFunc(names[:min(len(names), maxNeighbours)], func(name string) (gives bool) {
+			f.fsys.with(filepath.Join(dir, name), func(other sectorFile) { gives = other.gives(0) })
+			return gives
 		})
 	}
 	return slices.ContainsFunc([]int64{0, size / 2, size - 1}, f.gives)

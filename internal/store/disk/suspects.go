@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -41,9 +40,7 @@ func loadSuspects(fsys FS, dir string) *suspects {
 		s.since = nil
 	}
 	s.recount()
-	for _, file := range slices.Sorted(maps.Keys(s.since)) {
-		s.retry(filepath.Join(dir, file), 0, math.MaxInt64)
-	}
+	s.retryAll()
 	return s
 }
 
@@ -72,28 +69,45 @@ func (s *suspects) confirm(name string, sectors []int64) (old, added bool) {
 	return old, added
 }
 
-// retry forgets those suspects in a file's bytes [from, to) that the disk gives now, or that are gone.
-// If there are any, the fault may have passed, so it tries the rest of the file's too.
+// retry forgets a suspect in a file's bytes [from, to) that the disk gives now, or that is gone.
+// If there is one, the fault may have passed, so it tries all the others too.
 func (s *suspects) retry(name string, from, to int64) {
 	if s.count.Load() == 0 {
 		return
 	}
-	s.mu.Lock()
-	sectors := slices.Sorted(maps.Keys(s.since[filepath.Base(name)]))
-	s.mu.Unlock()
-	first := slices.IndexFunc(sectors, func(sector int64) bool {
-		at := sector * directAlignment
-		return max(at, from) < min(at+directAlignment, to) && !s.fails(name, at)
-	})
-	if first < 0 {
-		return
+	file := filepath.Base(name)
+	for _, sector := range s.sectorsOf(file) {
+		if at := sector * directAlignment; max(at, from) < min(at+directAlignment, to) && !s.fails(name, at) {
+			s.forget(file, []int64{sector})
+			s.retryAll()
+			return
+		}
 	}
-	given := sectors[first]
-	sound := slices.DeleteFunc(sectors, func(sector int64) bool { return sector != given && s.fails(name, sector*directAlignment) })
+}
+
+func (s *suspects) retryAll() {
+	s.mu.Lock()
+	files := slices.Sorted(maps.Keys(s.since))
+	s.mu.Unlock()
+	for _, file := range files {
+		s.forget(file, slices.DeleteFunc(s.sectorsOf(file), func(sector int64) bool { return s.fails(filepath.Join(s.dir, file), sector*directAlignment) }))
+	}
+}
+
+func (s *suspects) sectorsOf(file string) []int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, sector := range sound {
-		delete(s.since[filepath.Base(name)], sector)
+	return slices.Sorted(maps.Keys(s.since[file]))
+}
+
+func (s *suspects) forget(file string, sectors []int64) {
+	if len(sectors) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sector := range sectors {
+		delete(s.since[file], sector)
 	}
 	s.save()
 }

@@ -1,7 +1,9 @@
 package scrub
 
 import (
-	"fmt"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,23 +13,20 @@ import (
 	"tidewater/internal/store/disk"
 )
 
-func TestSectorsOfSeveralFilesCostOneWait(t *testing.T) {
+func TestASectorOfALargeFileSharesTheWaitOfAnother(t *testing.T) {
+	dir := t.TempDir()
+	small, large := filepath.Join(dir, "small"), filepath.Join(dir, "large")
+	if err := errors.Join(os.WriteFile(small, make([]byte, 1<<14), 0o600), os.WriteFile(large, nil, 0o600), os.Truncate(large, 257<<20)); err != nil {
+		t.Fatal(err)
+	}
+	var seen error
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.grow(1 << 16)
-		r.check(r.Log.Close())
-		r.FS = feedtest.BadSector{FS: r.FS, Name: r.memory.Names()[0], Offset: 1 << 12}
-		marker := &feedtest.BadSector{FS: r.FS, Name: "data/synced"}
-		if r.FS = marker; r.opens() {
-			t.Fatal("it starts with no wait")
+		fsys := disk.PastBadSectors(feedtest.BadSector{FS: feedtest.BadSector{FS: disk.OS{}, Name: small}, Name: large}, dir)
+		if _, err := fsys.ReadUncached(small, make([]byte, 1), 0); err == nil {
+			t.Fatal("there is no fault")
 		}
 		time.Sleep(disk.BadSectorAge)
-		r.opens()
-		marker.Name = "" // That start has replaced the file.
-		var seen error
-		if r.waitsToOpen() > 0 {
-			seen = fmt.Errorf("the start waited %v for each file in turn", disk.BadSectorAge)
-		}
-		knownbug.Always(t, seen)
+		_, seen = fsys.ReadUncached(large, make([]byte, 1), 0)
 	})
+	knownbug.Always(t, seen)
 }

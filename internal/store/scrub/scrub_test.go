@@ -349,3 +349,44 @@ func TestSectorsThatFailTogetherCostOneWait(t *testing.T) {
 		}
 	})
 }
+
+func TestSectorsOfSeveralFilesCostOneWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(1 << 16)
+		r.check(r.Log.Close())
+		r.FS = feedtest.BadSector{FS: r.FS, Name: r.memory.Names()[0], Offset: 1 << 12}
+		marker := &feedtest.BadSector{FS: r.FS, Name: "data/synced"}
+		if r.FS = marker; r.opens() {
+			t.Fatal("it starts with no wait")
+		}
+		time.Sleep(disk.BadSectorAge)
+		r.opens()
+		marker.Name = "" // That start has replaced the file.
+		if r.waitsToOpen() > 0 {
+			t.Error("the start waited for each file in turn")
+		}
+	})
+}
+
+func TestAFaultThatPassesLeavesNoSuspectInAnotherFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(1 << 16)
+		r.check(r.Log.Close())
+		const inside, outside = 1 << 12, 1 << 40
+		log := &feedtest.BadSector{FS: r.memory, Name: r.memory.Names()[0], Offset: inside}
+		marker := &feedtest.BadSector{FS: log, Name: "data/synced"}
+		running := disk.PastBadSectors(marker, r.Dir)
+		if _, err := disk.ReadFile(running, marker.Name, inside); err == nil {
+			t.Fatal("there is no fault")
+		}
+		log.Offset, marker.Offset = outside, outside
+		_, err := disk.ReadFile(running, marker.Name, inside)
+		r.check(err)
+		time.Sleep(disk.BadSectorAge)
+		if r.FS, log.Offset = marker, inside; r.opens() {
+			t.Error("a sector that only a survey had read counts as damage at its next failure")
+		}
+	})
+}
