@@ -1,0 +1,10 @@
+# Requests for a future block's reports stopped audits and the rollup
+
+| | |
+|---|---|
+| Found by | A model tester, on real processes. |
+| How it showed | Eight addresses asked every operator for block 999,999,999. Audits failed. With a little junk, a paid transfer took 37 s. |
+| Cause | An export waited 2 s for its block in one of eight places, and only slow readers lose theirs. An executor needs an export at its first junk, to prove the edition. |
+| Fix | An export gives up its place while it waits. Up to 64 wait at once, and others are answered with no wait. In one run, the transfer then took 0.5 s. |
+| Left | Eight addresses that really download, and quickly, still hold the places. Proving the edition ahead of need would narrow that for executors, and was not tried. The same tester saw an executor wait because its genesis file named only followers that keep no reports. The manual now asks for `--keep-reports`. |
+| Tests | `TestCallersThatWaitForABlockKeepNoExportOut`. `TestLongDownloadsKeepNoShortExportOut` is expected to fail. |
