@@ -27,7 +27,7 @@ The others cannot tell a late lane from a dead one. Were it dead, they would owe
 | How it showed | In a surge, more than f lanes listed a call up to 0.6 s after its expiry, and it was never ordered. |
 | Cause | None of those honest reports was a relay. The desk admitted the call in time, and it waited behind a refusal on an ordered stream. The lane listed it when its turn came, and nothing judged its expiry again. |
 | Fix | The lane takes the desk's calls by the same rule as a peer's. It passes over one that can die, and goes on following it, so the client gets a receipt or a proof of never. Such a call holds its account's later calls until a block tells its fate, like one that arrives too late. |
-| Test | `TestACallThatExpiredAtTheDeskIsListedOnlyIfItCannotDie`, `TestACallThatExpiresWhileItWaitsHoldsBackItsOwnAccount` with the two after it, and `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered`. `TestTrustedClientsCannotGetAnHonestLaneBarred` had calls that expired at time 0, and now gives them 1 s. |
+| Test | `TestACallThatExpiredAtTheDeskIsListedOnlyIfItCannotDie`, `TestACallThatExpiresWhileItWaitsHoldsBackItsOwnAccount` with the two after it, and `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered`. The eight seeds and 2,400 fresh ones pass. `TestTrustedClientsCannotGetAnHonestLaneBarred` had calls that expired at time 0, and now gives them 1 s. |
 | Cost | Some calls that a late report used to get ordered now expire. The hold lasts about one agreement, and more short-lived calls can expire in it. |
 | Not chosen | To refuse the frame as `busy`. That recalls all that is on its way from the connection, so anyone at a follower could get bystanders refused. Nor may every expired call hold: those that expire in one hold would cause the next, and a steady client would lose all its calls. |
 

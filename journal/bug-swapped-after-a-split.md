@@ -6,7 +6,7 @@
 | How it showed | Two of five operators were cut off for 2.6 s. They listed a call at once, and the other three listed nine later calls before it. The receipts were marked `OutOfOrder`. |
 | Cause | The three shed the call for the lag, and held the later ones behind it. No receipt or relay could end that hold in the split, so the wait ran out, after 1.26 s because the lag counts towards it. Calls of other accounts then go on, so that one account cannot shut out a gateway's others. The run's lanes show this timing, and the witness signs with many accounts. |
 | Fix | While a node is not ready, a wait that runs out is refused for every account, and the refusal keeps its place. After the split, the calls are relayed in order. |
-| Test | `TestASplitSwapsNoCallsOfDifferentAccounts`, `TestNoAccountPassesARefusalWhileTheNodeIsNotReady`. In 200 simulated splits and one-way cuts of 1.5 to 12 s, with doors that refused at random, the Go client's calls of 16 accounts kept their order. Those calls lived 11 s. The witness's run was not repeated with the same timing. |
+| Test | `TestASplitSwapsNoCallsOfDifferentAccounts`, `TestNoAccountPassesARefusalWhileTheNodeIsNotReady`. In 200 simulated splits and one-way cuts of 1.5 to 12 s, with doors that refused at random, the Go client's calls of 16 accounts kept their order. Those calls lived 11 s. On real processes, twelve splits of the witness broke no check, but six had not shown the bug before the fix either. |
 | Cost | While the feed is over 2 s late, a call that has waited behind another account's refusal gets `busy`. It used to be listed. |
 | Wrong guess | The sweep also showed swaps when the simulator shed calls as in a storm. That refuses a frame before the lane has judged the one ahead of it, which no operator does. With refusals in the lane's order, 60 runs showed none. |
 
