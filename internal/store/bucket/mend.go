@@ -61,8 +61,8 @@ func (b *Bucket) Mend(ctx context.Context, upstream Upstream) (more bool, err er
 		}
 		gap := gaps[0]
 		listed, err := b.index.holding(ctx, by, gap.From)
-		err = cmp.Or(err, b.judgeDoubted(ctx, listed))
-		if listed = b.index.usable(listed); err == nil && len(listed) == 0 {
+		listed, unjudged := b.credible(ctx, listed)
+		if err = cmp.Or(err, unjudged); err == nil && len(listed) == 0 {
 			listed, err = b.mendGap(ctx, upstream, by, &gap)
 		}
 		if refused, ok := errors.AsType[refusal](err); ok && ctx.Err() == nil {
@@ -85,17 +85,22 @@ func (b *Bucket) Mend(ctx context.Context, upstream Upstream) (more bool, err er
 	return more, nil
 }
 
-// judgeDoubted reads the volumes that would end a doubt, since a restart forgets which of them caused it.
-func (b *Bucket) judgeDoubted(ctx context.Context, listed []volume) (err error) {
+// credible returns the usable volumes among some. It first reads those that would end a doubt, since
+// a restart forgets which of them caused it. It leaves out any that it cannot read, and says why.
+func (b *Bucket) credible(ctx context.Context, listed []volume) (kept []volume, unjudged error) {
 	b.mu.Lock()
 	doubted := b.doubted
 	b.mu.Unlock()
 	for _, v := range b.index.usable(listed) {
-		if err == nil && doubted.touches(v) {
-			err = b.judge(ctx, v)
+		if doubted.touches(v) {
+			if err := b.judge(ctx, v); err != nil {
+				unjudged = err
+				continue
+			}
 		}
+		kept = append(kept, v)
 	}
-	return err
+	return b.index.usable(kept), unjudged
 }
 
 // mendGap cuts a gap short where a name claims the rest, and uploads a part of it. It returns a refusal if no node gives any.

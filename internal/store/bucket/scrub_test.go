@@ -106,3 +106,30 @@ func TestARestartDoesNotCountWhatWasFoundRottenAsServed(t *testing.T) {
 	n.check(n.prune())
 	n.hasAll()
 }
+
+func TestAnUploadAfterARestartEndsNoDoubtUnread(t *testing.T) {
+	n, p := newNode(t), new(peers)
+	n.orderWith(p, 3*retain, false)
+	n.check(errors.Join(n.prune(), n.upload()))
+	n.check(n.disk.Remove("data/seal")) // The volumes are now another writer's, as after a new disk.
+	n.start(retain)
+	for _, name := range n.place.Names() {
+		harms["rotten"](n.place, name)
+	}
+	n.inspect()
+	first := n.archive.First()
+	if served := n.Served(); served[0].From != first {
+		t.Fatalf("it claims %v, and its disk begins at %d", served, first)
+	}
+	n.place.Set(buckettest.Away)
+	_, _ = n.Confirm(t.Context()) // which records the doubts
+	n.place.Set(buckettest.None)
+	n.start(retain)
+	n.check(n.upload())
+	if served := n.Served(); served[0].From != first {
+		t.Fatalf("after a restart it claims %v, and its disk begins at %d", served, first)
+	}
+	n.mend(p)
+	n.check(n.prune())
+	n.hasAll()
+}

@@ -50,7 +50,7 @@ func (b *Bucket) startingWith(ctx context.Context, positions, blocks run) (found
 		more, err = b.index.holding(ctx, byBlock, blocks.From)
 		found = append(found, more...)
 	}
-	found = b.index.usable(found)
+	found, _ = b.credible(ctx, found) // The disk has what an unreadable one would give.
 	for _, v := range found {
 		b.found(v)
 	}
