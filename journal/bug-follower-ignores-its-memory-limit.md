@@ -8,4 +8,4 @@
 | Fix | It takes the same reading. That limits the collector, and below 4 GiB it scales the door, the desk, the recent pages, the index of accounts and the way upstream. The same case peaked at 132 to 156 MiB in three runs. No real container was tried. |
 | Test | `TestAFollowerFitsItselfToItsLimits`, `TestTheWayUpstreamFitsASmallMemory` |
 | Cost | A small follower holds fewer streams, forwards less at once, and searches its disk for more of an account's calls. |
-| Left | The support page's audits are not scaled. One has taken [1.2 GB](support-page.md#cost). |
+| Under load | With the same limit, a follower stayed ready at 100,000 calls a second, and peaked at 144 MiB. The support page's audit of 3.3 million positions then took it to 235 MiB. That was one run. An audit has no bound on its memory besides the collector's. |

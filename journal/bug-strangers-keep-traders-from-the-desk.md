@@ -8,14 +8,22 @@
 
 **Fix.** The older of the two batches goes first.
 
-These are single runs on four cores, beside processes that only spin. The figures are calls lost, of 1,250.
+The check ran on four cores, beside processes that only spin. Each figure is one run's lost calls, of 1,250.
 
 | Spinning processes | No strangers | Before | With the fix |
 |---|---|---|---|
 | 4 | 0 | 75 | 0 |
 | 5 | | 125 | 0 |
-| 6 | 0 | 255 | 0 |
+| 6 | 0 | 255 | 0; 0 |
+| 8 | 0 | | 0; 67 |
+| 12 | 0 | | 35, and 41 before the strangers came |
 
 **Test.** `TestTrapCheckedBatchesGoToTheDeskOldestFirst`.
 
 **Cost.** None measured.
+
+## What is left
+
+A door takes a frame from every stream, however long the desk needs for them all. On starved processors the oldest can still wait past the lease. `TestAFloodOfWatchesAtAStarvedDoorGetsNoTraderRefused` is expected to fail.
+
+Two cures were ruled out by reading, and not built. Leaving Watches out of the lease fails once the flood adds one call, which waits behind them. Ending the streams that send Watches to a late door would also end honest clients that reconnect together.

@@ -87,3 +87,16 @@ All 133 ran unchanged, three at a time on 12 shared cores, at load averages of 4
 | `byte-flood` | The honest client lost 13 of 1,000, with a p99 of 1.7 s. | **An open bug.** On cores of its own it failed 6 of 6, losing 0 to 20 with a p99 of 1.1 to 1.9 s. Beside it, 2ef7bf0 failed 5 of 6, losing up to 70. |
 | `ts-follow-held-by-one-liar` | Failed in set-up. | So did two more runs. A copy that prints the exception shows `rate_limited`, at 2ef7bf0 too: the set-up passes its one account's limit. A copy with eight keys held once. Nobody else has read it. |
 | `ts-bulk-resend-says-expired` | Failed in set-up, with an exception that was not kept. | It held on cores of its own, and four times in a copy that would print the exception. Its set-up catches no refusal, so busy cores are the likely cause. |
+
+## Six that failed on overloaded cores (just before 15820f6e)
+
+They ran again unchanged, one at a time, on four lightly shared cores.
+
+| Check | Runs | Cause of the failure |
+|---|---|---|
+| `unread-memory` | Held 3 of 3 at 15820f6e, and 3 of 3 at 8ed4451d. | Beside spinning processes it showed [a bug](bug-strangers-keep-traders-from-the-desk.md), which is fixed for all but starved processors. |
+| `byte-flood` | Held 1 of 3 at 15820f6e. Nothing was lost, and p99 was 2,170, 939 and 1,265 ms. | [An open bug](bug-a-flood-earns-a-usual-rate.md). Waits pass 1 s in the flood's first two seconds, and in later spells. In alternating runs 8ed4451d lost 0, 1 and 0 calls, at a p99 of 0.9 to 1.6 s. 5e0f9c8c lost 6, 85 and 21, at 1.8 to 2.7 s. |
+| `handover` | Held 3 of 3, with the fix to the door. The longest silence was 2.6 s. | The failed run left no record, and its checker had stalled for 462 ms. Beside 12 spinning processes the checker stalled as long, and `bounded-time`, `progress` and `recovery` broke, with 26 s of silence. Beside 24, receipts never resumed. Its relays starve too, so this does not measure the operators alone. The one breach of `answered` did not recur, and is not traced. |
+| `rejoining-overruns-memory` | Held 3 of 3 at 15820f6e, with 341 to 378 MiB of 512. | The set-up needs 200,000 calls a second, and the overloaded cores gave 136,000. |
+| `long-listing-calls-receipts-pruned` | Held in its one whole run, at fdf18a00. A second was stopped, since the check takes 22 GB of disk. | The set-up needs 360 objects in 320 s, and got 233 on the overloaded cores. |
+| `ts-follow-held-by-one-liar` | Failed in set-up, 3 of 3. | Its one account gets `rate_limited`, as before. A copy whose set-up signs each page with a new key held 3 of 3. [Such a copy also passes without the fix](changed-tests.md). |
