@@ -12,7 +12,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 |---|---|
 | [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
 | [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
-| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md) and [latest](changed-tests-10.md) part | A second reading of every test that a fix changed. |
+| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [latest](changed-tests-11.md) part | A second reading of every test that a fix changed. |
 | Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
 | [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
