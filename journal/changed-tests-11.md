@@ -21,4 +21,4 @@ Tests that only gained cases or share a new helper are left out. An expected fai
 
 The new and changed tests that use clocks, sockets or goroutines ran 8 to 300 times each, on two loaded cores. The simulator's are seeded, and ran twice. None failed.
 
-The new lines of `TestWallets` had one race. They took the answer to a later request as proof that `eth_unsubscribe` had been answered, but the gateway answers in parallel. If that answer comes after `destroy`, ethers leaves a rejection unhandled. About 1,400 loops of those lines never failed. With the answer held back for 30 ms, 4 of 9 did, and none of 10 that first awaited every request.
+The new lines of `TestWallets` had one race. They took the answer to a later request as proof that `eth_unsubscribe` had been answered, but the gateway answers in parallel. If that answer comes after `destroy`, ethers leaves a rejection unhandled. About 1,400 loops of those lines never failed. With the answer held back for 30 ms, 4 of 9 did, and none of 10 that first awaited every request. The test now does that.

@@ -82,13 +82,20 @@ describe("wallets", { concurrency: true }, () => {
 
     // On a WebSocket, a wait that does not end at once needs a subscription.
     const socket = new WebSocketProvider(url.replace("http", "ws"));
+    const asked = [];
+    const send = socket.send.bind(socket);
+    socket.send = (...call) => {
+      asked.push(send(...call));
+      return asked.at(-1);
+    };
     const own = await contract.set(6n);
     const head = () => new Promise((done) => socket.once("block", done));
     const confirmed = socket.waitForTransaction(own.hash, 2);
     await head();
     await contract.set(7n);
     assert.equal((await confirmed).hash, own.hash);
-    await socket.getBalance(to); // after the subscription's end is answered, which destroy would reject
+    await socket.getBalance(to); // by which time it has asked to end the subscription
+    await Promise.all(asked); // Answers come in any order, and destroy would reject one that is still due.
     await socket.destroy();
 
     await assert.rejects(wallet.sendTransaction({ to, nonce: 0, value: 1n }), { code: "NONCE_EXPIRED" });
