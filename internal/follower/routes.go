@@ -13,7 +13,7 @@ import (
 func (f *follower) routes(inner *desk.Desk) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", inner.Handler())
-	mux.Handle("GET "+protocol.CallsPath, inner.Lookup(filter.New(f.accounts, f.archive, inner).Answer))
+	mux.Handle("GET "+protocol.CallsPath, inner.Paged(filter.New(f.accounts, f.archive, inner).Answer))
 	if f.config.Support {
 		support.Route(mux, &support.Explainer{Genesis: f.config.Genesis, Archive: f.archive, Reports: f.reports}, inner.Lookup)
 	}

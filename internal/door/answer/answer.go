@@ -51,6 +51,10 @@ func JSON(w http.ResponseWriter, status int, body any) {
 		Error(w, err)
 		return
 	}
+	sendJSON(w, status, text)
+}
+
+func sendJSON(w http.ResponseWriter, status int, text []byte) {
 	beginJSON(w, status, int64(len(text))+1)
 	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
 }

@@ -2,6 +2,7 @@ package answer
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"sync"
@@ -28,8 +29,12 @@ type Places struct {
 	aside int
 }
 
-// asidePerPlace bounds the calls that wait with no place.
-const asidePerPlace = 8
+const (
+	// asidePerPlace bounds the calls that wait with no place.
+	asidePerPlace = 8
+	// shortBytes is the most that an answer may hold with no place.
+	shortBytes = 16 << 10
+)
 
 // place is the writer of one answer.
 type place struct {
@@ -61,12 +66,32 @@ func (p *Places) Guard(handler http.Handler) http.Handler {
 	})
 }
 
+// GuardLong is for a call that may wait, or have little to say. It takes a place only to send over shortBytes.
+func (p *Places) GuardLong(call Call) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var text []byte
+		body, err := call(r)
+		if err == nil {
+			text, err = json.Marshal(body)
+		}
+		if err != nil {
+			Error(w, err)
+			return
+		}
+		var send http.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, text) })
+		if len(text) > shortBytes {
+			send = p.Guard(send)
+		}
+		send.ServeHTTP(w, r)
+	})
+}
+
 func (p *Places) full() error {
 	return protocol.Errorf(protocol.CodeLimit, "this node sends at most %d %s at once", p.Limit, p.What)
 }
 
-// Aside frees the place of an answer that has not begun, while it waits for something other than its reader. If
-// many do so already, it does not wait. It fails if no place is left afterwards, and then only an error may be sent.
+// Aside frees the place of an answer that has not begun, while it waits for something other than its reader. If many do so
+// already, it keeps its place but counts as slow. It fails if no place is left afterwards, and then only an error may be sent.
 func Aside(w http.ResponseWriter, wait func()) error {
 	own, guarded := w.(*place)
 	if !guarded {
@@ -74,11 +99,18 @@ func Aside(w http.ResponseWriter, wait func()) error {
 		return nil
 	}
 	p := own.places
-	defer p.countAside(-1)
+	own.rest()
 	if p.countAside(1) > asidePerPlace*p.Limit {
+		p.countAside(-1)
+		own.setWaited(Timeout)
+		wait()
+		own.setWaited(0)
+		if own.ctx.Err() != nil {
+			return p.full()
+		}
 		return nil
 	}
-	own.rest()
+	defer p.countAside(-1)
 	p.leave(own)
 	if wait(); !p.enter(own) {
 		return p.full()
@@ -128,6 +160,12 @@ func (p *Places) leave(own *place) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.taken = slices.DeleteFunc(p.taken, func(other *place) bool { return other == own })
+}
+
+func (p *place) setWaited(waited time.Duration) {
+	p.places.mu.Lock()
+	defer p.places.mu.Unlock()
+	p.waited = waited
 }
 
 func (p *place) slow() bool {

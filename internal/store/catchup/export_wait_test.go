@@ -34,7 +34,9 @@ func TestCallersThatWaitForABlockKeepNoExportOut(t *testing.T) {
 				go func() { ask(address+1, top+1); waiting.Add(-1) }()
 				synctest.Wait()
 			}
-			if status := ask(0, top); status != http.StatusOK || waiting.Load() != 16 {
+			status := ask(0, top)
+			time.Sleep(time.Second)
+			if status != http.StatusOK || waiting.Load() != 16+1 { // One waits in the place that the export did not need.
 				t.Errorf("beside %d that wait, an export gets status %d", waiting.Load(), status)
 			}
 			time.Sleep(time.Minute)
