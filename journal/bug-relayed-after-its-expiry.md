@@ -26,19 +26,30 @@ The others cannot tell a late lane from a dead one. Were it dead, they would owe
 | Found by | The simulator, in 8 of 8,000 seeds, such as 505000671. |
 | How it showed | In a surge, more than f lanes listed a call up to 0.6 s after its expiry, and it was never ordered. |
 | Cause | None of those honest reports was a relay. The desk admitted the call in time, and it waited behind a refusal on an ordered stream. The lane listed it when its turn came, and nothing judged its expiry again. |
-| Fix | The lane takes the desk's calls by the same rule as a peer's. It passes over one that can die, and goes on following it, so the client gets a receipt or a proof of never. Such a call holds its account's later calls until a block tells its fate, like one that arrives too late. |
-| Test | `TestACallThatExpiredAtTheDeskIsListedOnlyIfItCannotDie`, `TestACallThatExpiresWhileItWaitsHoldsBackItsOwnAccount` with the two after it, and `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered`. The eight seeds and 2,400 fresh ones pass. `TestTrustedClientsCannotGetAnHonestLaneBarred` had calls that expired at time 0, and now gives them 1 s. |
-| Cost | Some calls that a late report used to get ordered now expire. The hold lasts about one agreement, and more short-lived calls can expire in it. |
-| Not chosen | To refuse the frame as `busy`. That recalls all that is on its way from the connection, so anyone at a follower could get bystanders refused. Nor may every expired call hold: those that expire in one hold would cause the next, and a steady client would lose all its calls. |
+| State | **Open.** The lane passes over such a call only once a final block shows it dead, which mends one of nine failing seeds. The client gets a true proof of never. |
+| Test | `TestACallThatExpiredAtTheDeskKeepsItsTurnUnlessItIsDead`. `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered` is expected to fail. |
 
-So a call that expires after the first hold began holds nothing, and neither does one on a connection where another account's call waits. If another lane listed it in time, it is ordered after later calls, and the client marks the receipt.
+A call that has just expired may still be ordered, if another lane listed it in time. To list it risks promise 4. To pass over it risks a swap. To wait until a block tells lets the next calls expire, so a steady client with short lifetimes would lose them all.
+
+Three rules were built. A model tester's script ran five real operators with no fault, on links of 40 ms. Its Go clients had one account each, and most calls lived under 400 ms. Each cell is one run.
+
+| The lane passes over | Seeds mended, of 9 | Receipts marked out of order | Calls that expired |
+|---|---|---|---|
+| Nothing | 0 | 0 of 7,397 | 1,350 |
+| Any call that can die. It holds its account's later calls once (a8b12842). | 9 | 246 of 6,181 | 2,580 |
+| A dead call, or one that can die and that no other lane lists | 7 | 96 of 10,401 | 1,932 |
+| **A dead call only** | 1 | 0 of 8,140 | 1,622 |
+
+The first of these rules passed 2,400 fresh seeds, and was then undone. It kept promise 4 only by not listing the call, which expired all the same. So no trader gained by it, and it swapped calls on a healthy network.
+
+Not chosen: to refuse the frame as `busy`. That recalls all that is on its way from the connection, so anyone at a follower could get bystanders refused.
 
 A sweep had the Go client send about 200 calls a second through a split, while doors refused at random. The calls lived 0.5 to 3 s. Each cell counts runs out of 108.
 
 | | One account: promise 4 broke | One account: a swap | 16 accounts: promise 4 broke | 16 accounts: a swap |
 |---|---|---|---|---|
-| Before | 7 | 0 | 2 | 9 |
-| The lane's rule alone | 0 | 3 | Not run | Not run |
-| With the hold | 0 | 2 | 0 | 11 |
+| No rule | 7 | 0 | 2 | 9 |
+| The first rule with no hold | 0 | 3 | Not run | Not run |
+| The first rule | 0 | 2 | 0 | 11 |
 
-The nine earlier swaps are of calls that expired before their relay, which only their own account waits for. `TestACallThatExpiresBeforeItsRelayKeepsItsTurnAmongOtherAccounts` shows that, and is expected to fail.
+The nine swaps with no rule are of calls that expired before their relay, which only their own account waits for. `TestACallThatExpiresBeforeItsRelayKeepsItsTurnAmongOtherAccounts` shows that, and is expected to fail.

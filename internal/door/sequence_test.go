@@ -402,3 +402,18 @@ func TestNoAccountPassesARefusalWhileTheNodeIsNotReady(t *testing.T) {
 	r.wait(time.Second)
 	r.expectAdmitted(next) // once it is ready, one account shuts out no other
 }
+
+// The client's release, or a relay, comes some time after the first block.
+func TestNoAccountPassesARefusalJustAfterTheNodeIsReadyAgain(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, other := r.dialOrdered(), r.call(1), r.Sign(1, 8)
+	w.submitInVain(order)
+	w.submit(other)
+	r.lag = 2200 * time.Millisecond
+	r.idle(500 * time.Millisecond)
+	r.lag = 0
+	if r.idle(2 * time.Second); w.refused(protocol.CodeBusy) != 1 {
+		t.Errorf("the client heard %v", w.heard)
+	}
+	r.expectAdmitted()
+}

@@ -135,8 +135,8 @@ func (ls *listing) admit(a *Arrival) {
 // place lists what is admitted of a frame, or holds it until its turn, or turns it away.
 // A held bundle is neither logged nor awaited before its turn, so the gate's limit covers all that it costs.
 func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
-	// A call can expire after the desk has admitted it, as while it waits for its turn. It is awaited all the same.
-	skip := func(i int) bool { return !a.admitted(i) || ls.prospectOf(run.Txs[i], run, a.Stamp) != alive }
+	// A call can die while it waits at the desk. It is awaited all the same. One that may yet be ordered keeps its turn.
+	skip := func(i int) bool { return !a.admitted(i) || ls.prospectOf(run.Txs[i], run, a.Stamp) == missed }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
 	case !ls.awaited.fits(a):
 		ls.turnAway(a, run, protocol.CodeBusy)

@@ -7,7 +7,7 @@ import (
 
 // To list a transaction is to receive it, and what f+1 honest operators receive must be ordered. But the ledger
 // ignores a format 1 transaction whose expiry the watermark passes before any report of it is read, and a proof
-// of never rests on that. So past the expiry, the own lane takes one, from a peer or from the desk, only if it cannot die.
+// of never rests on that. So past the expiry, the own lane takes one on a peer's word only if it cannot die.
 
 // prospect is what a new report of a transaction would come to.
 type prospect int

@@ -102,18 +102,18 @@ func TestACallThatExpiredAtTheDeskIsNotListedAheadOfTheNext(t *testing.T) {
 }
 
 // The desk admitted the frame in time, and it waited for its turn.
-func TestACallThatExpiredAtTheDeskIsListedOnlyIfItCannotDie(t *testing.T) {
+func TestACallThatExpiredAtTheDeskKeepsItsTurnUnlessItIsDead(t *testing.T) {
 	for _, fate := range []string{"undecided", "dead", "pending"} {
 		l := newLapse(t)
 		items := []pool.Item{l.old, l.second}
 		l.read(Frame{Items: items, Refused: []bool{true, true}, Checked: true})
-		want := items[1:]
+		want := items
 		switch fate {
 		case "dead":
 			l.passExpiry()
+			want = items[1:]
 		case "pending":
 			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
-			want = items
 		}
 		l.read(Frame{Stamp: l.now.Clock, Items: items, Accounts: 1, Recalled: new(atomic.Bool)})
 		l.wantListed("if it is "+fate, want...)

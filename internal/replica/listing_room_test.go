@@ -16,7 +16,6 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 		items := make([]pool.Item, pool.MaxRun)
 		for i := range items {
 			count++
-			binary.BigEndian.PutUint16(items[i].Ref[4:], 1000) // it expires after 1 s
 			binary.BigEndian.PutUint64(items[i].Ref[24:], count)
 			items[i].Body = protocol.Unit{0}
 		}

@@ -22,10 +22,10 @@ type streamQueue struct {
 	read                 time.Duration // of the stream's last frame
 	// outwaited is when a frame first waited in vain since the last Release, or zero.
 	outwaited protocol.Stamp
+	stalled   time.Duration          // until when a wait may have begun before the node was ready
 	waiting   map[protocol.ID]*Frame // by each ID that is admitted
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
 	recalled *atomic.Bool
-	outlived outlived
 }
 
 func (c *Client) openQueue() {
@@ -278,7 +278,7 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 }
 
 func (j *judge) passInTurn(q *streamQueue) {
-	for _, inTurn := q.Next(); inTurn && j.hasRoom() && !j.holdOutlived(q); _, inTurn = q.Next() {
+	for _, inTurn := q.Next(); inTurn && j.hasRoom(); _, inTurn = q.Next() {
 		j.pass(q.Take())
 	}
 }
@@ -339,7 +339,10 @@ func (j *judge) reviewQueue(c *Client, complete time.Duration) {
 	// A wait counts as lag, or what was admitted might not be final in time.
 	patience := min(maxTurnWait, maxTurnLag-j.desk.lateness(j.state))
 	c.queue.read = max(c.queue.read, complete)
-	c.queue.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Stalled: j.desk.unready(j.state) != "",
+	if j.desk.unready(j.state) != "" {
+		c.queue.stalled = j.now + maxTurnWait
+	}
+	c.queue.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Stalled: j.now < c.queue.stalled,
 		Pass: j.pass, Refuse: j.giveUp})
 	j.noteDue(c)
 	j.sendRefusals(c)

@@ -19,9 +19,6 @@ type justExpired struct {
 // What is forwarded goes to one node, and so never does.
 func (j *judge) giveWay(frame *Frame, items []deskapi.Item, fates []fate) (holding justExpired) {
 	q := frame.Client.queue
-	if q.Len() == 0 {
-		q.outlived = outlived{before: protocol.MaxStamp}
-	}
 	for i := range items {
 		late := fates[i] == expired && !frame.Forward && items[i].ID.Expiry() >= j.state.lapsed()
 		if !late && fates[i] != open {
@@ -31,7 +28,7 @@ func (j *judge) giveWay(frame *Frame, items []deskapi.Item, fates []fate) (holdi
 		if account := tx.Account(); account != holding.owner {
 			holding = justExpired{ids: holding.ids[:0], owner: account}
 		}
-		if q.outlived.note(holding.owner); q.GiveWay(holding.owner) {
+		if q.GiveWay(holding.owner) {
 			j.passInTurn(q)
 		}
 		if late {
@@ -48,45 +45,4 @@ func (c *Client) markExpired(e justExpired) {
 		c.queue.MarkExpired(refusalOf(e.ids, e.accounts), e.owner)
 		c.marked()
 	}
-}
-
-// outlived is for the calls that expire while they wait. The lane passes over those until a block shows that another
-// lane had them in time. So they hold their account's later calls, like those that came too late.
-type outlived struct {
-	owner protocol.PublicKey // of the first call since the queue was empty
-	owned bool
-	// before is the expiry below which a call holds. It is zero once another account's call has come. The first
-	// hold lowers it to that moment, or calls that expire during each hold would cause the next, without end.
-	before protocol.Stamp
-	held   protocol.ID // the first of the last hold
-}
-
-func (o *outlived) note(account protocol.PublicKey) {
-	if !o.owned {
-		o.owner, o.owned = account, true
-	} else if account != o.owner {
-		o.before = 0
-	}
-}
-
-// holdOutlived marks what has just expired of the frame that is in turn, and reports whether there is any.
-func (j *judge) holdOutlived(q *streamQueue) bool {
-	f, o := q.First(), &q.outlived
-	before := min(o.before, j.state.Clock)
-	var ids []protocol.ID
-	for i := range f.Items {
-		if id := f.Items[i].ID; f.Admitted(i) && id.Expiry() < before && id.Expiry() >= j.state.lapsed() {
-			if id == o.held {
-				return false
-			}
-			ids = append(ids, id)
-		}
-	}
-	if ids == nil || f.Forward {
-		return false
-	}
-	o.before, o.held = before, ids[0]
-	q.MarkExpiredFirst(refusalOf(ids, f.Accounts), o.owner)
-	j.desk.relayed.wanted.Store(true)
-	return true
 }

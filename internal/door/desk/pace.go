@@ -84,7 +84,7 @@ func (j *judge) pace(complete time.Duration) {
 		q.read, q.due = max(q.read, complete), false
 		// Since it became due, its frame may have gone, or a refusal have come before it.
 		since, inTurn := q.Next()
-		if inTurn && since == next.since && !j.holdOutlived(q) {
+		if inTurn && since == next.since {
 			j.pass(q.Take())
 		}
 		j.noteDue(next.Client)

@@ -18,17 +18,8 @@ type expired struct {
 
 // MarkExpired is Mark for calls that came too late. Call GiveWay for their owner first.
 func (q *Queue[F]) MarkExpired(r Refusal, owner protocol.PublicKey) {
-	q.markExpiredAt(len(q.places), r, owner)
-}
-
-// MarkExpiredFirst is MarkExpired for calls of the frame that Next has just found in turn. That frame waits too.
-func (q *Queue[F]) MarkExpiredFirst(r Refusal, owner protocol.PublicKey) {
-	q.markExpiredAt(0, r, owner)
-}
-
-func (q *Queue[F]) markExpiredAt(at int, r Refusal, owner protocol.PublicKey) {
-	m := q.newMark(r)
-	q.insert(at, place[F]{mark: m})
+	q.Mark(r)
+	m := q.places[len(q.places)-1].mark
 	m.expired, q.expired = true, expired{append(q.expired.marks, m), owner}
 }
 

@@ -196,9 +196,6 @@ func (q *Queue[F]) Next() (since time.Duration, inTurn bool) {
 	return q.places[0].Since, true
 }
 
-// First returns the frame that Next has just found in turn.
-func (q *Queue[F]) First() F { return q.places[0].Frame }
-
 // Take removes the frame that Next has just found in turn.
 func (q *Queue[F]) Take() F { return q.pop().Frame }
 
