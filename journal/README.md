@@ -18,7 +18,6 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
 | [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |
-| [A split swapped calls](bug-swapped-after-a-split.md) | Why the hold behind a refusal ended, and what a node that is not ready does now. |
 
 ## The order
 
@@ -225,7 +224,6 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [A review of edition 7](review-of-edition-7.md) | Its switches against the promises, and whether edition 6 is unchanged. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
-| [A test that stepped the clock alone](bug-test-steps-the-clock-alone.md) | Why a follower said `behind` in one run of 200. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |
 | [What the code relies on](dependency-review.md) | Syncs, TLS, WebSocket and signatures, read against their sources. |

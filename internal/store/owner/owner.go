@@ -69,8 +69,13 @@ func (o Owner) check(fsys disk.FS, dir string) (c claim, fromCopy bool, err erro
 	case err != nil || c.version == 0:
 		return claim{}, false, err
 	case !o.made(c):
-		return claim{}, false, fmt.Errorf("%s belongs to another operator or network: it is operator %d's of %s, and this is operator %d of %s",
+		err = fmt.Errorf("%s belongs to another operator or network: it is operator %d's of %s, and this is operator %d of %s",
 			dir, c.operator, c.network, o.Operator, o.Network)
+		if other, _ := readFile(fsys, filepath.Join(dir, copyFile)); o.made(other) {
+			err = fmt.Errorf("%w; but %s names this operator, so if the folder is this operator's for certain, %s is damaged: replace it with the copy",
+				err, copyFile, wal.OwnerFile)
+		}
+		return claim{}, false, err
 	case c.version > Version:
 		err = fmt.Errorf("%s has been used by a later release (data version %d, and this program knows %d); a downgrade is not safe, so start that release again",
 			dir, c.version, Version)

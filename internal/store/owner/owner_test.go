@@ -135,3 +135,16 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestARefusalSaysIfTheCopyDisagrees(t *testing.T) {
+	fsys, o := disk.NewMemory(1), Owner{Operator: 2}
+	if err := o.Claim(fsys, "data"); err != nil {
+		t.Fatal(err)
+	}
+	put(t, fsys, "data/owner", fmt.Sprintf(header, leastVersion, o.Network, 3))
+	for _, asker := range []Owner{o, {Operator: 4}} {
+		if _, err := asker.Check(fsys, "data"); err == nil || strings.Contains(err.Error(), copyFile) != (asker == o) {
+			t.Errorf("operator %d got %v", asker.Operator, err)
+		}
+	}
+}
