@@ -26,7 +26,7 @@ The others cannot tell a late lane from a dead one. Were it dead, they would owe
 | Found by | The simulator, in 8 of 8,000 seeds, such as 505000671. |
 | How it showed | In a surge, more than f lanes listed a call up to 0.6 s after its expiry, and it was never ordered. |
 | Cause | None of those honest reports was a relay. The desk admitted the call in time, and it waited behind a refusal on an ordered stream. The lane listed it when its turn came, and nothing judged its expiry again. |
-| State | **Open.** The lane passes over such a call only once a final block shows it dead, which mends one of nine failing seeds. The client gets a true proof of never. |
+| State | **Open.** The lane passes over such a call only once a final block shows it dead, which mends one of nine failing seeds. The client gets a true proof of never. At cc990d86 it showed in 9 of 10,000 fresh seeds, such as 700000806. Five others [recovered late](bug-six-seeds-recover-late.md), and the rest passed. |
 | Test | `TestACallThatExpiredAtTheDeskKeepsItsTurnUnlessItIsDead`. `TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered` is expected to fail. |
 
 A call that has just expired may still be ordered, if another lane listed it in time. To list it risks promise 4. To pass over it risks a swap. To wait until a block tells lets the next calls expire, so a steady client with short lifetimes would lose them all.
