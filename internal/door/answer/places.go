@@ -33,7 +33,7 @@ const (
 	// asidePerPlace bounds the calls that wait with no place.
 	asidePerPlace = 8
 	// shortBytes is the most that an answer may hold with no place.
-	shortBytes = 16 << 10
+	shortBytes = 4 << 10
 )
 
 // place is the writer of one answer.

@@ -52,9 +52,6 @@ func (d *Desk) Lookup(call answer.Call) answer.Call {
 	}
 }
 
-// Paged is Lookup for a call that gives pages. A long one shares the places of the feed's pages.
-func (d *Desk) Paged(call answer.Call) http.Handler { return d.feedCalls.GuardLong(d.Lookup(call)) }
-
 // Status is the answer to GET /v1/status. Nothing in it is signed.
 type Status struct {
 	Version int           `json:"version"`
