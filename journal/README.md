@@ -220,6 +220,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The thirteenth independent check](independent-check-13.md) | Three clients under overloads, stalls and joins, and the witness on saturated cores. |
 | [The fourteenth independent check](independent-check-14.md) | Records of requests under faults, after edition 7 and the last fixes. |
 | [The fifteenth independent check](independent-check-15.md) | A fix that swapped calls with no fault, and two that were incomplete. |
+| [The sixteenth independent check](independent-check-16.md) | Records under faults after the last fixes, and crowds of slow readers. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
 | [A review of edition 7](review-of-edition-7.md) | Its switches against the promises, and whether edition 6 is unchanged. |

@@ -11,4 +11,4 @@
 | Cost | While the feed is over 2 s late, and for 2 s more, a call that has waited behind another account's refusal gets `busy`. It used to be listed. |
 | Wrong guess | The sweep also showed swaps when the simulator shed calls as in a storm. That refuses a frame before the lane has judged the one ahead of it, which no operator does. With refusals in the lane's order, 60 runs showed none. |
 
-A call that expires in the split [can still be passed](bug-relayed-after-its-expiry.md#the-same-mistake-at-the-door).
+Calls sent through a follower [still swapped](independent-check-16.md#what-it-found) in one run of nine splits. That is not traced. A call that expires in the split [can still be passed](bug-relayed-after-its-expiry.md#the-same-mistake-at-the-door).
