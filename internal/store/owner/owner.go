@@ -19,8 +19,8 @@ import (
 
 // Version is the latest of a data folder as a whole. Raise it whenever a release can store something that the
 // one before would misread or pass over, and Mark a folder only when that is about to be written to it.
-// In version 5, blocks name their edition. In version 6, segments have marks.
-var Version = 6
+// In version 5, blocks name their edition. In version 6, segments have marks. In version 7, blocks follow edition 8.
+var Version = 7
 
 // leastVersion is that of what this release writes in any case.
 const leastVersion = 4
