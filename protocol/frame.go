@@ -71,6 +71,7 @@ const (
 	KindCaughtUp       FrameKind = 141
 	KindCutback        FrameKind = 142
 	KindHeld           FrameKind = 143
+	KindTally          FrameKind = 144
 )
 
 // Frame is a pointer to the type that a FrameKind names, or an *Unknown from a node.
@@ -136,6 +137,11 @@ type Refusals struct{ Items []Refusal }
 // Held names transactions of an ordered stream that wait behind an earlier one. The node lists
 // them when their turn comes, so what it reads from other clients meanwhile goes first.
 type Held struct{ IDs []ID }
+
+// Tally says that the node has read the stream's first Submits frames of the kinds Submit and SubmitBundle, and has
+// admitted all of them but what it refused before this frame. A quiet stream gets one before its first Head, before
+// a later Head if the count has grown, and as soon as it covers the frames that came before a probe.
+type Tally struct{ Submits uint64 }
 
 // Head is a node's heartbeat: its unsigned account of the feed.
 type Head struct {
@@ -282,6 +288,11 @@ func (r *Refusals) AppendFrame(b []byte) []byte {
 		b = append(append(b, r.Items[i].ID[:]...), byte(r.Items[i].Code))
 	}
 	return b
+}
+
+// AppendFrame implements Frame.
+func (t *Tally) AppendFrame(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, byte(KindTally)), t.Submits)
 }
 
 // AppendFrame implements Frame.

@@ -84,6 +84,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		return &Refusals{Items: items}
 	case KindHeld:
 		return &Held{IDs: r.ids(MaxFrameItems)}
+	case KindTally:
+		return &Tally{Submits: r.Uint64()}
 	case KindHead:
 		head := &Head{Height: r.Uint64(), Size: r.Uint64(), Time: Stamp(r.Uint64()), Clock: Stamp(r.Uint64())}
 		flags := r.flags(flagReady | flagSlow)

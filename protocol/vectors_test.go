@@ -34,6 +34,7 @@ type vectors struct {
 	ServerFrames []frameVector `json:"server_frames"`
 	// AdvisedFrames follow the Hello on a stream that asked for advice.
 	AdvisedFrames []frameVector `json:"advised_frames"`
+	Tallies       []frameVector `json:"tallies"`
 	InvalidAdvice []string      `json:"invalid_advice"`
 	Codes         []codeVector  `json:"codes"`
 	Epochs        epochVectors  `json:"epochs"`
@@ -112,6 +113,7 @@ func makeVectors() *vectors {
 		&Page{Proven{certificate, entries[1:4], txs[1:4], nil, span.ProveRange(1, 4)}},
 		&Refusals{[]Refusal{{entries[0].ID, CodeBusy}, {entries[2].ID, CodeExpired}}}, CodePruned.Err())
 	v.AdvisedFrames = frameVectors(&Head{9, 7, now, now + Second, true, true}, &Advice{1250.5}, &Advice{0.08}, &Advice{}, &Cutback{0.25, 1})
+	v.Tallies = frameVectors(&Tally{}, &Tally{1<<32 + 5})
 	// Minus one, minus infinity, not a number, too short and too long. Then cutbacks of two and of not a number.
 	v.InvalidAdvice = []string{"87bf800000", "87ff800000", "877fc00000", "873f8000", "873f80000000", "8e0000000040000000", "8e7fc0000000000000"}
 	for code := CodeMalformed; code.known(); code++ {
@@ -205,8 +207,8 @@ func TestTheVectorsVerifyAsLabelled(t *testing.T) {
 		}
 	}
 	var decoder StreamDecoder
-	want := slices.Concat(made.ServerFrames, made.AdvisedFrames)
-	for i, c := range slices.Concat(v.ServerFrames, v.AdvisedFrames) {
+	want := slices.Concat(made.ServerFrames, made.AdvisedFrames, made.Tallies)
+	for i, c := range slices.Concat(v.ServerFrames, v.AdvisedFrames, v.Tallies) {
 		if got := must(decoder.Decode(must(hex.DecodeString(c.Bytes)))); !reflect.DeepEqual(got, want[i].Fields) {
 			t.Errorf("%s decodes as %v", c.Kind, got)
 		}
