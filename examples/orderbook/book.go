@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,9 +17,11 @@ import (
 // maxResting bounds each side of the book.
 const maxResting = 10_000
 
-// order is a resting limit order. Its account and nonce name it.
+// order is a resting limit order. Its account, key and nonce name it.
 type order struct {
-	Account  protocol.PublicKey `json:"account"`
+	Account protocol.PublicKey `json:"account"`
+	// Key is the granted key that signed. It is zero for a plain key, and in what release 0.6.0 saved.
+	Key      protocol.PublicKey `json:"key,omitzero"`
 	Nonce    uint64             `json:"nonce"`
 	Quantity uint64             `json:"quantity"`
 	Price    uint64             `json:"price"`
@@ -27,9 +30,21 @@ type order struct {
 
 func (o order) String() string { return fmt.Sprintf("%x/%d", o.Account[:4], o.Nonce) }
 
-func (o order) name() order { return order{Account: o.Account, Nonce: o.Nonce} }
+func (o order) name() order { return order{Account: o.Account, Key: o.Key, Nonce: o.Nonce} }
 
-func (o order) is(other order) bool { return o.name() == other.name() }
+func (o order) granted() bool { return o.Key != protocol.PublicKey{} }
+
+// signer returns the key whose nonce the order has.
+func (o order) signer() protocol.PublicKey { return cmp.Or(o.Key, o.Account) }
+
+func (o order) sharesNonce(other order) bool {
+	return o.Account == other.Account && o.Nonce == other.Nonce
+}
+
+// is reports whether two names may mean one order. A name with no key stands for any.
+func (o order) is(other order) bool {
+	return o.sharesNonce(other) && (o.Key == other.Key || !o.granted() || !other.granted())
+}
 
 // book matches by price, then by position. It depends on nothing but the feed,
 // so every copy of it agrees.
@@ -37,10 +52,12 @@ type book struct {
 	// Each side is sorted best first.
 	Bids []order `json:"bids"`
 	Asks []order `json:"asks"`
-	// Spent has the nonces that can place no more orders.
+	// Spent has each key's nonces that can place no more orders.
 	Spent spent `json:"spent,omitempty"`
-	// Guests is like Spent, for the accounts that it has no room for.
+	// Guests is like Spent, for the keys that it has no room for.
 	Guests spent `json:"guests,omitempty"`
+	// Early has each account's cancels that came before another key's order.
+	Early map[protocol.PublicKey][]earlyCancel `json:"early,omitempty"`
 	// Takers has the orders that would have traded as they came, and their cancels.
 	Takers client.Delay[action] `json:"takers"`
 	// Time is that of the last entry.
@@ -67,9 +84,12 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 	if !b.authorize(entry, call, &o, say) {
 		return
 	}
+	var key protocol.PublicKey
 	switch words := strings.Fields(string(call.Payload)); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
-		b.take(entry, action{Verb: words[0], Order: o}, say) // a cancel applies even after its expiry
+		b.cancel(entry, o, say) // a cancel applies even after its expiry
+	case len(words) == 4 && words[0] == "cancel" && words[2] == "of" && parse(words[1], &o.Nonce) && key.UnmarshalText([]byte(words[3])) == nil:
+		b.cancelOf(entry, o, key, say)
 	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
 		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:
 		// After an outage, an order can get its position long after its expiry.
@@ -78,6 +98,8 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 			say("ignored %v: it has expired", o)
 		} else if err := b.spend(o); err != nil {
 			say("ignored %v: %v", o, err)
+		} else if b.isCancelledEarly(o) {
+			say("ignored %v: it was cancelled in advance", o)
 		} else {
 			b.take(entry, action{Verb: words[0], Order: o}, say)
 		}
@@ -87,7 +109,7 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 }
 
 // authorize reports whether a call may trade, and gives its order to the key's owner if there
-// is one. All of an owner's keys thus share its nonces. It applies grants and revocations itself.
+// is one. It applies grants and revocations itself.
 func (b *book) authorize(entry protocol.Entry, call protocol.Call, o *order, say func(string, ...any)) bool {
 	m, err := grant.Parse(call.Payload)
 	if err == nil {
@@ -97,7 +119,7 @@ func (b *book) authorize(entry protocol.Entry, call protocol.Call, o *order, say
 	case errors.Is(err, grant.ErrOtherPayload):
 		owner, err := b.Keys.Owner(entry, call.Account)
 		if err == nil {
-			o.Account = owner
+			o.Account, o.Key = owner, call.Account
 		} else if !errors.Is(err, grant.ErrNoGrant) { // a plain key trades for itself
 			say("ignored %v: %v", o, err)
 			return false
@@ -137,25 +159,6 @@ func (b *book) sides(a action) (own, other *[]order) {
 		return &b.Bids, &b.Asks
 	}
 	return &b.Asks, &b.Bids
-}
-
-// cancel removes an order. A cancel can overtake its order, so if the
-// order has not come yet, cancel spends its nonce instead.
-func (b *book) cancel(o order, say func(string, ...any)) {
-	switch {
-	case remove(&b.Bids, o.is) || remove(&b.Asks, o.is):
-		say("cancelled %v", o)
-	case b.spend(o) == nil:
-		say("cancelled %v in advance", o)
-	default:
-		say("nothing to cancel at %v", o)
-	}
-}
-
-func remove[T any](from *[]T, match func(T) bool) bool {
-	before := len(*from)
-	*from = slices.DeleteFunc(*from, match)
-	return len(*from) < before
 }
 
 // rest puts an order that crosses no other on its side. A full side drops its worst order.

@@ -2,7 +2,7 @@
 // rollup needs to do: follow the verified feed, execute it by position, delay takers
 // by the settled time, and save its cursor together with its state.
 //
-// Payloads are text: "buy 10 at 99", "sell 10 at 101" or "cancel NONCE".
+// Payloads are text: "buy 10 at 99", "sell 10 at 101", "cancel NONCE" or "cancel NONCE of KEY".
 // It also takes grants for the venue "orderbook": see docs/grants.md.
 package main
 

@@ -11,7 +11,7 @@ import (
 )
 
 // stateVersion rises with every change of the book's rules, as well as of the file.
-const stateVersion = 3
+const stateVersion = 4
 
 var errDamaged = errors.New("the file is damaged: restore the folder, or empty it to replay the feed")
 
@@ -73,7 +73,8 @@ func decodeState(text []byte) (state, error) {
 			s.Shelved += checksum([]byte(name), record)
 		}
 	}
-	s.Version, s.earlierRules = stateVersion, s.Version < stateVersion && s.Next > 0
+	// Version 4 changed only what granted keys do, so a book that had none has the results of a replay.
+	s.Version, s.earlierRules = stateVersion, s.Version < 3 && s.Next > 0 || s.Version == 3 && s.Shelved != 0
 	return s, nil
 }
 

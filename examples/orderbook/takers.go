@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/client"
 	"tidewater/protocol"
 )
 
@@ -17,8 +16,7 @@ const takerDelay = 200 * time.Millisecond
 // maxHeld bounds the takers that wait.
 const maxHeld = 10_000
 
-// action is a parsed call. In a cancel, Order has only the account and nonce of
-// the order to cancel.
+// action is a parsed call. In a cancel, Order has only the name of the order to cancel.
 type action struct {
 	Verb  string `json:"verb"`
 	Order order  `json:"order"`
@@ -31,18 +29,9 @@ func (a action) beats(o order) bool {
 
 func (a action) crosses(maker order) bool { return a.Order.Price == maker.Price || a.beats(maker) }
 
-func (o order) isHeldAs(held client.Delayed[action]) bool {
-	return held.Item.Verb != "cancel" && o.is(held.Item.Order)
-}
-
-// take executes an action at once, unless it takes liquidity. The cancel of a
-// waiting taker waits behind it, so that a taker cannot back out.
+// take executes an order at once, unless it takes liquidity.
 func (b *book) take(entry protocol.Entry, a action, say func(string, ...any)) {
 	switch _, makers := b.sides(a); {
-	case a.Verb == "cancel" && slices.ContainsFunc(b.Takers.Held, a.Order.isHeldAs):
-		b.Takers.Add(entry, a)
-	case a.Verb == "cancel":
-		b.cancel(a.Order, say)
 	case len(*makers) == 0 || !a.crosses((*makers)[0]):
 		b.rest(a, say)
 	case len(b.Takers.Held) >= maxHeld:
@@ -57,7 +46,9 @@ func (b *book) settle(settled protocol.Stamp, events io.Writer) {
 	for entry, a := range b.Takers.Due(settled) {
 		say := sayer(entry, events)
 		if a.Verb == "cancel" {
-			b.cancel(a.Order, say)
+			if found := b.unrest(a.Order.is, say); !found {
+				say("nothing to cancel at %v", a.Order)
+			}
 			continue
 		}
 		// Makers that came later go last, or its trader could back out with a better offer of its own.
@@ -78,5 +69,5 @@ func (b *book) trade(a *action, upTo uint64, say func(string, ...any)) {
 			a.Order.Quantity, maker.Quantity = a.Order.Quantity-quantity, maker.Quantity-quantity
 		}
 	}
-	remove(makers, func(o order) bool { return o.Quantity == 0 })
+	*makers = slices.DeleteFunc(*makers, func(o order) bool { return o.Quantity == 0 })
 }
