@@ -32,8 +32,8 @@ type Batch struct {
 	unsettled int             // and their signatures
 	forgers   map[*Stream]bool
 
-	out     deskapi.Batch
-	replies []letter
+	out                 deskapi.Batch
+	replies, dismissals []letter
 }
 
 // verifier is the memory that a check needs.
@@ -206,7 +206,7 @@ func (d *Door) settle(b *Batch) {
 
 func (b *Batch) reset() {
 	*b = Batch{bodies: b.bodies, bundles: empty(b.bundles), frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
-		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies)}
+		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies), dismissals: empty(b.dismissals)}
 }
 
 func empty[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }

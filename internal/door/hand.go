@@ -121,6 +121,7 @@ func (d *Door) hand(b *Batch) {
 		case s.session != session:
 		case f.kind == deskapi.Submit:
 			if event.Count = d.sift(b, f, start); event.Count > 0 {
+				session.tally.await(f)
 				b.out.Events = append(b.out.Events, event)
 			}
 		case s.dropped.Load() && f.kind != deskapi.Closed:
@@ -133,11 +134,12 @@ func (d *Door) hand(b *Batch) {
 		}
 		start += f.count
 	}
+	d.post(len(b.replies), func(i int) letter { return b.replies[i] }) // before the desk can decide a later frame
 	if session != nil {
 		d.refuseLost(session.lease.note(&b.out))
 		session.desk.Hand(&b.out)
 	}
-	d.post(len(b.replies), func(i int) letter { return b.replies[i] })
+	d.post(len(b.dismissals), func(i int) letter { return b.dismissals[i] })
 	var weights [2]int64
 	for i := range b.frames {
 		f := &b.frames[i]
@@ -176,7 +178,7 @@ func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
 		b.replies = append(b.replies, letter{to: s.id, frame: (&protocol.Refusals{Items: refusals}).AppendFrame(nil)})
 	}
 	if forged && !s.dropped.Swap(true) {
-		b.replies = append(b.replies, letter{to: s.id, frame: errForgery.AppendFrame(nil), last: true})
+		b.dismissals = append(b.dismissals, letter{to: s.id, frame: errForgery.AppendFrame(nil), last: true})
 	}
 	return uint32(good)
 }

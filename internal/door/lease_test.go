@@ -37,7 +37,7 @@ func (l *cutLink) Hand(b *deskapi.Batch) {
 }
 
 func (l *cutLink) Deliver(d *deskapi.Delivery) {
-	kept := &deskapi.Delivery{Frames: slices.Clone(d.Frames), Sends: slices.Clone(d.Sends), Credit: d.Credit, State: d.State}
+	kept := &deskapi.Delivery{Frames: slices.Clone(d.Frames), Sends: slices.Clone(d.Sends), Credit: d.Credit, State: d.State, Undecided: d.Undecided}
 	l.downward = append(l.downward, func() { l.Door.Deliver(kept) })
 }
 

@@ -23,7 +23,9 @@ type letter struct {
 	// A beat other than zero asks for that heartbeat, and with all it goes to
 	// every stream that expects one while idle. all without a beat tells every
 	// stream that operators have moved.
-	beat                     int64
+	beat int64
+	// decided is the number of a frame that the desk has decided, and submitted that of the last one before a probe.
+	decided, submitted       uint64
 	wasted                   uint32 // see deskapi.Send
 	all, mark, last, confirm bool
 	slow                     bool // the beat is
@@ -43,6 +45,7 @@ type told struct {
 	ready       bool
 	probing     bool // it awaits the answer to a probe
 	outbox      Outbox
+	tally       streamTally
 	// refused says that it has had a refusal for load since the last heartbeat, and held has those that followed.
 	refused   bool
 	held      [][]byte
@@ -108,7 +111,7 @@ func (d *Door) post(count int, letterAt func(i int) letter) {
 	}
 }
 
-const letterBytes = 72
+const letterBytes = 96
 
 func (o *outlet) run(ctx context.Context) {
 	for {
@@ -170,6 +173,7 @@ func (o *outlet) greet(s *Stream, quiet bool) {
 		s.told.outbox = d.config.Outbox()
 	}
 	o.queue(s, (&protocol.Hello{Version: protocol.Version, Network: d.network}).AppendFrame(nil))
+	o.queueTally(s)
 	o.queueHead(s, false)
 	o.queueMoved(s)
 	o.write(s)
@@ -273,10 +277,14 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	if l.wasted > 0 {
 		o.door.meters.charge(s, o.door.config.Now(), int(l.wasted/wastedBytes), 0)
 	}
+	if l.decided > 0 {
+		o.noteDecided(s, l.decided)
+	}
 	if l.beat > s.told.beat {
 		s.told.beat, s.told.due = l.beat, 0
 		o.queueHead(s, l.slow)
 	} else if l.probed {
+		s.told.tally.noteProbe(l.submitted)
 		o.answerProbe(s)
 	}
 	if l.certificate != nil {
@@ -424,6 +432,9 @@ func (o *outlet) queueHead(s *Stream, slow bool) {
 	if s.told.quiet && len(state.doors) > 1 && s.told.changes != state.changes {
 		s.told.changes = state.changes
 		o.queue(s, (&protocol.Doors{URLs: state.doors}).AppendFrame(nil))
+	}
+	if s.told.tally.decided > s.told.tally.told {
+		o.queueTally(s)
 	}
 	o.queue(s, head.AppendFrame(make([]byte, 0, 34)))
 	if state.advice != s.told.advice {

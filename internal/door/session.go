@@ -18,6 +18,7 @@ type session struct {
 	state atomic.Pointer[state] // nil until the desk has spoken
 	beats atomic.Int64
 	lease lease
+	tally tally
 	// crowded is crowdWaits, as of the last beat.
 	crowded atomic.Bool
 
@@ -124,6 +125,9 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		return letter{to: send.Stream, frame: frame(send.Frame), certificate: frame(send.Certificate),
 			wasted: send.Wasted, mark: send.Mark, last: send.Close, confirm: send.Frame == deskapi.NoFrame}
 	})
+	if delivery.Undecided > 0 {
+		s.decide(delivery.Undecided)
+	}
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, cutback: news.Cutback, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}

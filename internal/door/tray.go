@@ -18,6 +18,7 @@ const never = time.Duration(math.MaxInt64)
 type frame struct {
 	stream  *Stream
 	read    time.Duration
+	number  uint64 // among its stream's frames of the kinds that submit
 	weight  int64
 	charged class        // which class its weight counts in
 	kind    deskapi.Kind // zero if it has a failure

@@ -43,7 +43,7 @@ func (d *Desk) Attach(door deskapi.Door) *Line {
 	d.mu.Lock()
 	d.lines = append(d.lines, l)
 	d.mu.Unlock()
-	door.Deliver(&deskapi.Delivery{Credit: credit})
+	door.Deliver(&deskapi.Delivery{Credit: credit, Undecided: 1})
 	d.announce(false)
 	return l
 }
@@ -77,7 +77,7 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 		d.admission.Count(batch.Flow)
 	}
 	if now := d.config.Now(); len(batch.Events) == 0 && !l.reviewDue(now) {
-		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, deskapi.Credit{})
+		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, deskapi.Credit{}, &j.out.Delivery)
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
@@ -95,8 +95,8 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 		e := &j.entries[i]
 		e.draft, e.stamp = draft, j.stampAt(e.read)
 	}
-	var late int
-	j.out.Credit, late = d.merge.add(&l.queue, j.offset, batch, j.entries, j.spent)
+	j.out.flush() // before Take can tell the door that these frames are decided
+	late := d.merge.add(&l.queue, j.offset, batch, j.entries, j.spent, &j.out.Delivery)
 	d.metrics.late.Add(float64(late))
 	j.finish()
 }

@@ -62,10 +62,12 @@ type queue struct {
 	passed   time.Duration // the lane has gone this far without waiting for the door
 
 	window window
+	tally  tally
 }
 
 // entry is a frame that waits to be merged.
 type entry struct {
+	number   uint64 // of its Submit event
 	read     time.Duration
 	stamp    protocol.Stamp // by which it was judged
 	draft    Draft
@@ -83,8 +85,8 @@ func admittedIn(entries []entry) (count int) {
 }
 
 type grant struct {
-	door   deskapi.Door
-	credit deskapi.Credit
+	door deskapi.Door
+	news deskapi.Delivery
 }
 
 func (m *merge) join(q *queue, now time.Duration, door deskapi.Door, limits Limits) deskapi.Credit {
@@ -113,17 +115,17 @@ func (m *merge) lastFrontier() protocol.Stamp {
 	return m.frontier
 }
 
-// add queues the entries of a batch that spent some credit, and renews the door's lease. It returns
-// any new credit, and how many frames came too late for their places.
-func (m *merge) add(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit) (deskapi.Credit, int) {
+// add queues the entries of a batch that spent some credit, and renews the door's lease. It puts any new credit
+// and decisions in news, and returns how many frames came too late for their places.
+func (m *merge) add(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit, news *deskapi.Delivery) int {
 	sortEntries(entries)
-	lease, credit, late := m.enqueue(q, offset, batch, entries, spent)
+	lease, late := m.enqueue(q, offset, batch, entries, spent, news)
 	q.door.Renew(lease)
 	wait.Wake(m.handed)
 	if m.holdsFrames() {
 		wait.Wake(m.framed)
 	}
-	return credit, late
+	return late
 }
 
 // Handed is ready once a door has been heard since the last Take.
@@ -138,12 +140,12 @@ func (m *merge) holdsFrames() bool {
 	return slices.ContainsFunc(m.queues, func(q *queue) bool { return len(q.entries) > 0 })
 }
 
-func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit) (lease deskapi.Lease, credit deskapi.Credit, late int) {
+func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit, news *deskapi.Delivery) (lease deskapi.Lease, late int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if q.left {
 		m.room.dropped(admittedIn(entries))
-		return lease, credit, 0
+		return lease, 0
 	}
 	if !q.heard && q.passed > 0 {
 		q.passed = max(q.passed-offset, 0)
@@ -154,7 +156,7 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 	}
 	lease = deskapi.Lease{Heard: max(q.complete, 0), Passed: q.passed}
 	if spent.Items == 0 && len(entries) == 0 {
-		return lease, credit, 0
+		return lease, 0
 	}
 	for i := range entries {
 		spent.Items, spent.Bytes = spent.Items-uint64(entries[i].cost.items), spent.Bytes-uint64(entries[i].cost.bytes)
@@ -167,7 +169,8 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 		q.entries = append(q.entries, entries...)
 		sortEntries(q.entries[from:])
 	}
-	return lease, q.window.release(spent, m.limits, len(m.queues)), late
+	news.Credit, news.Undecided = q.window.release(spent, m.limits, len(m.queues)), q.tally.add(batch, len(q.entries) > 0)
+	return lease, late
 }
 
 func sortEntries(entries []entry) {
@@ -179,15 +182,16 @@ func sortEntries(entries []entry) {
 
 // Take lists, in the order of their stamps, the frames that no other can now precede. It lists none out of its
 // turn: a frame that came after the lane had stopped waiting for it is turned away, as is one that is still in doubt then.
-// It returns the time up to which nothing more will be listed. One goroutine calls it.
+// It returns the time up to which nothing more will be listed. One goroutine calls it, and the backend must have
+// taken or refused what it lists before the next call.
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	m := &d.merge
 	wait.Clear(m.handed)
 	wait.Clear(m.framed)
 	now, stamp := paired(d.config.Now, clock)
 	frontier := m.take(now, stamp)
-	for _, g := range m.grants {
-		g.door.Deliver(&deskapi.Delivery{Credit: g.credit})
+	for i := range m.grants {
+		m.grants[i].door.Deliver(&m.grants[i].news)
 	}
 	m.grants = m.grants[:0]
 	return frontier - 1
@@ -219,6 +223,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	m.taken, m.frontier = now, max(floor, clock-protocol.SpanOf(now-until))
 	for _, q := range m.queues {
 		m.room.taken(admittedIn(q.entries[:q.next]))
+		news := deskapi.Delivery{Undecided: q.tally.take(q.entries, q.next)}
 		var freed deskapi.Credit
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
@@ -226,8 +231,9 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		if q.entries, q.next = slices.Delete(q.entries, 0, q.next), 0; until > q.complete+q.offset {
 			q.passed = max(q.passed, until-q.offset)
 		}
-		if credit := q.window.release(freed, m.limits, len(m.queues)); credit.Items > 0 && !q.left {
-			m.grants = append(m.grants, grant{q.door, credit})
+		news.Credit = q.window.release(freed, m.limits, len(m.queues))
+		if (news.Credit.Items > 0 || news.Undecided > 0) && !q.left {
+			m.grants = append(m.grants, grant{q.door, news})
 		}
 	}
 	m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return q.left && len(q.entries) == 0 })

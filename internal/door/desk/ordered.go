@@ -288,7 +288,7 @@ func (j *judge) pass(f *Frame) {
 	q := f.Client.queue
 	q.endWait(f)
 	f.Recalled = q.recalled
-	j.handOn(*f, entry{read: q.read})
+	j.handOn(*f, entry{number: max(j.submitted, 1), read: q.read})
 }
 
 // giveUp refuses a frame that has waited in vain.

@@ -112,7 +112,7 @@ func (o *outgoing) mark(c *Client, bytes int) {
 }
 
 func (o *outgoing) flush() {
-	if len(o.Sends) > 0 || o.Credit.Items > 0 {
+	if len(o.Sends) > 0 || o.Credit.Items > 0 || o.Undecided > 0 {
 		o.line.door.Deliver(&o.Delivery)
 	}
 	o.Delivery, o.bytes, o.certificate = deskapi.Delivery{Frames: empty(o.Frames), Sends: o.Sends[:0]}, 0, nil

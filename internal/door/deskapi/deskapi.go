@@ -188,6 +188,9 @@ type Delivery struct {
 	Sends  []Send
 	Credit Credit
 	State  *State
+	// Undecided is the number of the session's first Submit event, counted from 1, that the backend has yet to take or
+	// refuse. All refusals of earlier ones have been delivered. The first delivery has 1, and zero says nothing.
+	Undecided uint64
 }
 
 // NoFrame stands for none of Delivery.Frames.

@@ -23,6 +23,8 @@ const (
 	kindTimes                    // begins every write of either end
 	kindBatch                    // from a door
 	kindDelivery                 // from the core
+	// kindUndecided comes before the delivery whose Undecided it holds.
+	kindUndecided kind = mutual.FirstOptional
 )
 
 const (
@@ -123,6 +125,10 @@ func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 
 // appendDelivery appends all of the message but the frames that must follow it, which it appends to follow.
 func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages) ([]byte, [][]byte) {
+	if d.Undecided > 0 {
+		before, start := begin(b, kindUndecided)
+		b = end(appendNumbers(before, d.Undecided), start)
+	}
 	b, start := begin(b, kindDelivery)
 	b = appendCount(appendNumbers(b, d.Credit.Items, d.Credit.Bytes), len(d.Frames))
 	for _, frame := range d.Frames {
@@ -164,14 +170,15 @@ type decoder struct {
 	input   io.Reader
 	genesis *protocol.Genesis
 
-	header   [headerSize]byte
-	fields   []byte
-	sizes    []int
-	pages    pages
-	buffers  buffers
-	batch    deskapi.Batch
-	delivery deskapi.Delivery
-	state    deskapi.State
+	header    [headerSize]byte
+	fields    []byte
+	sizes     []int
+	pages     pages
+	buffers   buffers
+	batch     deskapi.Batch
+	delivery  deskapi.Delivery
+	state     deskapi.State
+	undecided [8]byte // for the next delivery
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -191,7 +198,7 @@ func (d *decoder) next(allowed ...kind) (kind, error) {
 	return k, err
 }
 
-// nextHeader skips the optional messages of later releases. Nothing follows their fields.
+// nextHeader reads past the optional messages, and skips those of later releases. Nothing follows their fields.
 func (d *decoder) nextHeader() (kind, uint32, error) {
 	for {
 		if _, err := io.ReadFull(d.input, d.header[:]); err != nil {
@@ -204,7 +211,13 @@ func (d *decoder) nextHeader() (kind, uint32, error) {
 		if size > maxOptional {
 			return 0, 0, fmt.Errorf("an optional message has %d bytes, and the limit is %d", size, maxOptional)
 		}
-		if _, err := io.CopyN(io.Discard, d.input, int64(size)); err != nil {
+		var err error
+		if k == kindUndecided && int(size) == len(d.undecided) {
+			_, err = io.ReadFull(d.input, d.undecided[:])
+		} else {
+			_, err = io.CopyN(io.Discard, d.input, int64(size))
+		}
+		if err != nil {
 			return 0, 0, err
 		}
 	}
@@ -315,6 +328,7 @@ func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {
 
 func (d *decoder) readDelivery() (*deskapi.Delivery, error) {
 	r, v := protocol.NewReader(d.fields), &d.delivery
+	v.Undecided, d.undecided = wire.Uint64(d.undecided[:]), [8]byte{}
 	v.Credit = deskapi.Credit{Items: r.Uint64(), Bytes: r.Uint64()}
 	d.sizes = resize(d.sizes, r.Count(4, maxFrames))
 	room := deskapi.MaxFrameBytes

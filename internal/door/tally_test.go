@@ -1,0 +1,158 @@
+package door_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
+	"tidewater/protocol"
+)
+
+// expectTold fails unless these are the tallies, Heads and refusals heard since the last call.
+func (w *wire) expectTold(want ...string) {
+	w.Helper()
+	var told []string
+	for _, frame := range w.heard {
+		switch frame := frame.(type) {
+		case *protocol.Tally:
+			told = append(told, fmt.Sprint(frame.Submits))
+		case *protocol.Head:
+			told = append(told, "head")
+		case *protocol.Refusals:
+			told = append(told, frame.Items[0].Code.String())
+		}
+	}
+	w.heard = nil
+	if !slices.Equal(told, want) {
+		w.Fatalf("the client heard %q, and not %q", told, want)
+	}
+}
+
+func (w *wire) probe() { w.say(&protocol.Watch{}) }
+
+// lanePasses has the lane take all that the door has read.
+func (r *rig) lanePasses() {
+	r.run()
+	r.take()
+	r.take()
+	r.run()
+}
+
+func TestOnlyAQuietStreamGetsTallies(t *testing.T) {
+	for quiet, want := range map[bool][]string{true: {"0", "head", "head", "1"}, false: {"head", "head"}} {
+		r := newRig(t, nil)
+		w := &wire{rig: r}
+		w.Stream = r.door.Open(w, netip.IPv6Loopback(), 0, quiet)
+		w.submit(r.Sign(1, 8))
+		w.probe()
+		r.lanePasses()
+		w.expectTold(want...)
+	}
+}
+
+func TestATallyComesWithTheNextHeadAndCountsOnlySubmissions(t *testing.T) {
+	r := newRig(t, nil)
+	w, other := r.dial(1), r.dial(2)
+	w.submit(r.Sign(1, 8), r.Sign(2, 8))
+	w.say(&protocol.Watch{IDs: []protocol.ID{r.ID(r.Sign(1, 8))}})
+	other.submit(r.Sign(3, 8))
+	w.submit()
+	w.submit(r.Sign(4, 8))
+	r.lanePasses()
+	w.expectTold()
+	w.probe()
+	w.probe()
+	r.run()
+	w.expectTold("3", "head", "head")
+}
+
+func TestEachProbeGetsItsTallyThoughLaterFramesAreUndecided(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dial(1)
+	for nonce := range uint64(4) {
+		w.submit(r.Sign(nonce, 8))
+		w.probe()
+		r.run()
+		r.take()
+	}
+	r.lanePasses()
+	w.expectTold("head", "head", "1", "head", "2", "head", "3", "4")
+}
+
+func TestATallyFollowsTheLanesRefusal(t *testing.T) {
+	r := newRig(t, nil)
+	w, tx := r.dial(1), r.Sign(1, 8)
+	w.submit(tx)
+	w.probe()
+	r.run()
+	r.take()
+	w.submit(r.SignUntil(2, 8, r.clock()+60*60*protocol.Second)) // which the desk decides alone
+	r.run()
+	w.expectTold("head", "expiry_too_far")
+	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(tx), Code: protocol.CodeBusy}})
+	r.lanePasses()
+	w.expectTold("busy", "1")
+}
+
+func TestATallyFollowsTheRefusalsThatWaitForAHeartbeat(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dial(1)
+	r.behind = "it is starting"
+	w.submit(r.Sign(1, 8))
+	w.submit(r.Sign(2, 8))
+	r.lanePasses()
+	w.expectTold("behind")
+	w.probe()
+	r.run()
+	w.expectTold("behind", "2", "head")
+}
+
+func TestADoorCountsNothingThatItsCoreHasNotHeard(t *testing.T) {
+	l := newCutLink(t)
+	w := l.dialAt(l.far, 1, true)
+	l.upCut = true
+	w.submit(l.Sign(1, 8))
+	w.probe()
+	l.pass(deskapi.MaxHold / 2)
+	w.expectTold("head")
+	l.upCut = false
+	l.pass(4 * door.TickInterval)
+	w.expectTold("1")
+}
+
+// laneless is a backend like a follower's.
+type laneless struct{ *rig }
+
+func (laneless) Draft([]desk.Frame) desk.Draft { return nil }
+
+func TestANodeWithoutALaneCountsAtOnce(t *testing.T) {
+	r := newRig(t, func(_ *door.Config, c *desk.Config) { c.Backend = laneless{c.Backend.(*rig)} })
+	w := r.dial(1)
+	w.submit(r.Sign(1, 8))
+	w.probe()
+	r.run()
+	w.expectTold("head", "1")
+}
+
+// earlierCore is a desk of release 0.6.0, as its door hears it.
+type earlierCore struct{ deskapi.Door }
+
+func (c earlierCore) Deliver(d *deskapi.Delivery) {
+	d.Undecided = 0
+	c.Door.Deliver(d)
+}
+
+func TestADoorPromisesNoTallyIfItsCoreKeepsNone(t *testing.T) {
+	r := newRig(t, nil)
+	door.Beside(r.door, func(d deskapi.Door) *desk.Line { return r.desk.Attach(earlierCore{d}) })
+	w := &wire{rig: r}
+	w.Stream = r.door.Open(w, netip.IPv6Loopback(), 0, true)
+	w.submit(r.Sign(1, 8))
+	w.probe()
+	r.lanePasses()
+	w.expectTold("head", "head")
+}
