@@ -143,9 +143,9 @@ func (n *narrator) note(lanes [][]*lane.Segment, orderer *ledger.Orderer, ordere
 			n.Fate, n.Entry = Placed, &entry
 		}
 	}
-	// Format 1 has no horizon of its own: what is pending lives on.
+	// Below the crossover, format 1 has no horizon: what is pending lives on.
 	passed := sealed.Result.Time
-	if n.ID.InBundle() {
+	if ordered.Crossover.ByHorizon(n.ID) {
 		passed = sealed.Horizon
 	}
 	if n.Fate == Open && n.ID.UnitExpiry() < passed && !n.pendingIn(orderer) {

@@ -87,15 +87,16 @@ type executionForListing interface {
 	storedWatermark() protocol.Stamp
 	// result is that of the last block published.
 	result() protocol.Result
-	// horizon is that block's too.
+	// horizon and crossover are that block's too.
 	horizon() protocol.Stamp
+	crossover() ledger.Crossover
 	// decided is ledger.Sealer.Decided as of that block.
 	decided(protocol.ID) bool
 	// current reports whether that block is within maxLag of the clock.
 	current() bool
 	// trailing reports whether the network goes on without it.
 	trailing() bool
-	// checkpointHeight is that of the last final checkpoint. What is dead in format 1 changes only with it.
+	// checkpointHeight is that of the last final checkpoint. What dead says changes only with it.
 	checkpointHeight() uint64
 	// checkpointDue is a time that even a resting lane must report, because commits wait for a checkpoint. It is zero if they do not.
 	checkpointDue() protocol.Stamp

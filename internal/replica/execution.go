@@ -27,6 +27,7 @@ type execution struct {
 	sealer    atomic.Pointer[ledger.Sealer]
 	lingering atomic.Pointer[Lingering]
 	stored    atomic.Int64 // Status.Horizon
+	crossed   atomic.Int64 // Status.Crossover
 	archived  atomic.Int64 // the watermark of the last block that the archive has been given
 	// pastReferences is that of the last final checkpoint.
 	pastReferences atomic.Bool
@@ -42,6 +43,10 @@ func (ex *execution) open(c *common, listing listingForExecution, exchange excha
 func (ex *execution) result() protocol.Result { return ex.chain.result }
 
 func (ex *execution) horizon() protocol.Stamp { return ex.chain.horizon }
+
+func (ex *execution) crossover() ledger.Crossover { return ex.chain.crossover }
+
+func (ex *execution) storedCrossover() ledger.Crossover { return ledger.Crossover(ex.crossed.Load()) }
 
 func (ex *execution) storedHorizon() protocol.Stamp { return protocol.Stamp(ex.stored.Load()) }
 

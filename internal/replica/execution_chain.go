@@ -27,10 +27,11 @@ type chain struct {
 
 	ordering, ordered, sealing, sealed, published int
 
-	result   protocol.Result // of the last block published
-	horizon  protocol.Stamp  // likewise
-	retained []retained
-	frames   frames // of the steps
+	result    protocol.Result  // of the last block published
+	horizon   protocol.Stamp   // likewise
+	crossover ledger.Crossover // likewise
+	retained  []retained
+	frames    frames // of the steps
 
 	// moved trails the clock by the time lost in waiting for peers: see notePace.
 	moved, looked time.Duration
@@ -151,7 +152,7 @@ func (c *chain) advance(cursor *int, handed int, b *consensus.Block) *step {
 // publish takes what toPublish gave.
 func (c *chain) publish(steps []*step) {
 	last := steps[len(steps)-1].sealed
-	c.published, c.result, c.horizon = c.published+len(steps), last.Result, last.Horizon
+	c.published, c.result, c.horizon, c.crossover = c.published+len(steps), last.Result, last.Horizon, last.Crossover
 }
 
 // rebase drops the steps up to a final checkpoint.

@@ -79,25 +79,15 @@ func sortSwept(txs []swept) {
 	})
 }
 
-// dead returns a test for IDs that no block after the last final checkpoint
-// can order. A bundle is dead by the horizon. In format 1 expiry alone does not tell, since what is pending never expires.
+// dead returns a test for IDs that no block after the last final checkpoint can order.
 func (ex *execution) dead() func(protocol.ID) bool {
 	last := ex.chain.retained[len(ex.chain.retained)-1]
-	pending, bare := map[protocol.ID]bool{}, map[protocol.Stamp]bool{}
-	for _, tx := range last.pending {
-		switch expiry := tx.Expiry(); {
-		case expiry >= last.checkpoint.Time, tx.IsBundle():
-		case tx.Bare():
-			bare[expiry] = true
-		default:
-			pending[tx.ID] = true
-		}
-	}
+	lapsed := last.lapsed()
 	return func(id protocol.ID) bool {
-		if id.InBundle() {
+		if last.checkpoint.Crossover().ByHorizon(id) {
 			return id.UnitExpiry() < last.checkpoint.Horizon
 		}
-		return id.Expiry() < last.checkpoint.Time && !pending[id] && !bare[id.Expiry()]
+		return lapsed(id)
 	}
 }
 

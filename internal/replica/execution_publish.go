@@ -85,12 +85,13 @@ func (ex *execution) storeFinal(block *consensus.Block, certificate *protocol.Ce
 	if last := ex.chain.retained[len(ex.chain.retained)-1]; last.checkpoint.Block.Height == block.Height {
 		lingering = last.lingering()
 	}
-	horizon := ex.chain.horizon
+	horizon, crossover := ex.chain.horizon, ex.chain.crossover
 	ex.store(func() {
 		if ex.recorder.Final(block, certificate); lingering != nil {
 			ex.lingering.Store(lingering)
 		}
 		ex.stored.Store(int64(horizon))
+		ex.crossed.Store(int64(crossover))
 	})
 }
 

@@ -36,7 +36,8 @@ func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window
 
 func (ex *execution) install(state ledgerState) {
 	ex.chain = chain{orderer: state.orderer, base: state.checkpoint, epoch: ex.chain.epoch + 1,
-		result: state.checkpoint.Result(), horizon: state.checkpoint.Horizon, moved: ex.now.Since, retained: ex.chain.retained}
+		result: state.checkpoint.Result(), horizon: state.checkpoint.Horizon, crossover: state.checkpoint.Crossover(),
+		moved: ex.now.Since, retained: ex.chain.retained}
 	ex.sealer.Store(state.sealer)
 	ex.takeFinal(state.checkpoint.Block)
 	ex.listing.noteRoom(state.checkpoint.Block, state.orderer.Room())

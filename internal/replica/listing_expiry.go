@@ -5,9 +5,11 @@ import (
 	"tidewater/protocol"
 )
 
-// To list a transaction is to receive it, and what f+1 honest operators receive must be ordered. But the ledger
-// ignores a format 1 transaction whose expiry the watermark passes before any report of it is read, and a proof
-// of never rests on that. So past the expiry, the own lane takes one on a peer's word only if it cannot die.
+// This file is only for format 1 below the ledger.Crossover, and so for networks that have yet to approve edition 8.
+//
+// There, to list a transaction is to receive it, and what f+1 honest operators receive must be ordered. But the ledger
+// ignores one whose expiry the watermark passes before any report of it is read, and a proof of never rests on
+// that. So past the expiry, the own lane takes one on a peer's word only if it cannot die.
 
 // prospect is what a new report of a transaction would come to.
 type prospect int
@@ -18,10 +20,10 @@ const (
 	missed                    // that block did not have it
 )
 
-// prospectOf judges a transaction of a run that would be listed at stamp. Bundles die by the horizon instead.
+// prospectOf judges a transaction of a run that would be listed at stamp. It leaves to noteDeath what dies by the horizon.
 func (ls *listing) prospectOf(tx *pool.Tx, run *pool.Run, stamp protocol.Stamp) prospect {
 	switch expiry := tx.Expiry(); {
-	case tx.IsBundle(), tx.Reached != pool.Unread, expiry >= ls.own.writer.Next(stamp):
+	case ls.execution.crossover().ByHorizon(protocol.ID(tx.Ref)), tx.Reached != pool.Unread, expiry >= ls.own.writer.Next(stamp):
 		return alive
 	case expiry < ls.execution.result().Time:
 		return missed

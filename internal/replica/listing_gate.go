@@ -53,13 +53,6 @@ func (ls *listing) mayFollow(id protocol.ID) bool {
 	return tx != nil && (tx.Reached == pool.Output || tx.Listed && tx.IsBundle()) || ls.execution.decided(id)
 }
 
-// noteDeath marks a run as done if it is a bundle that has expired below the final horizon.
-func (ls *listing) noteDeath(run *pool.Run) {
-	if run.IsBundle() && protocol.ID(run.Digest).UnitExpiry() < ls.execution.horizon() {
-		run.Txs[0].Done = true
-	}
-}
-
 // hold makes a bundle wait for its predecessor. The arrival is nil for one on a peer's word.
 func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 	limit, bytes := min(cmp.Or(ls.HeldBytes, maxHeldBytes), maxHeldBytes), heldBytes(run)

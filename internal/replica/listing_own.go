@@ -45,6 +45,16 @@ func (ls *listing) maySign() bool {
 // keep its room for what the other operators have too.
 func (ls *listing) crowded() bool { return ls.own.lonely > ledger.MaxLonely(ls.Genesis)/2 }
 
+// noteDeath marks as done the units of a run that the final horizon has passed.
+func (ls *listing) noteDeath(run *pool.Run) {
+	horizon, crossover := ls.execution.horizon(), ls.execution.crossover()
+	for _, tx := range run.Txs {
+		if tx.Expiry() < horizon && crossover.ByHorizon(protocol.ID(tx.Ref)) {
+			tx.Done = true
+		}
+	}
+}
+
 // list adds a run's unlisted transactions to the own lane, except those that
 // skip picks, and returns their number. Every new report passes through here,
 // so this is where bundles that are out of turn are stopped.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/store/wal"
@@ -44,9 +45,10 @@ type Status struct {
 	Lingering *Lingering
 	// Bundles says that a final block's rules take them.
 	Bundles bool
-	// Horizon is that of the last block that the archive has been given since the start, or zero.
-	Horizon protocol.Stamp
-	Notary  Notary
+	// Horizon and Crossover are those of the last block that the archive has been given since the start, or zero.
+	Horizon   protocol.Stamp
+	Crossover ledger.Crossover
+	Notary    Notary
 	// Following says that blocks are becoming final, whether or not ordering keeps up.
 	Following bool
 	Consensus consensus.Status
@@ -65,7 +67,7 @@ type Status struct {
 // Status returns a snapshot. Call it between passes.
 func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), Following: r.following(),
-		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(),
+		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(), Crossover: r.execution.storedCrossover(),
 		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
 	s.RelayedUntil, s.Bundles, s.Horizon = own.relayedUntil, own.bundles, r.execution.storedHorizon()

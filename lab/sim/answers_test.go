@@ -93,6 +93,7 @@ func TestWhatIsOrderedJustBeforeItExpiresIsNotRefused(t *testing.T) {
 func TestWhatIsOrderedLongAfterItsExpiryIsNotRefusedWhileTheDiskIsSlow(t *testing.T) {
 	t.Parallel()
 	outcome := direct(t, story(3*second), func(w *world) {
+		w.stayBeforeCrossover()
 		w.clients.stopped = true
 		w.runUntil(4 * second) // past the storm, in which doors shed
 		for range 6 {

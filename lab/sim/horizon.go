@@ -11,7 +11,7 @@ import (
 	"tidewater/protocol"
 )
 
-// horizons is what the judge knows of where bundles ended.
+// horizons is what the judge knows of where units ended.
 type horizons struct {
 	// horizon has that after each final block, and outputAt the height at which each bundle came out.
 	horizon  map[uint64]protocol.Stamp
@@ -19,6 +19,7 @@ type horizons struct {
 	// firstBundles is the first height whose rules take bundles, or zero.
 	firstBundles uint64
 	firstMarks   uint64 // the same for marks
+	crossover    ledger.Crossover
 	// claims has, for each size of the feed, the highest horizon that a desk had
 	// at that size.
 	claims map[uint64]protocol.Stamp
@@ -39,6 +40,10 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	if j.horizon[height] = o.Horizon; o.Horizon < before || o.Horizon > o.Watermark {
 		j.violate(RuleHorizon, "block %d takes the horizon from %v to %v, with the watermark at %v", height, before, o.Horizon, o.Watermark)
 	}
+	if (o.Crossover != 0) != o.Rules.OneHorizon || j.crossover != 0 && o.Crossover != 0 && o.Crossover != j.crossover {
+		j.violate(RuleHorizon, "block %d has the crossover %v, and another has %v", height, o.Crossover, j.crossover)
+	}
+	j.crossover = max(j.crossover, o.Crossover)
 	if o.Rules.Bundles && j.firstBundles == 0 {
 		j.firstBundles = height
 	}
@@ -47,10 +52,11 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	}
 	j.outputs[hash] = nil
 	for _, tx := range o.Txs {
-		if j.output[tx.ID] = true; !tx.IsBundle() {
-			continue
+		j.output[tx.ID] = true
+		if tx.IsBundle() {
+			j.outputs[hash], j.outputAt[tx.ID] = append(j.outputs[hash], tx.ID), height
 		}
-		if j.outputs[hash], j.outputAt[tx.ID] = append(j.outputs[hash], tx.ID), height; tx.ID.UnitExpiry() < before || !o.Rules.Bundles {
+		if o.Crossover.ByHorizon(tx.ID) && (tx.Expiry() < before || !o.Rules.Bundles) {
 			j.violate(RuleNever, "block %d outputs %s, though the horizon was %v", height, j.describe(tx.ID, j.reports), before)
 		}
 	}
@@ -72,7 +78,7 @@ func (j *judge) pinned(since protocol.Stamp) string {
 	return ""
 }
 
-// claimed notes that an operator could say never of any bundle that expires below a horizon, and is not in its feed.
+// claimed notes that an operator could say never of any unit that expires below a horizon, and is not in its feed.
 func (j *judge) claimed(horizon protocol.Stamp, size uint64) {
 	j.claims[size] = max(j.claims[size], horizon)
 }
@@ -98,12 +104,12 @@ func (j *judge) checkDenial(id protocol.ID) {
 	}
 }
 
-// checkClaims demands that no operator could have said never of a bundle that has a position.
+// checkClaims demands that no operator could have said never of a unit that has a position.
 func (j *judge) checkClaims() {
 	var horizon protocol.Stamp
 	for position := range j.head.Result.Size {
 		horizon = max(horizon, j.claims[position])
-		if entry, known := j.sequence[position]; known && entry.ID.InBundle() && entry.ID.UnitExpiry() < horizon {
+		if entry, known := j.sequence[position]; known && j.crossover.ByHorizon(entry.ID) && entry.ID.UnitExpiry() < horizon {
 			j.violate(RuleNever, "an operator without position %d had the horizon %v, past %s", position, horizon, j.describe(entry.ID, j.reports))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 func TestTheOnlyBodyOfAPendingTransactionSurvivesJoins(t *testing.T) {
 	t.Parallel()
 	direct(t, story(20*second), func(w *world) {
+		w.stayBeforeCrossover()
 		w.clients.stopped = true
 		w.runUntil(2 * second)
 		w.network.loses = func(from, to int, message []byte) bool {

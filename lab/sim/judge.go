@@ -232,7 +232,7 @@ func (j *judge) unfinished() (count int) {
 	return count + j.phantoms
 }
 
-// mayStayPending reports whether only faulty operators ever listed an ID of format 1, so that the body may have gone with them.
+// mayStayPending reports whether only faulty operators ever listed an ID that can linger, so that the body may have gone with them.
 func (j *judge) mayStayPending(id protocol.ID) bool {
 	faulty, honest := j.liarsHad[id], false
 	for operator, reports := range j.reports {
@@ -240,7 +240,7 @@ func (j *judge) mayStayPending(id protocol.ID) bool {
 			faulty, honest = faulty || j.everFaulty(operator), honest || !j.everFaulty(operator)
 		}
 	}
-	return faulty && !honest && !id.InBundle()
+	return faulty && !honest && !j.crossover.ByHorizon(id)
 }
 
 func (j *judge) everFaulty(operator int) bool {

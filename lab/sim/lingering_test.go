@@ -5,9 +5,17 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
+
+// stayBeforeCrossover keeps a network that has yet to start in edition 7, the last in which format 1 lingers.
+func (w *world) stayBeforeCrossover() {
+	for _, m := range w.machines {
+		m.book = rules.Known[:7]
+	}
+}
 
 // answersWhileLingering has operator 1 list a transaction whose body no peer can fetch. Long
 // after its expiry, ask puts a question to an operator. Then the body gets through, and is ordered.
@@ -16,6 +24,7 @@ func answersWhileLingering(t *testing.T, ask func(w *world, pending pool.Item)) 
 	t.Helper()
 	var seen map[string]int
 	direct(t, story(3*second), func(w *world) {
+		w.stayBeforeCrossover()
 		w.clients.stopped = true
 		w.runUntil(4 * second) // past the storm, in which doors shed
 		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }

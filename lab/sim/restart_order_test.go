@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/internal/set"
 )
@@ -29,19 +28,16 @@ func TestACallThatExpiresInABlackoutIsNotPassed(t *testing.T) {
 	expireInABlackout(t, 0, func(m *maker) { m.expectCallsInOrder(t) })
 }
 
-// A longer wait for a relay would be a liar's to use.
 func TestACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *testing.T) {
 	t.Parallel()
-	var seen error
 	expireInABlackout(t, 1, func(m *maker) {
 		m.network.loses = nil
 		m.runUntil(m.now + 4*second)
 		if order, cancel := m.judge.positions[m.calls[0].ID], m.judge.positions[m.calls[1].ID]; cancel < order {
-			seen = fmt.Errorf("the order has position %d, and its cancel %d", order, cancel)
+			t.Errorf("the order has position %d, and its cancel %d", order, cancel)
 		}
 		m.Storm = m.now
 	})
-	knownbug.Always(t, seen)
 }
 
 // expireInABlackout stops all operators while only one lane has an order, which expires before they are back.

@@ -39,10 +39,10 @@ func (j *judge) listed(id protocol.ID) {
 	}
 }
 
-// receivers returns the operators that were never faulty, and listed a unit. A bundle must be listed by its expiry.
+// receivers returns the operators that were never faulty, and listed a unit. What dies by the horizon must be listed by its expiry.
 func (j *judge) receivers(id protocol.ID) (receivers set.Set) {
 	for operator, lane := range j.reports {
-		if at, listed := lane[id]; listed && (!id.InBundle() || at <= id.UnitExpiry()) && !j.everFaulty(operator) {
+		if at, listed := lane[id]; listed && (!j.crossover.ByHorizon(id) || at <= id.UnitExpiry()) && !j.everFaulty(operator) {
 			receivers.Add(operator)
 		}
 	}

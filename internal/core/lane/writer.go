@@ -53,8 +53,8 @@ func (w *Writer) Restart() []Entry {
 // move up, to just below it, where peers still store them. All stay above
 // taken, the lane's final frontier.
 //
-// A bundle that was listed by its expiry must keep such a stamp, or it could
-// die despite f+1 honest reports. So no entry up to the last such bundle moves.
+// A unit that was listed by its expiry must keep such a stamp, or it could
+// die despite f+1 honest reports. So no entry up to the last such unit moves.
 // Peers judge the age of those segments by their heights: see Header.date.
 func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list func(Entry)) {
 	entries, txs := w.untaken(open)
@@ -62,7 +62,7 @@ func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list f
 	w.Restart()
 	unmoved := 0
 	for i, e := range entries {
-		if tx := e.Run.Txs[0]; e.Run.IsBundle() && e.Stamp <= tx.Expiry() && tx.Expiry() < watermark {
+		if slices.ContainsFunc(e.Run.Txs, func(tx *pool.Tx) bool { return e.Stamp <= tx.Expiry() && tx.Expiry() < watermark }) {
 			unmoved = i + 1
 		}
 	}

@@ -68,9 +68,10 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	case !pending:
 		slot = o.rule.Add(*l.name)
 		o.pending.add(slot, tx, lane, &l.key)
-		if tx.IsBundle() {
+		if o.diesByHorizon(slot) {
 			o.noteDue(slot, expiry)
-		} else {
+		}
+		if !tx.IsBundle() {
 			out.Opened = append(out.Opened, tx)
 		}
 	case o.pending.held[slot].tx.Ref != tx.Ref:
@@ -85,7 +86,7 @@ func (o *Orderer) deadBefore(tx *pool.Tx) protocol.Stamp {
 	if tx.IsBundle() {
 		return o.horizon
 	}
-	return o.rule.Watermark()
+	return max(o.horizon, o.crossover.LingersBefore(o.rule.Watermark()))
 }
 
 // ignore names a unit that is done, once in a block.

@@ -9,7 +9,7 @@ import (
 	"tidewater/protocol"
 )
 
-const bundleEdition, marksEdition = protocol.BaseEdition + 1, protocol.BaseEdition + 2
+const bundleEdition, marksEdition, oneHorizonEdition = protocol.BaseEdition + 1, protocol.BaseEdition + 2, protocol.BaseEdition + 3
 
 // newBundleScript is for a network that takes bundles from its first block.
 func newBundleScript(config Config, seed uint64) *script {

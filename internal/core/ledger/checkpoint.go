@@ -16,10 +16,11 @@ import (
 
 const (
 	// A checkpoint's version is one more than the flags of the parts that it has.
-	hasBars    = 1
-	hasNaming  = 2
-	hasHorizon = 4
-	hasMarks   = 8
+	hasBars      = 1
+	hasNaming    = 2
+	hasHorizon   = 4
+	hasMarks     = 8
+	hasCrossover = 16
 
 	checkpointTag = "tidewater/checkpoint"
 )
@@ -95,6 +96,7 @@ func (c *Checkpoint) Result() protocol.Result {
 //	with hasHorizon: settled time, horizon, grace,
 //	next grace, time since, and each lane's lag     8 each
 //	with hasMarks: each lane's loss and sightings   8, and see settle.Sightings
+//	with hasCrossover: the crossover                8
 //	with hasNaming: the naming, and the copies      8; 4 and that many
 //	the order's snapshot                            the rest
 func (c *Checkpoint) encode() {
@@ -133,6 +135,10 @@ func (c *Checkpoint) encode() {
 			b = c.sightings[lane].Append(binary.BigEndian.AppendUint64(b, uint64(stamp)))
 		}
 	}
+	if c.crossover != 0 {
+		b[0] += hasCrossover
+		b = binary.BigEndian.AppendUint64(b, uint64(c.crossover))
+	}
 	if c.naming != 0 {
 		b[0] += hasNaming
 		b = binary.BigEndian.AppendUint64(b, uint64(c.naming))
@@ -148,7 +154,7 @@ func (c *Checkpoint) encode() {
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
 	parts := r.Uint8() - 1
-	if parts > hasBars|hasNaming|hasHorizon|hasMarks || parts&(hasHorizon|hasMarks) == hasMarks {
+	if parts > hasBars|hasNaming|hasHorizon|hasMarks|hasCrossover || parts&(hasMarks|hasCrossover) != 0 && parts&hasHorizon == 0 {
 		r.Fail(fmt.Errorf("version %d is unknown", parts+1))
 	}
 	stamp := func() protocol.Stamp {
@@ -189,12 +195,17 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 			c.lost, c.sightings = append(c.lost, stamp()), append(c.sightings, settle.Read(r))
 		}
 	}
+	if parts&hasCrossover != 0 {
+		if c.crossover = Crossover(stamp()); c.crossover == 0 {
+			r.Fail(errors.New("its crossover is zero"))
+		}
+	}
 	if parts&hasNaming != 0 {
 		c.naming = Naming(stamp())
 		c.signatures = r.Bytes(r.Count(1, math.MaxInt32))
 	}
 	c.snapshot = r.Bytes(r.Len())
-	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs || max(c.Horizon, c.settled) > c.Time {
+	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs || max(c.Horizon, c.settled, protocol.Stamp(c.crossover)) > c.Time {
 		r.Fail(errors.New("its counters contradict each other"))
 	}
 	if err := r.Finish(); err != nil {

@@ -14,9 +14,9 @@
 // checkpoint that is final.
 //
 // An ID never takes two positions, even where each of its references is ordered: see
-// Naming. All its names have its expiry; a name becomes pending only before the watermark
-// passes that expiry, or for a bundle the horizon; and an ID is forgotten only once both have passed
-// its expiry and no pending name expires as early.
+// Naming. All its names have its expiry; a name becomes pending only before the horizon
+// passes that expiry; and an ID is forgotten only once the horizon has passed it, and no pending name
+// expires as early.
 package ledger
 
 import (
@@ -36,7 +36,7 @@ const (
 	patience = 3 << 20
 	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime
 	// of agreed time counts as patience outputs, and one block counts for at most
-	// its rules' LongestStep. A lane that is patienceTime behind keeps no bundle
+	// its rules' LongestStep. A lane that is patienceTime behind keeps no unit
 	// viable.
 	patienceTime = protocol.LanePatience
 )

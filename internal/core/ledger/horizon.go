@@ -7,11 +7,12 @@ import (
 	"tidewater/protocol"
 )
 
-// The horizon is the least of the watermark, and the expiry of each pending bundle that is viable or in its grace.
-// Bundles that expire below it are dead. ../order/README.md says why that keeps the promises.
+// The horizon is the least of the watermark, and the expiry of each pending unit that is viable or in its grace.
+// Units that expire below it are dead. ../order/README.md says why that keeps the promises. In format 1, all this
+// holds only from the Crossover on.
 
 const (
-	// A bundle that too few list in time has one or two gracePeriods of counted time in which to be relayed.
+	// A unit that too few list in time has one or two gracePeriods of counted time in which to be relayed.
 	gracePeriod = protocol.Second
 	// dueAhead is how far the watermark moves between two scans of all that is
 	// pending. It affects only speed.
@@ -26,7 +27,7 @@ type horizonState struct {
 	lags []protocol.Stamp
 }
 
-// dueSet has every pending bundle that expires before until, and some that are pending no longer.
+// dueSet has every pending unit that expires before until, and some that are pending no longer.
 // Most are output before they come into it.
 type dueSet struct {
 	until protocol.Stamp
@@ -64,7 +65,12 @@ func (o *Orderer) isBundle(slot order.Slot) bool {
 	return o.lags != nil && protocol.ID(o.rule.Ref(slot)).InBundle()
 }
 
-// noteDue files a pending bundle if it is due.
+// diesByHorizon reports whether a pending unit does.
+func (o *Orderer) diesByHorizon(slot order.Slot) bool {
+	return o.lags != nil && o.crossover.ByHorizon(protocol.ID(o.rule.Ref(slot)))
+}
+
+// noteDue files a pending unit if it is due.
 func (o *Orderer) noteDue(slot order.Slot, expiry protocol.Stamp) {
 	if expiry < o.due.until {
 		heap.Push(&o.due.rest, due{expiry, o.rule.Name(slot)})
@@ -87,7 +93,7 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 	if from := d.until; out.Watermark > from {
 		d.until = out.Watermark + dueAhead
 		for slot := range o.pending.slots() {
-			if expiry := o.expiryOf(slot); expiry >= from && o.isBundle(slot) {
+			if expiry := o.expiryOf(slot); expiry >= from && o.diesByHorizon(slot) {
 				o.noteDue(slot, expiry)
 			}
 		}
@@ -110,10 +116,10 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 	o.drop(dead, out)
 }
 
-// holdsHorizon reports whether a bundle that expires at the horizon keeps the
-// horizon from rising. It leaves that bundle first in due.front, so that later
-// blocks find it at once. If there is no such bundle, it leaves only pending
-// bundles there.
+// holdsHorizon reports whether a unit that expires at the horizon keeps the
+// horizon from rising. It leaves that unit first in due.front, so that later
+// blocks find it at once. If there is no such unit, it leaves only pending
+// units there.
 func (o *Orderer) holdsHorizon() bool {
 	d := &o.due
 	for range len(d.front) {
@@ -129,7 +135,7 @@ func (o *Orderer) holdsHorizon() bool {
 	return false
 }
 
-// viable reports whether more than f lanes have listed a bundle by its expiry and stand behind that, or still could list it.
+// viable reports whether more than f lanes have listed a unit by its expiry and stand behind that, or still could list it.
 func (o *Orderer) viable(slot order.Slot) bool {
 	expiry, hopes := o.expiryOf(slot), 0
 	o.stamps = o.rule.Stamps(slot, o.stamps[:0])

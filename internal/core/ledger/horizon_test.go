@@ -130,7 +130,7 @@ func TestDroppingAnOwedIDFreesItsBatch(t *testing.T) {
 }
 
 // One lane lists each in time, and the others 10 s late.
-func TestFormat1NeitherHoldsTheHorizonNorDiesByIt(t *testing.T) {
+func TestBeforeTheCrossoverFormat1NeitherHoldsTheHorizonNorDiesByIt(t *testing.T) {
 	s, n := setUpBundles(t)
 	tx, bundle := s.newTx(start+second), s.newBundle(start+2*second, none, 1)
 	for _, ref := range []protocol.Ref{tx, bundle} {

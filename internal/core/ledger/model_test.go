@@ -24,6 +24,8 @@ type model struct {
 	frontiers   []protocol.Stamp
 	idsFrom     protocol.Stamp // IDs count from this expiry on, if it is not zero
 
+	crossover protocol.Stamp // format 1 dies by the horizon from this expiry on, if it is not zero
+
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
 	lags, lost                            []protocol.Stamp
 	sightings                             []settle.Sightings
@@ -33,7 +35,8 @@ type model struct {
 	batch     uint64
 	feed      []protocol.Entry
 	outOfTurn map[int][]protocol.Ref // in the last block, by lane
-	died      map[int]int            // bundles, by how many lanes listed them
+	died      map[int]int            // units, by how many lanes listed them
+	late      int                    // format 1 IDs that became pending after the watermark had passed them
 }
 
 func newModel(config Config, s *script) *model {
@@ -57,6 +60,10 @@ func reference(config Config, s *script) []protocol.Entry {
 
 func (m *model) byID(l listing) bool { return m.idsFrom != 0 && l.ref.Expiry() >= m.idsFrom }
 
+func (m *model) mortal(id protocol.ID) bool {
+	return id.InBundle() || m.crossover != 0 && id.Expiry() >= m.crossover
+}
+
 func (m *model) decided(id protocol.ID) bool {
 	return m.out[protocol.Ref(id)] || id.UnitExpiry() < m.horizon
 }
@@ -68,6 +75,9 @@ func (m *model) run(step step) {
 		if frontier := slices.Sorted(slices.Values(m.frontiers))[g.N()-1-g.F()]; frontier > 0 {
 			m.idsFrom = frontier + 10*second + g.Params.MaxExpiry
 		}
+	}
+	if m.crossover == 0 && step.block.Edition >= oneHorizonEdition {
+		m.crossover = max(m.rule.Watermark(), 1)
 	}
 	m.rule.SetOwesAll(m.idsFrom == 0)
 	m.rule.SetUncapped(step.block.Edition < marksEdition)
@@ -140,16 +150,20 @@ func (m *model) read(lane int, l listing, bundles bool) {
 		name = protocol.Ref(tx.ID)
 	}
 	_, pending := m.slots[name]
+	mortal := tx.IsBundle() || !tx.ID.InBundle() && m.mortal(tx.ID)
 	after, linked := tx.After()
 	_, listedAfter := m.firsts[protocol.Ref(after)][lane]
 	switch {
-	case m.out[name], tx.IsBundle() && m.decided(tx.ID), !tx.IsBundle() && !pending && tx.Expiry() < m.rule.Watermark():
+	case m.out[name], mortal && m.decided(tx.ID), !mortal && !pending && tx.Expiry() < m.rule.Watermark():
 	case l.at <= m.frontiers[lane], tx.Expiry() > l.at+m.config.Genesis.Params.MaxExpiry:
 	case tx.ID.InBundle() && tx.IsBundle() != bundles:
 	case linked && !m.decided(after) && !listedAfter:
 		m.outOfTurn[lane] = append(m.outOfTurn[lane], name)
 	default:
 		if !pending {
+			if !tx.IsBundle() && tx.Expiry() < m.rule.Watermark() {
+				m.late++
+			}
 			m.slots[name], m.firsts[name] = m.rule.Add(name), map[int]listing{}
 		}
 		m.rule.Report(lane, m.slots[name], l.at)
@@ -176,7 +190,7 @@ func (m *model) closeBatch() {
 	}
 }
 
-// holdHorizon lowers the horizon from the watermark to where pending bundles hold it, and drops those below.
+// holdHorizon lowers the horizon from the watermark to where pending units hold it, and drops those below.
 func (m *model) holdHorizon(counted protocol.Stamp) {
 	watermark := m.rule.Watermark()
 	if m.sinceGrace += counted; m.sinceGrace >= second {
@@ -186,12 +200,12 @@ func (m *model) holdHorizon(counted protocol.Stamp) {
 		m.lags[lane] = max(0, min(m.lags[lane]+counted, watermark-frontier))
 	}
 	for name := range m.slots {
-		if id := protocol.ID(name); id.InBundle() && (id.UnitExpiry() >= m.grace || m.viable(id)) {
+		if id := protocol.ID(name); m.mortal(id) && (id.UnitExpiry() >= m.grace || m.viable(id)) {
 			m.horizon = min(m.horizon, id.UnitExpiry())
 		}
 	}
 	for name, slot := range m.slots {
-		if id := protocol.ID(name); id.InBundle() && id.UnitExpiry() < m.horizon {
+		if id := protocol.ID(name); m.mortal(id) && id.UnitExpiry() < m.horizon {
 			m.died[len(m.firsts[name])]++
 			m.rule.Drop(slot)
 			delete(m.slots, name)

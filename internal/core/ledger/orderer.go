@@ -28,10 +28,11 @@ type Ordered struct {
 	Block     *consensus.Block
 	Rules     rules.Rules
 	Watermark protocol.Stamp
-	// Horizon is the expiry below which no later block outputs a bundle. It never falls, and never
-	// passes the watermark. Under rules that take no bundles it is the watermark.
-	Horizon protocol.Stamp
-	Naming  Naming
+	// Horizon is the expiry below which no later block outputs a unit, unless that lingers. It never falls,
+	// and never passes the watermark. Under rules that take no bundles it is the watermark.
+	Horizon   protocol.Stamp
+	Crossover Crossover
+	Naming    Naming
 	// Txs is the block's output in order, with each ID's Contenders together. Where several
 	// *pool.Tx share a Ref, it holds the one that was read first.
 	Txs []*pool.Tx
@@ -123,6 +124,7 @@ type orderState struct {
 	markOutputs uint64
 	bars        bars
 	naming      Naming
+	crossover   Crossover
 	settled     protocol.Stamp
 	horizonState
 	// These are nil until the rules take marks.
@@ -158,6 +160,9 @@ func (o *Orderer) Order(in Input) *Ordered {
 	if out.Rules.Bundles && o.lags == nil {
 		o.beginBundles(out)
 	}
+	if out.Rules.OneHorizon && o.crossover == 0 {
+		o.beginCrossover()
+	}
 	if out.Rules.Marks {
 		o.readMarks(in.Segments)
 	}
@@ -191,7 +196,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	} else {
 		o.horizon = out.Watermark
 	}
-	out.Horizon = o.horizon
+	out.Horizon, out.Crossover = o.horizon, o.crossover
 	if TakesCheckpoint(before, out.Watermark) {
 		o.abandon(out)
 		out.checkpoint = o.beginCheckpoint(out)
@@ -277,14 +282,14 @@ func (o *Orderer) drop(slots []order.Slot, out *Ordered) {
 	}
 }
 
-// abandon drops the format 1 IDs that expired long ago and may never get a body.
+// abandon drops the lingering IDs that expired long ago and may never get a body.
 // Each keeps every ID of later expiry remembered.
 func (o *Orderer) abandon(out *Ordered) {
 	if o.outputs-o.markOutputs < o.config.patience {
 		return
 	}
 	o.drop(o.pendingWhere(func(slot order.Slot) bool {
-		return o.expiryOf(slot) < o.markTime && !o.isBundle(slot) && o.mayLackBody(slot)
+		return o.expiryOf(slot) < o.markTime && !o.diesByHorizon(slot) && o.mayLackBody(slot)
 	}), out)
 	o.markTime, o.markOutputs = out.Watermark, o.outputs
 }

@@ -43,7 +43,7 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 }
 
 // bundleRiot has both formats, and takes bundles from the start or from a seam. Its lanes lag for long enough to be given up.
-// From seed 30 on, it takes marks too.
+// From seed 30 on, it takes marks too. From seed 50 on, format 1 crosses over to the horizon with them, or later.
 func bundleRiot(t testing.TB, seed uint64, blocks int) (Config, *script) {
 	config := testConfig(t, 5+4*int(seed%3/2), 3*second)
 	config.patienceTime = protocol.Stamp(1+seed%5) * second
@@ -52,14 +52,17 @@ func bundleRiot(t testing.TB, seed uint64, blocks int) (Config, *script) {
 	if seed >= 30 {
 		s.marksFrom = s.bundlesFrom + 60*(seed/2%2)
 	}
+	if seed >= 50 {
+		s.oneHorizonFrom = s.marksFrom + 70*(seed/4%2)
+	}
 	s.riot(start, blocks)
 	return config, s
 }
 
 func TestBundlesMatchTheModel(t *testing.T) {
 	t.Parallel()
-	var outOfTurn, held, diedListed, givenUp int
-	for seed := range uint64(50) {
+	var outOfTurn, held, diedListed, givenUp, late int
+	for seed := range uint64(90) {
 		config, s := bundleRiot(t, seed, 400)
 		n, m := newNode(t, config, s), newModel(config, s)
 		for _, step := range s.steps {
@@ -75,16 +78,17 @@ func TestBundlesMatchTheModel(t *testing.T) {
 				}
 			}
 		}
-		diedListed += m.died[config.Genesis.F()+1]
+		diedListed, late = diedListed+m.died[config.Genesis.F()+1], late+m.late
 	}
-	if min(outOfTurn, held, diedListed, givenUp) < 50 {
-		t.Errorf("too few cases: %d out of turn, %d blocks held by a viable bundle, %d deaths with f+1 reports, %d blocks with a lane given up", outOfTurn, held, diedListed, givenUp)
+	if min(outOfTurn, held, diedListed, givenUp, late) < 50 {
+		t.Errorf("too few cases: %d out of turn, %d blocks held by a viable unit, %d deaths with f+1 reports, %d blocks with a lane given up, %d read after their expiry",
+			outOfTurn, held, diedListed, givenUp, late)
 	}
 }
 
 func TestBundlesAreTheSameAfterRestartsAndRewinds(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(50) {
+	for seed := range uint64(90) {
 		config, s := bundleRiot(t, seed, 300)
 		config.maxLonely, config.patience = 10<<(seed%7), 20+5*seed
 		runErratically(t, newNode(t, config, s), s, runStraight(t, config, s), seed)
@@ -250,7 +254,7 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 func TestNotesAndUnheededLanesChangeNothingForBundles(t *testing.T) {
 	t.Parallel()
 	outOfTurn := 0
-	for seed := range uint64(12) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 50, 51, 52, 53, 54, 55} {
 		config, s := bundleRiot(t, seed, 200)
 		config.plain = true
 		plain, self := newNode(t, config, s), int(seed)%config.Genesis.N()
@@ -270,6 +274,12 @@ func TestNotesAndUnheededLanesChangeNothingForBundles(t *testing.T) {
 					counts[skip.Lane]++
 					outOfTurn++
 				}
+			}
+			// A note calls a format 1 stub done if the bundle whose ID it has is. Only a liar lists one.
+			for _, o := range []*Ordered{got, want} {
+				o.Skipped = slices.DeleteFunc(o.Skipped, func(skip Skip) bool {
+					return skip.Tx.ID.InBundle() && !skip.Tx.IsBundle() && skip.Tx.ID.UnitExpiry() < o.Horizon
+				})
 			}
 			if gotSealed.Result != wantSealed.Result || !sameRefs(skips(got)[self], skips(want)[self]) || !slices.Equal(got.OutOfTurn, counts) {
 				t.Fatalf("seed %d, block %d: the results or the skips differ, with %v out of turn against %v", seed, step.block.Height, got.OutOfTurn, counts)
@@ -316,8 +326,8 @@ func TestRestoreRefusesABrokenWindow(t *testing.T) {
 func FuzzCheckpoint(f *testing.F) {
 	config := testConfig(f, 5, 3*second)
 	s := newScript(config, 1)
-	s.stubsFrom, s.bundlesFrom, s.marksFrom = 10, 60, 90
-	s.riot(start, 120)
+	s.stubsFrom, s.bundlesFrom, s.marksFrom, s.oneHorizonFrom = 10, 60, 90, 120
+	s.riot(start, 150)
 	n := newNode(f, config, s)
 	for _, step := range s.steps {
 		if _, sealed := n.run(step); sealed.Checkpoint != nil {

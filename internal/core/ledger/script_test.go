@@ -84,6 +84,8 @@ type script struct {
 	// The same for the edition of marks. Each lane signs its own in every block.
 	marksFrom uint64
 	marks     [protocol.MaxOperators]lane.Marks
+	// The same for the edition of one horizon.
+	oneHorizonFrom uint64
 }
 
 func newScript(config Config, seed uint64) *script {
@@ -132,6 +134,9 @@ func (s *script) cut(frontiers ...protocol.Stamp) step {
 	if next.marks = slices.Clone(s.marks[:len(s.coming)]); s.marksFrom != 0 && next.block.Height >= s.marksFrom {
 		next.block.Edition = marksEdition
 	}
+	if s.oneHorizonFrom != 0 && next.block.Height >= s.oneHorizonFrom {
+		next.block.Edition = oneHorizonEdition
+	}
 	for lane, coming := range s.coming {
 		frontier := frontiers[lane%len(frontiers)]
 		slices.SortStableFunc(coming, func(a, b listing) int { return cmp.Compare(a.at, b.at) })
@@ -160,7 +165,7 @@ func (s *script) tipHeight(b *consensus.Block) uint64 {
 // rival returns a script that goes on from the same block in a later view.
 func (s *script) rival(after *consensus.Block) *script {
 	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade, stubsFrom: s.stubsFrom,
-		bundlesFrom: s.bundlesFrom, bundles: slices.Clone(s.bundles), network: s.network, marksFrom: s.marksFrom}
+		bundlesFrom: s.bundlesFrom, bundles: slices.Clone(s.bundles), network: s.network, marksFrom: s.marksFrom, oneHorizonFrom: s.oneHorizonFrom}
 }
 
 // newFrame returns references that are mostly new. Their expiries are near each

@@ -14,8 +14,9 @@ import (
 type Sealed struct {
 	Block  *consensus.Block
 	Result protocol.Result
-	// Horizon is the block's Ordered.Horizon.
-	Horizon protocol.Stamp
+	// Horizon and Crossover are those of the block's Ordered.
+	Horizon   protocol.Stamp
+	Crossover Crossover
 	// Txs holds the units that took positions, and Entries each of their calls, in order.
 	// If all did, Txs is the same slice as the Ordered's.
 	Entries []protocol.Entry
@@ -70,7 +71,7 @@ type sealState struct {
 // Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
 // each transaction must have a verdict and, if it is valid, its ID.
 func (s *Sealer) Seal(in *Ordered) *Sealed {
-	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Entries: make([]protocol.Entry, 0, in.Calls), Txs: in.Txs}
+	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Crossover: in.Crossover, Entries: make([]protocol.Entry, 0, in.Calls), Txs: in.Txs}
 	s.leaves = s.leaves[:0]
 	units := 0
 	for from := 0; from < len(in.Txs); {
@@ -182,7 +183,7 @@ func (s *Sealed) endsWith(naming Naming, name protocol.Ref) bool {
 func (s *Sealer) finishCheckpoint(c Checkpoint, pending *Frozen) *Checkpoint {
 	c.snapshot, c.signatures = pending.encode(c.naming)
 	s.unplaced = slices.DeleteFunc(s.unplaced, func(ref protocol.Ref) bool {
-		return ref.Expiry() < c.Time || c.lags != nil && protocol.ID(ref).UnitExpiry() < c.Horizon
+		return ref.Expiry() < c.crossover.LingersBefore(c.Time) || c.lags != nil && protocol.ID(ref).UnitExpiry() < c.Horizon
 	})
 	c.sealState = s.sealState
 	c.unplaced = slices.Clone(s.unplaced)

@@ -87,10 +87,10 @@ func (w *world) decided(o *operator, id protocol.ID) bool {
 
 // receive is all that an honest operator does.
 func (w *world) receive(o *operator, u *unit, relayed bool) {
-	switch id := protocol.ID(u.ref); {
+	switch id := w.script.facts[u.ref].id; {
 	case relayed && o.awake(w.now) > w.now:
 		w.at(o.up+w.IntN(100), func() { w.receive(o, u, true) })
-	case u.listed[o.lane] != order.Missing || id.InBundle() && w.decided(o, id):
+	case u.listed[o.lane] != order.Missing || o.final.Crossover.ByHorizon(id) && w.decided(o, id):
 	case !relayed && (stampAt(w.now) > u.expiry || w.Float64() < o.refuses):
 	case u.after != protocol.ID{} && !w.decided(o, u.after) && (u.previous == nil || u.previous.listed[o.lane] == order.Missing):
 		if (relayed || w.IntN(4) > 0) && !slices.Contains(o.held, u) { // a client's copy may be dropped
@@ -168,6 +168,9 @@ func (w *world) delays(spread int) []int {
 
 func newWorld(t *testing.T, config Config, seed uint64) *world {
 	s, n := newBundleScript(config, seed), config.Genesis.N()
+	if s.oneHorizonFrom = []uint64{0, 1, 1, 2 + seed%40}[seed/10%4]; s.oneHorizonFrom != 0 {
+		s.marksFrom = s.oneHorizonFrom
+	}
 	w := &world{Rand: s.random, script: s, node: newNode(t, config, s), model: newModel(config, s), f: n / 4}
 	first := w.node.follow(w.model, s.cut(start-second))
 	refuses, outages := float64(w.pick(0, 0, 2, 5, 8, 9))/10, w.pick(0, 0, 2, 6)
@@ -257,7 +260,7 @@ func (w *world) cut() error {
 		if u.entry == nil && slices.Max(u.listed[w.f:]) <= min(w.model.settledTime, u.expiry) {
 			return fmt.Errorf("%s has no position at %d ms, and all had received it by the settled time", u.ref, w.now)
 		}
-		if u.decidedAt == 0 && protocol.ID(u.ref).InBundle() && w.node.sealer.Decided(protocol.ID(u.ref), sealed.Result.Size, sealed.Horizon) {
+		if id := w.script.facts[u.ref].id; u.decidedAt == 0 && w.model.mortal(id) && w.node.sealer.Decided(id, sealed.Result.Size, sealed.Horizon) {
 			u.decidedAt = w.now
 		}
 	}
@@ -275,10 +278,10 @@ func (w *world) cut() error {
 	return nil
 }
 
-// received returns when each honest operator listed a unit. It has received a bundle only if that was by its expiry.
+// received returns when each honest operator listed a unit. It has received what dies by the horizon only if that was by its expiry.
 func (w *world) received(u *unit) (stamps []protocol.Stamp) {
 	for _, at := range u.listed[w.f:] {
-		if protocol.ID(u.ref).InBundle() && at > u.expiry {
+		if w.model.mortal(protocol.ID(u.ref)) && at > u.expiry {
 			at = order.Missing
 		}
 		stamps = append(stamps, at)
@@ -312,7 +315,7 @@ func (w *world) judge() error {
 		switch {
 		case received <= b.expiry && (b.entry == nil || b.placedAt > max(calm, worldTime(received))+5000):
 			return fmt.Errorf("promise 4: %s was received at %d ms, and placed at %d", b.ref, worldTime(received), b.placedAt)
-		case b.entry == nil && protocol.ID(b.ref).InBundle() && (b.decidedAt == 0 || b.decidedAt > max(calm, worldTime(b.expiry))+4500):
+		case b.entry == nil && w.model.mortal(protocol.ID(b.ref)) && (b.decidedAt == 0 || b.decidedAt > max(calm, worldTime(b.expiry))+4500):
 			return fmt.Errorf("%s expired at %d ms, and was decided at %d", b.ref, worldTime(b.expiry), b.decidedAt)
 		case b.entry == nil:
 			continue
@@ -356,8 +359,8 @@ func TestHostileWorldsBreakNoPromise(t *testing.T) {
 			}
 		}
 	}
-	if t.Logf("%d units, %d placed; %d bundles died while pending, %d of them with over f reports", units, placed, died, diedListed); died == 0 {
-		t.Error("no bundle died")
+	if t.Logf("%d units, %d placed; %d died while pending, %d of them with over f reports", units, placed, died, diedListed); died == 0 {
+		t.Error("no unit died")
 	}
 }
 

@@ -39,6 +39,8 @@ type Rules struct {
 	CapsTick bool
 	// Leases lets a process vote only in views in which its peers vouch for it.
 	Leases bool
+	// OneHorizon sets the ledger's Crossover, so that format 1 lives and dies by the horizon too. It needs Bundles.
+	OneHorizon bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
@@ -78,6 +80,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true, DataVersion: 6},
 	{
 		Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true,
+		OneHorizon:  true,
 		DataVersion: 7,
 	},
 }

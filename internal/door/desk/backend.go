@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/inorder"
@@ -74,9 +75,11 @@ type State struct {
 	Notary Notary
 	// Bundles says that a final block's rules take them. It never becomes false again.
 	Bundles bool
-	// Horizon is that of the last block which the archive has been given, or zero. A bundle that expires
-	// below it has a position in that block or an earlier one, or never will.
-	Horizon protocol.Stamp
+	// Horizon is that of the last block which the archive has been given, or zero. An ID that expires
+	// below it has a position in that block or an earlier one, or never will. In format 1 that
+	// holds from Crossover on, and Lingering speaks of the rest. Both are zero at a follower.
+	Horizon   protocol.Stamp
+	Crossover ledger.Crossover
 }
 
 // lapsed is the expiry below which nothing need wait for a refused transaction.

@@ -20,7 +20,11 @@ func (d *Desk) getExpiries(*http.Request) (any, error) {
 		closed = append(closed, state.Closed...)
 	default:
 		ids, bodiless := l.Names()
-		closed = closedBefore(min(d.passedBy(state), state.Horizon), ids, bodiless)
+		end := state.Horizon
+		if state.Crossover == 0 || l.Time < protocol.Stamp(state.Crossover) { // more may come to linger
+			end = min(end, d.passedBy(state))
+		}
+		closed = closedBefore(end, ids, bodiless)
 	}
 	return protocol.Expiries{Size: d.config.Archive.Size(), Closed: closed}, nil
 }

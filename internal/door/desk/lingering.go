@@ -9,7 +9,7 @@ import (
 )
 
 // Lingering is what the ledger held as pending at Time though it had expired. Nothing else that
-// expired before Time can take a position, unless the archive has it already.
+// expired before Time can take a position, unless the archive has it already. Time never passes the ledger.Crossover.
 type Lingering struct {
 	Time protocol.Stamp
 	// Names gives the IDs of those, and the references of any that an earlier release left bare, both sorted.

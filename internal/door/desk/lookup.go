@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/protocol"
 )
 
@@ -20,7 +21,7 @@ type lookup struct {
 	beside bool
 }
 
-// An ID of each format is decided at its own time.
+// IDs sort by their expiries only within a format.
 const formats = 2
 
 func formatOf(id protocol.ID) int {
@@ -30,16 +31,24 @@ func formatOf(id protocol.ID) int {
 	return 0
 }
 
-// decided has, for each format, the expiry below which a lookup need not wait.
-type decided [formats]protocol.Stamp
+// decided has the expiries below which a lookup need not wait. passed is for format 1 below the crossover.
+type decided struct {
+	horizon, passed protocol.Stamp
+	crossover       ledger.Crossover
+}
 
-func (d *decided) has(id protocol.ID) bool { return id.UnitExpiry() < d[formatOf(id)] }
+func (d *decided) has(id protocol.ID) bool {
+	if d.crossover.ByHorizon(id) {
+		return id.UnitExpiry() < d.horizon
+	}
+	return id.Expiry() < d.passed
+}
 
 // decided reports whether the client's lookup of an ID need not wait. It needs the desk's lock. A follower
 // leaves statements to the operators, so it asks for them as early in format 1 as for a bundle.
 func (c *Client) decided(id protocol.ID) bool {
 	d := c.line.desk
-	return d.decided.has(id) || c.never && d.config.Gather != nil && id.UnitExpiry() < d.decided[1]
+	return d.decided.has(id) || c.never && d.config.Gather != nil && id.UnitExpiry() < d.decided.horizon
 }
 
 // soonest is a heap of lookups, since one that must wait for the feed may not hold up one that need not.
@@ -124,17 +133,17 @@ func (c *Client) needless(l lookup) bool { return l.beside && !c.line.desk.watch
 // decidedBy returns the expiries below which an ID with no position is no longer on its way to one, unless it lingers.
 // A node that is not ready has nothing to wait for, since it will say only that. Mere lag leaves a horizon worth the wait.
 func (d *Desk) decidedBy(state State) decided {
-	by := decided{d.passedBy(state), max(state.Horizon, state.Final)}
+	by := decided{max(state.Horizon, state.Final), d.passedBy(state), state.Crossover}
 	if d.unready(state) != "" {
-		by[0] = protocol.MaxStamp
+		by.passed = protocol.MaxStamp
 	}
 	if state.Behind != "" {
-		by[1] = protocol.MaxStamp
+		by.horizon = protocol.MaxStamp
 	}
 	return by
 }
 
-// passedBy is decidedBy for format 1, whether or not the node is ready.
+// passedBy is decidedBy for format 1 below the crossover, whether or not the node is ready.
 func (d *Desk) passedBy(state State) protocol.Stamp {
 	decided := cmp.Or(state.Final, state.Clock-protocol.SpanOf(state.lag())) - d.config.Genesis.Latest().Params.Deadline
 	if state.Lingering != nil {

@@ -46,7 +46,7 @@ type deniedCall struct {
 // has was given to the archive before state was taken.
 func (d *Desk) closed(state State, id protocol.ID) bool {
 	switch l := state.Lingering; {
-	case id.InBundle():
+	case state.Crossover.ByHorizon(id):
 		return id.UnitExpiry() < state.Horizon
 	case l == nil:
 		return id.Expiry() < d.passedBy(state)
