@@ -93,10 +93,10 @@ func startLocalnet(t testing.TB, dir string) process {
 	return start(t, "localnet", "--dir", dir, "--port", strconv.Itoa(*firstPort))
 }
 
-func emptyChain(t *testing.T) *rollup.Chain {
+func emptyGateway(t *testing.T, now protocol.Stamp) *gateway.Gateway {
 	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 1}, protocol.Hash{}))
 	t.Cleanup(func() { chain.Close() })
-	return chain
+	return must(gateway.New(t.Context(), gateway.Config{Chain: chain, Queue: chain.Queue(), Clock: func() protocol.Stamp { return now }}))
 }
 
 func transfer(key *ecdsa.PrivateKey, nonce int, to common.Address) *types.Transaction {
@@ -156,7 +156,7 @@ func TestTwoExecutorsReachTheSameHashesThroughAKill(t *testing.T) {
 }
 
 func TestNoWalletIsAnsweredUntilTheExecutorHasCaughtUp(t *testing.T) {
-	n := &node{Gateway: gateway.New(emptyChain(t), "secret", func() protocol.Stamp { return 0 }, 0, nil), rpc: http.NotFoundHandler(), target: 2}
+	n := &node{Gateway: emptyGateway(t, 0), rpc: http.NotFoundHandler(), target: 2}
 	for cursor, want := range []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusNotFound} {
 		answer := httptest.NewRecorder()
 		n.Saved(uint64(cursor), nil)

@@ -12,12 +12,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"tidewater/evm/gateway"
 	"tidewater/protocol"
 )
 
 func TestAnOldCertificateMakesNoGatewayReady(t *testing.T) {
-	n := &node{Gateway: gateway.New(emptyChain(t), "secret", func() protocol.Stamp { return 60 * protocol.Second }, 0, nil), target: 2, rpc: http.NotFoundHandler()}
+	n := &node{Gateway: emptyGateway(t, 60*protocol.Second), target: 2, rpc: http.NotFoundHandler()}
 	if n.Saved(2, nil); n.ready.Load() {
 		t.Error("it is ready with a chain that is a minute old")
 	}

@@ -88,10 +88,13 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	own := recency.New(recency.Config{Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(), Claimed: network.Now, Certified: chain.Time, Logger: slog.Default()})
 	now := func() protocol.Stamp { return max(network.Now(), own.Now()) }
-	node := &node{
-		Gateway: gateway.New(chain, secret, now, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
-		target:  latest.Result.Size,
-		banner:  fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr()),
+	node := &node{target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
+	node.Gateway, err = gateway.New(ctx, gateway.Config{
+		Chain: chain, Queue: chain.Queue(), Secret: secret, Clock: now, MaxPayload: genesis.Params.MaxPayload,
+		NewStream: func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) },
+	})
+	if err != nil {
+		return err
 	}
 	if node.rpc, err = node.Handler(); err != nil {
 		return err

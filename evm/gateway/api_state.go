@@ -61,21 +61,19 @@ func isPending(at *rpc.BlockNumberOrHash) bool {
 	return at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber
 }
 
-func (a stateAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
+func (a stateAPI) GetTransactionCount(ctx context.Context, address common.Address, at *rpc.BlockNumberOrHash) (count hexutil.Uint64, err error) {
 	if isPending(at) {
 		behind := a.g.Behind()
 		nonce, err := a.g.pendingNonce(address)
 		return hexutil.Uint64(nonce), cmp.Or(err, behind)
 	}
-	// The count agrees with the null receipt of what is pending here, even while the gateway is behind.
-	// ethers asks for both, and would report an error as the failure of a transaction that then executes.
-	if namesLatest(at) && a.g.userAt(address) != nil {
-		nonce, err := a.g.nextNonce(address, nil)
-		return hexutil.Uint64(nonce), err
-	}
-	return read(a, at, func(db *state.StateDB, _ *types.Header) (hexutil.Uint64, error) {
-		return hexutil.Uint64(db.GetNonce(address)), nil
+	err = outlastLag(ctx, namesLatest(at) && a.g.userAt(address) != nil, func() (err error) { // ethers asks for it while it waits
+		count, err = read(a, at, func(db *state.StateDB, _ *types.Header) (hexutil.Uint64, error) {
+			return hexutil.Uint64(db.GetNonce(address)), nil
+		})
+		return err
 	})
+	return count, err
 }
 
 // callArgs is a call to simulate. Its gas is free, so its prices are not read.

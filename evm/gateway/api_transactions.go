@@ -69,9 +69,13 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 			err = s.err
 		case <-ctx.Done(): // still pending
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // a caller that has hung up gets no hash
-				err = s.adopt()
+				err = a.g.enqueue(s)
 			}
 		}
+	}
+	if why, failed := errors.AsType[*failure](err); failed {
+		_, unsaved := why.durable()
+		err = cmp.Or(unsaved, err)
 	}
 	if err != nil { // another copy may have been executed
 		if header, unread := a.g.chain.HeaderOfTransaction(tx.Hash()); header == nil || unread != nil {
@@ -85,14 +89,23 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 // locate returns the header of a transaction's block, or else the transaction if it is pending here, or neither.
 func (g *Gateway) locate(hash common.Hash) (header *types.Header, pending *types.Transaction, err error) {
 	pending = g.Known(hash) // first, as it may be executed meanwhile
-	if header, err = g.byTransaction(hash); header == nil && pending != nil && (err == nil || errors.Is(err, errBehind)) {
-		return nil, pending, nil // which denies nothing
+	if header, err = g.byTransaction(hash); header != nil || err != nil {
+		return header, nil, err
 	}
-	return header, nil, err
+	return nil, pending, nil
 }
 
-func (a transactionAPI) GetTransactionByHash(hash common.Hash) (object, error) {
-	header, pending, err := a.g.locate(hash)
+// locatePatiently is locate for the calls with which a wallet waits for its transaction.
+func (g *Gateway) locatePatiently(ctx context.Context, hash common.Hash) (header *types.Header, pending *types.Transaction, err error) {
+	err = outlastLag(ctx, g.Known(hash) != nil, func() (err error) {
+		header, pending, err = g.locate(hash)
+		return err
+	})
+	return header, pending, err
+}
+
+func (a transactionAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (object, error) {
+	header, pending, err := a.g.locatePatiently(ctx, hash)
 	if pending != nil {
 		return describe(a.g.chain, pending, nil, 0)
 	} else if header == nil || err != nil {
@@ -106,8 +119,8 @@ func (a transactionAPI) GetTransactionByHash(hash common.Hash) (object, error) {
 }
 
 // GetTransactionReceipt gives null for a transaction that failed, as Ethereum does. An error would end a program that uses ethers.
-func (a transactionAPI) GetTransactionReceipt(hash common.Hash) (object, error) {
-	header, _, err := a.g.locate(hash)
+func (a transactionAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (object, error) {
+	header, _, err := a.g.locatePatiently(ctx, hash)
 	if header == nil || err != nil {
 		return nil, err
 	}
@@ -167,7 +180,7 @@ func (a statusAPI) GetTransactionStatus(hash common.Hash) (any, error) {
 		return object{"status": "pending"}, nil
 	}
 	if why, ok := a.g.failures.Peek(hash); ok {
-		return why, nil
+		return why.durable()
 	}
 	return object{"status": "unknown"}, nil
 }

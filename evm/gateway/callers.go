@@ -55,20 +55,39 @@ func (c *callers) claim(ctx context.Context, bytes int) (*claim, error) {
 	return held, held.grow(bytes)
 }
 
+// reclaim is for what was given room before a restart, and so cannot be refused.
+func (c *callers) reclaim(bytes int) *claim {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := &claim{callers: c}
+	held.take(bytes)
+	return held
+}
+
 func (h *claim) grow(bytes int) error {
 	c := h.callers
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	owned := bytes
+	if own := c.bySource[h.source]; own != nil {
+		owned += own.bytes
+	}
+	if owned > roomBytes-c.bytes-bytes {
+		return errNoRoom
+	}
+	h.take(bytes)
+	return nil
+}
+
+// take needs the callers' lock.
+func (h *claim) take(bytes int) {
+	c := h.callers
 	own := c.bySource[h.source]
 	if own == nil {
 		own = &caller{turns: make(chan struct{}, turnsOfCaller), simulations: make(chan struct{}, turnsOfCaller)}
 	}
-	if own.bytes+bytes > roomBytes-c.bytes-bytes {
-		return errNoRoom
-	}
 	h.caller, c.bySource[h.source] = own, own
 	h.bytes, own.bytes, c.bytes = h.bytes+bytes, own.bytes+bytes, c.bytes+bytes
-	return nil
 }
 
 func (h *claim) release() {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/semaphore"
 
 	"tidewater/client"
@@ -38,14 +36,28 @@ type Stream interface {
 	Send(done func([]client.Outcome), calls ...client.Call) (*client.Ticket, error)
 }
 
+// Config is what a gateway is made of.
+type Config struct {
+	Chain *rollup.Chain
+	// Queue is the chain's own, but in tests.
+	Queue Queue
+	// Secret makes the Tidewater keys that carry transactions, which own nothing but their credit. Give the same at each start.
+	Secret string
+	// Clock and MaxPayload are the network's.
+	Clock      func() protocol.Stamp
+	MaxPayload int
+	NewStream  func() (Stream, error)
+}
+
 // Gateway gives each user a Stream and a Tidewater account. So a user's transactions keep their order,
 // and one that is lost, or over an account's limit, holds up nobody else's. It is a rollup.Observer.
 type Gateway struct {
 	view
-	newStream  func() (Stream, error)
-	maxPayload int
-	secret     string // makes the users' Tidewater keys, which own nothing but their credit
-	failures   *lru.Cache[common.Hash, *failure]
+	running   context.Context
+	queue     Queue
+	newStream func() (Stream, error)
+	carriers  *carriers
+	failures  *lru.Cache[common.Hash, *failure]
 	// checking limits how many transactions are checked at once. Without it,
 	// checks could fill Go's run queue and delay bundles until they expired.
 	checking *semaphore.Weighted
@@ -64,7 +76,8 @@ type user struct {
 	open, openBytes uint64 // under the gateway's lock
 
 	mu        sync.Mutex
-	key       *protocol.PrivateKey
+	key       *protocol.PrivateKey // nil until it is needed
+	copies    int                  // under that key, when its next nonce was last sent
 	stream    Stream
 	sent      map[uint64]*submission        // by nonce, until the outcome
 	waiting   map[*submission]chan struct{} // for lower nonces; each is closed when its turn may have come
@@ -82,8 +95,9 @@ type submission struct {
 	err  error // set before done closes
 
 	// These are under the user's lock.
-	resendUntil time.Time
-	copies      int // in its last Send
+	adopted bool      // it is sent again if it is lost
+	queued  bool      // also after a restart
+	gapFrom time.Time // since when a lower nonce is missing, or zero
 }
 
 // failure is why a transaction was not executed.
@@ -93,21 +107,37 @@ type failure struct {
 	Position  *uint64 `json:"position,omitempty"`
 	unchecked bool
 	ours      bool // this gateway's own copy failed. Another copy's failure proves nothing, since anybody can send one out of turn.
+	// unqueued, if not nil, returns once no restart would send the transaction again. Call it before a wallet is told.
+	unqueued func() error
 }
 
 func (f *failure) Error() string { return f.Status + ": " + f.Reason }
 
-// New returns a gateway for a network with the given clock and max_payload. Give it the same secret at each start.
-func New(chain *rollup.Chain, secret string, clock func() protocol.Stamp, maxPayload int, newStream func() (Stream, error)) *Gateway {
-	return &Gateway{
-		view: newView(chain, clock), newStream: newStream, maxPayload: maxPayload, secret: secret,
+// durable returns f, or else the error that keeps it from being final.
+func (f *failure) durable() (*failure, error) {
+	if f.unqueued != nil {
+		if err := f.unqueued(); err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+// New returns a gateway that has taken up what is in its queue. It sends nothing again once ctx has ended.
+func New(ctx context.Context, config Config) (*Gateway, error) {
+	g := &Gateway{
+		view: newView(config.Chain, config.Clock), running: ctx, queue: config.Queue, newStream: config.NewStream,
+		carriers:   newCarriers(config.Secret, config.MaxPayload, config.Chain.Credit),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		callers:    callers{bySource: map[netip.Addr]*caller{}},
 		users:      map[common.Address]*user{}, open: map[common.Hash]*submission{},
 	}
+	return g, g.queue.Each(g.takeUp)
 }
+
+func roomOf(tx *types.Transaction) int { return baseBytes + copiesKept*int(tx.Size()) }
 
 // submit checks a transaction, and sends it after the sender's lower nonces. If
 // the transaction is already pending, submit returns the existing submission.
@@ -115,7 +145,7 @@ func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submissio
 	if s := g.find(tx.Hash()); s != nil { // before any check, whose "not sent" would be false
 		return s, nil
 	}
-	held, err := g.callers.claim(ctx, baseBytes+copiesKept*int(tx.Size()))
+	held, err := g.callers.claim(ctx, roomOf(tx))
 	if err != nil {
 		return nil, fmt.Errorf("not sent: %w", err)
 	}
@@ -166,29 +196,38 @@ func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
 		if balance := db.GetBalance(from).ToBig(); balance.Cmp(tx.Cost()) < 0 {
 			return fmt.Errorf("%w: balance %v, tx cost %v", core.ErrInsufficientFunds, balance, tx.Cost())
 		}
+		if code := db.GetCode(from); len(code) > 0 {
+			if _, delegated := types.ParseDelegation(code); !delegated {
+				return core.ErrSenderNoEOA
+			}
+		}
 		return nil
 	})
 }
 
 func (g *Gateway) admit(tx *types.Transaction, from common.Address, held *claim) (s *submission, fresh bool, err error) {
-	hash, size := tx.Hash(), tx.Size()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := g.open[hash]; s != nil {
+	if s := g.open[tx.Hash()]; s != nil {
 		return s, false, nil
 	}
+	if u := g.users[from]; u != nil && (u.open >= maxOpenOfUser || u.openBytes+tx.Size() > maxOpenBytesOfUser) {
+		return nil, false, fmt.Errorf("not sent: an account may have %d transactions pending, in %d bytes", maxOpenOfUser, maxOpenBytesOfUser)
+	}
+	return g.add(tx, from, held), true, nil
+}
+
+// add opens a submission. The caller holds the gateway's lock.
+func (g *Gateway) add(tx *types.Transaction, from common.Address, held *claim) *submission {
 	u := g.users[from]
 	if u == nil {
 		u = &user{sent: map[uint64]*submission{}, waiting: map[*submission]chan struct{}{}, lost: map[uint64]*failure{}}
 		g.users[from] = u
 	}
-	if u.open >= maxOpenOfUser || u.openBytes+size > maxOpenBytesOfUser {
-		return nil, false, fmt.Errorf("not sent: an account may have %d transactions pending, in %d bytes", maxOpenOfUser, maxOpenBytesOfUser)
-	}
-	s = &submission{tx: tx, from: from, user: u, held: held, done: make(chan struct{})}
-	g.open[hash] = s
-	u.openBytes, u.open = u.openBytes+size, u.open+1
-	return s, true, nil
+	s := &submission{tx: tx, from: from, user: u, held: held, done: make(chan struct{})}
+	g.open[tx.Hash()] = s
+	u.openBytes, u.open = u.openBytes+tx.Size(), u.open+1
+	return s
 }
 
 func (g *Gateway) sendInTurn(s *submission) error {
@@ -228,26 +267,20 @@ func (g *Gateway) sendInTurn(s *submission) error {
 // lock, so that transactions enter the Stream in the order of their nonces.
 func (g *Gateway) send(s *submission) error {
 	u := s.user
-	raw, err := s.tx.MarshalBinary()
-	if err != nil {
-		return err
-	}
-	payloads, err := rollup.Payloads(raw, g.maxPayload)
-	if err != nil {
-		return err
-	}
 	if u.stream == nil {
 		stream, err := g.newStream()
 		if err != nil {
 			return err
 		}
-		u.stream, u.key = stream, protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(g.secret), s.from[:]))
+		u.stream = stream
 	}
-	copies := s.nextCopies(len(payloads))
-	payloads = slices.Repeat(payloads, copies)
-	calls := make([]client.Call, len(payloads))
-	for i, payload := range payloads {
-		calls[i] = client.Call{Key: u.key, Payload: payload}
+	unused, err := g.nextNonce(s.from, nil)
+	if err != nil {
+		return err
+	}
+	calls, err := g.carriers.calls(s, s.tx.Nonce() == unused)
+	if err != nil {
+		return err
 	}
 	if _, err := u.stream.Send(func(outcomes []client.Outcome) {
 		if err := outcomes[0].Err; err != nil { // they share a bundle, and so its fate
@@ -256,7 +289,7 @@ func (g *Gateway) send(s *submission) error {
 	}, calls...); err != nil {
 		return err
 	}
-	u.sent[s.tx.Nonce()], s.copies = s, copies
+	u.sent[s.tx.Nonce()] = s
 	delete(u.lost, s.tx.Nonce())
 	u.wake(s.tx.Nonce())
 	return nil
@@ -329,7 +362,13 @@ func (g *Gateway) endLocked(s *submission, why *failure) {
 	if s.ended() {
 		return
 	}
+	if s.queued {
+		_ = g.queue.Delete(s.from, s.tx.Nonce()) // a failure stays, and Sync reports it
+	}
 	if why != nil {
+		if s.queued {
+			why.unqueued = sync.OnceValue(g.queue.Sync)
+		}
 		why.Reason = strings.TrimPrefix(why.Reason, why.Status+": ") // a Stream's errors may say it too
 		why.ours, s.err = true, why
 		g.failures.Add(hash, why)
@@ -358,16 +397,24 @@ func (s *submission) ended() bool {
 	}
 }
 
-func (s *submission) carriedBy(account protocol.PublicKey) bool {
+// carried reports whether a copy of s under that account may be this gateway's own.
+func (g *Gateway) carried(s *submission, account protocol.PublicKey) bool {
 	s.user.mu.Lock()
 	defer s.user.mu.Unlock()
-	return s.user.sent[s.tx.Nonce()] == s && s.user.key.Public() == account
+	return s.user.sent[s.tx.Nonce()] == s && g.carriers.include(s, account)
 }
 
 func (g *Gateway) find(hash common.Hash) *submission {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.open[hash]
+}
+
+// Pending returns how many transactions have no outcome yet.
+func (g *Gateway) Pending() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.open)
 }
 
 // Known returns a pending transaction, or nil.
@@ -381,13 +428,14 @@ func (g *Gateway) Known(hash common.Hash) *types.Transaction {
 // Saved ends the submissions that were executed, or whose own copy was skipped.
 func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
 	g.announce()
+	g.carriers.noteJunk(outcomes)
 	for _, outcome := range outcomes {
 		var why *failure
 		if outcome.Skipped != nil {
 			why = &failure{Status: "skipped", Reason: outcome.Skipped.Error(), Position: new(outcome.Position), unchecked: errors.Is(outcome.Skipped, rollup.ErrUnchecked)}
 		}
 		s := g.find(outcome.Hash)
-		switch decides := s != nil && (why == nil || s.carriedBy(outcome.Account)); {
+		switch decides := s != nil && (why == nil || g.carried(s, outcome.Account)); {
 		case decides && why != nil && why.unchecked:
 			s.user.adoptAll()
 			g.lose(s, why)

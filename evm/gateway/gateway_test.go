@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,16 +59,30 @@ type rig struct {
 	t       *testing.T
 	sent    chan sent
 	refusal error
-	now     protocol.Stamp
+	now     atomic.Int64 // a protocol.Stamp
+	disk    *frailQueue
+	kill    context.CancelFunc
 }
+
+// start gives the rig a new gateway on its chain and its disk.
+func (r *rig) start(chain *rollup.Chain) *rig {
+	var ctx context.Context
+	ctx, r.kill = context.WithCancel(r.t.Context())
+	r.Gateway = must(New(ctx, Config{
+		Chain: chain, Queue: r.disk, Secret: "secret", Clock: func() protocol.Stamp { return protocol.Stamp(r.now.Load()) }, MaxPayload: 4096,
+		NewStream: func() (Stream, error) { return &stream{r}, nil },
+	}))
+	r.carriers.credit = func(protocol.PublicKey) uint64 { return 1 }
+	return r
+}
+
+func (r *rig) fallBehind() { r.now.Store(int64(protocol.SpanOf(MaxLag) + 1)) }
 
 func newRig(t *testing.T) *rig {
 	funds := types.Account{Balance: big.NewInt(1e18)}
 	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 10, Alloc: types.GenesisAlloc{address(alice): funds, address(bob): funds}}, protocol.Hash{}))
 	t.Cleanup(func() { chain.Close() })
-	r := &rig{t: t, sent: make(chan sent, 2*maxOpenOfUser)}
-	r.Gateway = New(chain, "secret", func() protocol.Stamp { return r.now }, 4096, func() (Stream, error) { return &stream{r}, nil })
-	return r
+	return (&rig{t: t, sent: make(chan sent, 2*maxOpenOfUser), disk: newFrailQueue()}).start(chain)
 }
 
 func (r *rig) transfer(key *ecdsa.PrivateKey, nonce uint64) *types.Transaction {
@@ -137,7 +152,7 @@ func TestANeverReachesItsUserAndTouchesNoOther(t *testing.T) {
 	r.wantNonce(bob, 1)
 
 	must(r.submit(t.Context(), lost.tx))
-	if receipt, err := (transactionAPI{r.Gateway}).GetTransactionReceipt(lost.tx.Hash()); receipt != nil || err != nil || len(r.sent) != 1 {
+	if receipt, err := (transactionAPI{r.Gateway}).GetTransactionReceipt(t.Context(), lost.tx.Hash()); receipt != nil || err != nil || len(r.sent) != 1 {
 		t.Fatalf("sent again, it is not pending: %v, %v", receipt, err)
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
 // request is an HTTP request or a WebSocket message. Its caller is charged for it until release.
@@ -14,6 +16,10 @@ type request struct {
 	body []byte
 	// undo puts back what its calls took, if there is no room for the answer.
 	undo []func()
+	// patience ends when it may wait no longer for a gateway that is behind. It is nil on a WebSocket, which has no limit.
+	patience <-chan struct{}
+	// outlasted says that it waited that long in vain.
+	outlasted bool
 }
 
 func (r *request) Write(more []byte) (int, error) {
@@ -37,6 +43,27 @@ func (g *Gateway) readRequest(ctx context.Context, body io.Reader) (*request, er
 	return r, nil
 }
 
+// outlastLag repeats ask while it fails for being behind, if a wallet may be waiting for a transaction of
+// this gateway. "Pending" could be false, and wallets take an error for that transaction's failure.
+func outlastLag(ctx context.Context, awaited bool, ask func() error) error {
+	err := ask()
+	b, ok := ctx.Value(batchKey{}).(*batch)
+	for ok && awaited && errors.Is(err, errBehind) && !b.outlasted && ctx.Err() == nil {
+		resume := b.rest()
+		select {
+		case <-time.After(shortestSend):
+		case <-b.patience:
+			b.outlasted = true
+		case <-ctx.Done():
+		}
+		resume()
+		if !b.outlasted {
+			err = ask()
+		}
+	}
+	return err
+}
+
 // reply keeps an answer, so that a slow reader holds room and no turn.
 type reply struct {
 	bytes.Buffer
@@ -49,14 +76,18 @@ func (r *reply) WriteHeader(status int) { r.status = status }
 
 // run gives the request to server, as the body of head. It leaves every check of both to that.
 func (r *request) run(server http.Handler, head *http.Request) (*reply, error) {
-	head = head.WithContext(context.WithValue(head.Context(), batchKey{}, &batch{request: r}))
+	b := &batch{request: r}
+	head = head.WithContext(context.WithValue(head.Context(), batchKey{}, b))
 	head.Body = io.NopCloser(bytes.NewReader(r.body))
 	answer := &reply{header: http.Header{}, status: http.StatusOK}
 	return answer, r.inTurn(head.Context(), func() error {
-		if server.ServeHTTP(answer, head); answer.Len() <= r.bytes { // so the outcomes of sends are always told
-			return nil
+		server.ServeHTTP(answer, head)
+		var err error
+		if r.outlasted && b.sends == nil { // neither refusal may hide the outcomes of sends
+			err = errBehind
+		} else if answer.Len() > r.bytes {
+			err = r.grow(answer.Len())
 		}
-		err := r.grow(answer.Len())
 		if err != nil {
 			for _, undo := range r.undo {
 				undo()
@@ -71,9 +102,15 @@ func (g *Gateway) servePost(server http.Handler, w http.ResponseWriter, head *ht
 	r, err := g.readRequest(head.Context(), head.Body)
 	if err == nil {
 		defer r.release()
+		patience, cancel := context.WithTimeout(head.Context(), longestWait)
+		defer cancel()
+		r.patience = patience.Done()
 		answer, err = r.run(server, head)
 	}
 	switch {
+	case errors.Is(err, errBehind): // ethers asks again after this status, and no other
+		w.Header().Set("Retry-After", fmt.Sprint(longestWait.Seconds()))
+		fallthrough
 	case errors.Is(err, errNoRoom) || errors.Is(err, errBusy):
 		http.Error(w, err.Error(), http.StatusTooManyRequests)
 	case err != nil:

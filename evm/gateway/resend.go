@@ -2,66 +2,100 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 
-	"tidewater/protocol"
+	"tidewater/internal/wait"
 )
 
-// A wallet that has been given a hash only polls for the receipt, and can be told of no failure. So
-// the gateway sends such a transaction again whenever its copy is lost, as Ethereum's pools do.
-const resendEvery, resendFor = time.Second, 10 * time.Minute
+// A wallet that has been given a hash only polls for the receipt, and can be told of no failure. So the gateway sends
+// such a transaction again whenever its copy is lost, as Ethereum's pools do. It gives up only if a lower nonce stays missing.
+const resendEvery, longestGap = time.Second, 10 * time.Minute
 
-// adopt makes the gateway resend s from now on. If s has just ended, it returns the outcome.
-func (s *submission) adopt() error {
-	s.user.mu.Lock()
-	defer s.user.mu.Unlock()
-	s.resendUntil = time.Now().Add(resendFor)
-	return s.err
+// Queue is what a gateway needs of a rollup.Queue. All that is in it holds room, so it has at most roomBytes/copiesKept.
+type Queue interface {
+	Put(from common.Address, tx *types.Transaction) error
+	Delete(from common.Address, nonce uint64) error
+	Sync() error
+	Each(visit func(from common.Address, tx *types.Transaction)) error
 }
 
-// adoptAll makes the gateway resend all that a user has on its way. It extends the time of none.
+// enqueue returns nil once s is executed, or will be sent until it has an outcome, even after a crash.
+func (g *Gateway) enqueue(s *submission) error {
+	err := g.putWithLower(s)
+	if err == nil {
+		err = g.queue.Sync()
+	}
+	switch {
+	case s.ended():
+		return s.err
+	case err != nil:
+		return &failure{Status: "unknown", Reason: fmt.Sprintf("it has no outcome yet, and the gateway cannot keep it: %v; it is safe to send the same transaction again", err)}
+	}
+	return nil
+}
+
+// putWithLower also puts the sender's lower nonces in the queue, without which s cannot execute.
+func (g *Gateway) putWithLower(s *submission) error {
+	u := s.user
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.sent[s.tx.Nonce()] != s {
+		return core.ErrNonceTooHigh
+	}
+	for ; s != nil && !s.queued; s = s.previous() {
+		if err := g.queue.Put(s.from, s.tx); err != nil {
+			return err
+		}
+		s.adopted, s.queued = true, true
+	}
+	return nil
+}
+
+// takeUp opens a submission for a transaction that was in the queue at the start.
+func (g *Gateway) takeUp(from common.Address, tx *types.Transaction) {
+	g.mu.Lock()
+	s := g.add(tx, from, g.callers.reclaim(roomOf(tx)))
+	g.mu.Unlock()
+	s.user.mu.Lock()
+	s.user.sent[tx.Nonce()], s.adopted, s.queued = s, true, true
+	s.user.mu.Unlock()
+	g.lose(s, &failure{Status: "unknown", Reason: "the gateway has restarted, and a lower nonce is missing"})
+}
+
+// adoptAll makes the gateway resend all that a user has on its way.
 func (u *user) adoptAll() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, s := range u.sent {
-		s.resendUntil = cmp.Or(s.resendUntil, time.Now().Add(resendFor))
+		s.adopted = true
 	}
 }
 
-// adoptWithPrevious makes the gateway resend s for as long as the nonce before it, unless s has a time of its own.
+// adoptWithPrevious makes the gateway resend s if it resends the nonce before.
 func (s *submission) adoptWithPrevious() {
 	s.user.mu.Lock()
 	defer s.user.mu.Unlock()
-	if previous := s.previous(); previous != nil {
-		s.resendUntil = cmp.Or(s.resendUntil, previous.resendUntil)
+	if previous := s.previous(); previous != nil && previous.adopted {
+		s.adopted = true
 	}
 }
 
 // previous returns the submission of the nonce before, if that has no outcome yet. The caller holds the user's lock.
 func (s *submission) previous() *submission { return s.user.sent[s.tx.Nonce()-1] }
 
-// Amid junk, each copy of a user's first transaction has one draw: see rollup.ErrUnchecked.
-const moreCopies, maxCopiesBytes = 8, protocol.MaxBundleSize * 7 / 8
-
-// nextCopies returns how many copies of s to send now. Only the lowest nonce needs several, since
-// it earns credit for the rest. The caller holds the user's lock.
-func (s *submission) nextCopies(parts int) int {
-	if why := s.user.lost[s.tx.Nonce()]; why == nil || !why.unchecked || s.previous() != nil {
-		return 1
-	}
-	return max(1, min(moreCopies*s.copies, maxCopiesBytes/int(s.tx.Size()), protocol.MaxBundleCalls/parts))
-}
-
 // lose is told that a copy of s came to nothing, although another may succeed.
 func (g *Gateway) lose(s *submission, why *failure) {
 	u := s.user
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if s.ended() || time.Now().After(s.resendUntil) {
+	if s.ended() || !s.adopted {
 		g.endLocked(s, why)
 		return
 	}
@@ -72,8 +106,7 @@ func (g *Gateway) lose(s *submission, why *failure) {
 }
 
 func (g *Gateway) keepResending(u *user, from common.Address) {
-	for again := true; again; {
-		time.Sleep(resendEvery)
+	for again := true; again && wait.Sleep(g.running, resendEvery); {
 		u.mu.Lock()
 		_ = g.resend(u, from) // what is not sent stays lost
 		again = len(u.lost) > 0
@@ -82,22 +115,47 @@ func (g *Gateway) keepResending(u *user, from common.Address) {
 	}
 }
 
-// resend sends a user's lost transactions in the order of their nonces, up to any
-// gap, and ends those whose time is up. The caller holds the user's lock.
+// resend sends a user's lost transactions in the order of their nonces, up to any gap. It sends nothing while
+// the gateway is behind, when they may be in a block already. The caller holds the user's lock.
 func (g *Gateway) resend(u *user, from common.Address) error {
-	for nonce, why := range u.lost {
-		if s := u.sent[nonce]; time.Now().After(s.resendUntil) {
-			g.endLocked(s, why)
-		}
-	}
 	if len(u.lost) == 0 {
 		return nil
 	}
-	gap, err := g.nextNonce(from, u.sent)
+	if err := g.Behind(); err != nil {
+		return err
+	}
+	unused, err := g.nextNonce(from, nil)
+	gap := unused
+	for u.sent[gap] != nil {
+		gap++
+	}
 	for _, nonce := range slices.Sorted(maps.Keys(u.lost)) {
-		if err == nil && nonce < gap {
-			err = g.send(u.sent[nonce])
+		switch s := u.sent[nonce]; {
+		case err != nil:
+		case nonce < unused:
+			err = g.endUsed(s)
+		case nonce < gap:
+			s.gapFrom = time.Time{}
+			err = g.send(s)
+		default:
+			s.gapFrom = cmp.Or(s.gapFrom, time.Now())
+			if time.Since(s.gapFrom) > longestGap {
+				g.endLocked(s, u.lost[nonce])
+			}
 		}
 	}
 	return err
+}
+
+// endUsed ends a submission whose nonce is in a block. The caller holds the user's lock.
+func (g *Gateway) endUsed(s *submission) error {
+	switch header, err := g.chain.HeaderOfTransaction(s.tx.Hash()); {
+	case err != nil:
+		return err
+	case header != nil:
+		g.endLocked(s, nil)
+	default:
+		g.endLocked(s, &failure{Status: "skipped", Reason: fmt.Sprintf("%v: another transaction has used it", core.ErrNonceTooLow)})
+	}
+	return nil
 }

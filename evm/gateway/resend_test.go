@@ -9,18 +9,18 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"tidewater/client"
 	"tidewater/evm/rollup"
+	"tidewater/protocol"
 )
 
 // withFakeTime runs a test in which waits take no time.
 func withFakeTime(t *testing.T, test func(*testing.T, *rig)) {
 	outer := newRig(t)
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, sent: make(chan sent, maxBatch)}
-		r.Gateway = New(outer.chain, "secret", outer.clock, 4096, func() (Stream, error) { return &stream{r}, nil })
-		test(t, r)
+		test(t, (&rig{t: t, sent: make(chan sent, maxBatch), disk: newFrailQueue()}).start(outer.chain))
 	})
 }
 
@@ -50,29 +50,54 @@ func TestWhatIsLostAfterItsHashWasGivenIsSentAgainInOrder(t *testing.T) {
 				}
 			}
 		}
-		if time.Sleep(resendFor); len(r.sent) > 0 {
+		if time.Sleep(longestGap); len(r.sent) > 0 {
 			t.Fatal("what is on its way was sent again")
 		}
 	})
 }
 
-func TestResendingEndsInTime(t *testing.T) {
+func (r *rig) wantStatus(tx *types.Transaction, want string) {
+	r.t.Helper()
+	if got := r.ask(fmt.Sprintf("tidewater_getTransactionStatus %q", tx.Hash())); !strings.Contains(got, want) {
+		r.t.Fatalf("the status of nonce %d is %s, and not %s", tx.Nonce(), got, want)
+	}
+}
+
+func TestResendingOutlastsAnOutageButNotAGap(t *testing.T) {
 	withFakeTime(t, func(t *testing.T, r *rig) {
-		lost := r.hashGiven(0)
-		r.refusal = errors.New("not sent: busy")
-		lost.done([]client.Outcome{{Err: client.ErrNever}})
-		for _, want := range []string{"pending", "never"} {
-			time.Sleep(resendFor * 2 / 3)
-			if got := fmt.Sprint(must(statusAPI{r.Gateway}.GetTransactionStatus(lost.tx.Hash()))); !strings.Contains(got, want) {
-				t.Fatalf("its status is %s, and not %s", got, want)
-			}
+		first, second := r.hashGiven(0), r.hashGiven(1)
+		r.refuseFor(3*longestGap, first, second)
+		if len(r.sent) != 2 {
+			t.Fatalf("after the outage, %d of 2 were sent", len(r.sent))
+		}
+		r.Saved(1, []rollup.Outcome{{Hash: first.tx.Hash(), Account: first.account, Skipped: core.ErrInsufficientFunds},
+			{Hash: second.tx.Hash(), Account: second.account, Skipped: core.ErrNonceTooHigh}})
+		for _, want := range []string{"pending", "nonce too high"} {
+			time.Sleep(longestGap * 2 / 3)
+			r.wantStatus(second.tx, want)
 		}
 		r.wantNonce(alice, 0)
 	})
 }
 
+// refuseFor loses some copies, and takes no others for a time.
+func (r *rig) refuseFor(outage time.Duration, lost ...sent) {
+	u := r.userAt(address(alice))
+	r.refusal = errors.New("not sent: busy")
+	for _, s := range lost {
+		s.done([]client.Outcome{{Err: client.ErrNever}})
+	}
+	time.Sleep(outage)
+	u.mu.Lock()
+	r.refusal = nil
+	u.mu.Unlock()
+	time.Sleep(2 * resendEvery)
+}
+
 func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
 	withFakeTime(t, func(t *testing.T, r *rig) {
+		r.carriers.credit = func(protocol.PublicKey) uint64 { return 0 }
+		r.carriers.allowance.SetBurst(0)
 		answers := []<-chan error{r.call(r.transfer(alice, 0)), r.call(r.transfer(alice, 1))}
 		for _, copies := range []int{1, 8, 64} {
 			first, second := <-r.sent, <-r.sent
@@ -94,6 +119,7 @@ func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
 
 func TestWhatFollowsAnUncheckedTransactionIsSentAgainInOneCopy(t *testing.T) {
 	withFakeTime(t, func(t *testing.T, r *rig) {
+		r.carriers.credit = func(protocol.PublicKey) uint64 { return 0 }
 		skip := func(s sent, why error) {
 			r.Saved(1, []rollup.Outcome{{Hash: s.tx.Hash(), Account: s.account, Skipped: why}})
 		}

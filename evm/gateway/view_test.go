@@ -8,11 +8,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -23,20 +26,25 @@ func (r *rig) post(body string) *httptest.ResponseRecorder {
 	return answer
 }
 
-// ask makes a call, which is a method and its parameters. It returns the result in JSON, or the error's message.
-func (r *rig) ask(call string) string {
+// rpcCall returns the request for a call, which is a method and its parameters.
+func rpcCall(call string) string {
 	method, params, _ := strings.Cut(call, " ")
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%s]}`, method, params)
+}
+
+// ask makes a call. It returns the result in JSON, or the error's message.
+func (r *rig) ask(call string) string {
 	var answer struct {
 		Result json.RawMessage
 		Error  struct{ Message string }
 	}
-	must(0, json.NewDecoder(r.post(fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%s]}`, method, params)).Body).Decode(&answer))
+	must(0, json.NewDecoder(r.post(rpcCall(call)).Body).Decode(&answer))
 	return string(answer.Result) + answer.Error.Message
 }
 
 func TestOnlyAGatewayThatIsCurrentAndCanLookSaysNoOrLatest(t *testing.T) {
 	current, behind, stopping := newRig(t), newRig(t), newRig(t)
-	behind.now = protocol.SpanOf(MaxLag) + 1
+	behind.fallBehind()
 	must(0, stopping.chain.Close())
 	hash, account := fmt.Sprintf("%q", common.Hash{1}), fmt.Sprintf("%q", address(alice))
 	for call, want := range map[string]string{
@@ -91,33 +99,81 @@ func TestAGatewayThatIsBehindDeniesNothingThatItSent(t *testing.T) {
 	r := newRig(t)
 	tx := r.transfer(alice, 0)
 	first := must(r.submit(t.Context(), tx))
-	r.now = protocol.SpanOf(MaxLag) + 1
+	r.fallBehind()
 	if again, err := r.submit(t.Context(), tx); again != first {
 		t.Errorf("a resend does not wait for the copy that was sent: %v", err)
 	}
-	for method, want := range map[string]string{"eth_getTransactionReceipt": "null", "eth_getTransactionByHash": tx.Hash().Hex(), "tidewater_getTransactionStatus": "pending"} {
-		if got := r.ask(fmt.Sprintf("%s %q", method, tx.Hash())); !strings.Contains(got, want) || want == "null" && got != want {
-			t.Errorf("%s gives %s", method, got)
-		}
+	r.wantStatus(tx, errBehind.Error())
+}
+
+// whileWaiting has the calls with which a wallet waits for a transaction of alice, and a part of each answer while that is pending.
+func whileWaiting(tx *types.Transaction) map[string]string {
+	return map[string]string{
+		fmt.Sprintf("eth_getTransactionReceipt %q", tx.Hash()):             "null",
+		fmt.Sprintf("eth_getTransactionByHash %q", tx.Hash()):              `"blockNumber":null`,
+		fmt.Sprintf(`eth_getTransactionCount %q,"latest"`, address(alice)): `"0x0"`,
 	}
 }
 
-func TestAWalletCanGoOnWaitingAtAGatewayThatIsBehind(t *testing.T) {
-	r := newRig(t)
-	must(r.submit(t.Context(), r.transfer(alice, 0)))
-	r.now = protocol.SpanOf(MaxLag) + 1
-	for account, want := range map[common.Address]string{address(alice): `"0x0"`, {1}: errBehind.Error()} {
-		if got := r.ask(fmt.Sprintf(`eth_getTransactionCount %q,"latest"`, account)); got != want {
-			t.Errorf("the count of %v is %s, and not %s", account, got, want)
+func TestAGatewayThatIsBehindGivesNoNullReceipt(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		tx := r.hashGiven(0).tx
+		r.fallBehind()
+		for call := range whileWaiting(tx) {
+			began := time.Now()
+			answer := r.post("[" + strings.Repeat(rpcCall(call)+",", turnsOfCaller) + rpcCall(call) + "]")
+			if answer.Code != http.StatusTooManyRequests || !strings.Contains(answer.Body.String(), "behind") || time.Since(began) != longestWait {
+				t.Errorf("after %v, %s gives %d: %s", time.Since(began), call, answer.Code, answer.Body)
+			}
 		}
-	}
+		send := rpcCall(fmt.Sprintf(`eth_sendRawTransaction "0x%x"`, must(tx.MarshalBinary())))
+		answer := r.post("[" + send + "," + rpcCall(fmt.Sprintf("eth_getTransactionReceipt %q", tx.Hash())) + "]").Body.String()
+		if !strings.Contains(answer, tx.Hash().Hex()) || !strings.Contains(answer, "behind") {
+			t.Errorf("a batch with a send gives %s", answer)
+		}
+	})
+}
+
+func TestAWalletCanGoOnWaitingAtAGatewayThatIsBehind(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		for call, want := range whileWaiting(r.hashGiven(0).tx) {
+			r.fallBehind()
+			began, answers := time.Now(), make(chan string)
+			for range 2 * turnsOfCaller {
+				go func() { answers <- r.ask(call) }()
+			}
+			synctest.Wait()
+			if got := r.ask(fmt.Sprintf(`eth_getTransactionCount %q,"latest"`, address(bob))); got != errBehind.Error() || time.Since(began) > 0 {
+				t.Errorf("after %v, the count of another account is %s", time.Since(began), got)
+			}
+			time.AfterFunc(longestWait/2, func() { r.now.Store(0) })
+			for range 2 * turnsOfCaller {
+				if got := <-answers; !strings.Contains(got, want) || time.Since(began) < longestWait/2 {
+					t.Errorf("after %v, %s gives %s", time.Since(began), call, got)
+				}
+			}
+		}
+	})
+}
+
+func TestAWebSocketWaitsForAsLongAsTheGatewayIsBehind(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		tx, conn := r.hashGiven(0).tx, r.socket(t, true)
+		r.fallBehind()
+		began := time.Now()
+		time.AfterFunc(time.Hour, func() { r.now.Store(0) })
+		must(0, conn.Write(t.Context(), websocket.MessageText, []byte(rpcCall(fmt.Sprintf("eth_getTransactionReceipt %q", tx.Hash())))))
+		if _, answer, err := conn.Read(t.Context()); !strings.Contains(string(answer), `"result":null`) || time.Since(began) < time.Hour {
+			t.Errorf("after %v, it gives %s: %v", time.Since(began), answer, err)
+		}
+	})
 }
 
 func TestACallIsSimulatedAtTheNetworksTime(t *testing.T) {
 	r := newRig(t)
-	r.now = 5 * protocol.Second
+	r.now.Store(int64(5 * protocol.Second))
 	const returnTimestamp = "0x4260005260206000f3"
-	want := fmt.Sprintf(`"0x%064x"`, max(uint64(r.now.Time().Unix()), r.chain.CurrentHeader().Time))
+	want := fmt.Sprintf(`"0x%064x"`, max(uint64(r.clock().Time().Unix()), r.chain.CurrentHeader().Time))
 	if got := r.ask(fmt.Sprintf(`eth_call {"data":%q}`, returnTimestamp)); got != want {
 		t.Errorf("the time is %s, and not %s", got, want)
 	}
@@ -127,7 +183,7 @@ func TestAFilterGivesNoErrorWhileTheGatewayIsBehind(t *testing.T) {
 	r := newRig(t)
 	api := newLogAPI(r.view)
 	id := must(api.NewFilter(t.Context(), logFilter{}))
-	r.now = protocol.SpanOf(MaxLag) + 1
+	r.fallBehind()
 	if _, err := api.GetFilterChanges(t.Context(), id); err != nil {
 		t.Errorf("it gives %v", err)
 	}
@@ -149,17 +205,4 @@ func TestAFilterKeepsItsPlaceIfItsAnswerIsRefused(t *testing.T) {
 			t.Errorf("with %d bytes free, the status is %d and the filter is at block %d", want.free, answer.Code, w.next)
 		}
 	}
-}
-
-// An error would be true, but ends ethers programs.
-func TestAGatewayThatIsBehindGivesNoNullReceipt(t *testing.T) {
-	r := newRig(t)
-	tx := r.transfer(alice, 0)
-	must(r.submit(t.Context(), tx))
-	r.now = protocol.SpanOf(MaxLag) + 1
-	var seen error
-	if r.ask(fmt.Sprintf("eth_getTransactionReceipt %q", tx.Hash())) == "null" {
-		seen = errors.New("it calls a transaction pending that may be final")
-	}
-	knownbug.Always(t, seen)
 }

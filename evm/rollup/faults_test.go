@@ -3,6 +3,7 @@ package rollup
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -70,6 +71,16 @@ func (f *frail) SyncKeyValue() error {
 func (*frail) Close() error                       { return nil }
 func (f *frail) NewBatch() ethdb.Batch            { return frailBatch{f.Database.NewBatch(), f} }
 func (f *frail) NewBatchWithSize(int) ethdb.Batch { return f.NewBatch() }
+
+func (f *frail) Put(key, value []byte) error {
+	batch := f.NewBatch()
+	return errors.Join(batch.Put(key, value), batch.Write())
+}
+
+func (f *frail) Delete(key []byte) error {
+	batch := f.NewBatch()
+	return errors.Join(batch.Delete(key), batch.Write())
+}
 
 type frailBatch struct {
 	ethdb.Batch
@@ -218,5 +229,28 @@ func TestAnExecutorStopsAtALostAncestor(t *testing.T) {
 	rawdb.DeleteHeader(f, rawdb.ReadCanonicalHash(rawdb.NewDatabase(f), 2), 2)
 	if head, err := f.run(t, lottery); !errors.Is(err, errDamaged) || head.Number.Int64() != 3 {
 		t.Fatalf("it went on to block %v: %v", head.Number, err)
+	}
+}
+
+func TestTheQueueKeepsWhatWasSyncedThroughAFailureAndAPowerCut(t *testing.T) {
+	for step := 1; step <= 8; step++ {
+		f := newFrail(step)
+		queue, from := must(f.open()).Queue(), common.Address{1}
+		f.failAt = f.steps + step
+		var synced, found []uint64
+		for _, nonce := range []uint64{0, 1, 256, 257} {
+			if errors.Join(queue.Put(from, must(Decode(signed(nonce)))), queue.Sync()) == nil {
+				synced = append(synced, nonce)
+			}
+		}
+		must(0, f.cutPower(rand.New(rand.NewPCG(1, uint64(step)))))
+		must(0, must(f.open()).Queue().Each(func(sender common.Address, tx *types.Transaction) {
+			if sender == from {
+				found = append(found, tx.Nonce())
+			}
+		}))
+		if len(synced) != (step-1)/2 || len(found) < len(synced) || !slices.Equal(found[:len(synced)], synced) {
+			t.Errorf("with step %d failing, %v were synced, and %v came back", step, synced, found)
+		}
 	}
 }

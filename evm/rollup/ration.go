@@ -18,8 +18,8 @@ import (
 const (
 	// unpaidPerHalving is how many unpaid checks in a block halve the odds of the next.
 	unpaidPerHalving = 16
-	// maxCredit bounds the checks that an account can save up.
-	maxCredit = 1024
+	// MaxCredit bounds the checks that an account can save up.
+	MaxCredit = 1024
 	never     = math.MaxUint64
 )
 
@@ -93,12 +93,26 @@ func (r *ration) credit(account protocol.PublicKey) uint64 {
 	}
 	credit, found := r.read[account]
 	if !found {
-		if stored := getValue(r.chain, creditKey(account), storedCredit{}); stored.From == r.CreditFrom {
-			credit = stored.Checks
-		}
+		credit = r.chain.creditSince(r.CreditFrom, account)
 		r.read[account] = credit
 	}
 	return credit
+}
+
+func (c *Chain) creditSince(from uint64, account protocol.PublicKey) uint64 {
+	if stored := getValue(c, creditKey(account), storedCredit{}); stored.From == from {
+		return stored.Checks
+	}
+	return 0
+}
+
+// Credit returns how many checks an account had after the last block. Where junk is not rationed, that is MaxCredit.
+func (c *Chain) Credit(account protocol.PublicKey) uint64 {
+	from := getValue(c, rationKey, rationing{}).CreditFrom
+	if from == never {
+		return MaxCredit
+	}
+	return c.creditSince(from, account)
 }
 
 // decide is called where the ration would first skip something. It begins the ration, or sets it aside for this term.
@@ -139,7 +153,7 @@ func (r *ration) charge(it *item, gas uint64) {
 	}
 	switch credit := r.credit(it.account); {
 	case gas > 0:
-		r.changed[it.account] = min(credit+gas/params.EcrecoverGas, maxCredit)
+		r.changed[it.account] = min(credit+gas/params.EcrecoverGas, MaxCredit)
 	case credit > 0:
 		r.changed[it.account] = credit - 1
 	default:

@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"errors"
 	"math/big"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -109,13 +107,4 @@ func TestAFolderThatTheReleaseTookPastItsRationIsRefused(t *testing.T) {
 			must(0, chain.Close())
 		}
 	}
-}
-
-// Only a check tells a first transaction from junk, so this and a bound on checks exclude each other.
-func TestJunkGetsNoFirstTransactionSkipped(t *testing.T) {
-	var seen error
-	if executed, _ := block(t, t.TempDir(), new(uint64), 4000, junk(4000, freshKeys), carried('a', 0, 1)); executed != 1 {
-		seen = errors.New("a new carrier's transaction must be sent again, behind later ones")
-	}
-	knownbug.Always(t, seen)
 }

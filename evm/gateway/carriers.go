@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/time/rate"
+
+	"tidewater/client"
+	"tidewater/evm/rollup"
+	"tidewater/protocol"
+)
+
+const (
+	// Amid junk, each copy under a key with no credit has one draw: see rollup.ErrUnchecked.
+	moreCopies, maxCopiesBytes = 8, protocol.MaxBundleSize * 7 / 8
+	// ampleCredit is what the sponsor earns before it lets users earn their own.
+	ampleCredit = rollup.MaxCredit * 3 / 4
+	// sponsorRate is a quarter of an account's limit, in calls of up to sponsorUnit bytes. So operators never refuse the sponsor for its rate.
+	sponsorRate, sponsorUnit = 5000, 256
+	// junkMemory is how long a flood is taken to go on after it was last seen.
+	junkMemory = MaxLag
+)
+
+// carriers chooses the Tidewater accounts that carry a transaction. Each user has a key of its own. While that
+// has no credit, the sponsor carries a copy too: a key of the whole gateway, which earns its credit from such copies.
+type carriers struct {
+	secret     string
+	maxPayload int
+	credit     func(protocol.PublicKey) uint64
+	sponsor    *protocol.PrivateKey
+	allowance  *rate.Limiter // the sponsor's
+
+	mu       sync.Mutex
+	junkSeen time.Time
+	lastDraw time.Time // when the sponsor last sent many copies
+}
+
+func newCarriers(secret string, maxPayload int, credit func(protocol.PublicKey) uint64) *carriers {
+	return &carriers{
+		secret: secret, maxPayload: maxPayload, credit: credit,
+		sponsor:   protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(secret), []byte("sponsor"))),
+		allowance: rate.NewLimiter(sponsorRate, sponsorRate),
+	}
+}
+
+// keyOf returns the key of a submission's user, whose lock the caller holds.
+func (c *carriers) keyOf(s *submission) *protocol.PrivateKey {
+	if s.user.key == nil {
+		s.user.key = protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(c.secret), s.from[:]))
+	}
+	return s.user.key
+}
+
+// include reports whether an account is one that carries s. The caller holds the user's lock.
+func (c *carriers) include(s *submission, account protocol.PublicKey) bool {
+	return account == c.sponsor.Public() || account == c.keyOf(s).Public()
+}
+
+// calls returns one Send for s, which fits in one bundle. The caller holds the user's lock.
+//
+// Only a sender's next nonce is sponsored. An emptied balance or a used nonce thus costs the
+// sponsor one check, and whoever causes that has paid for a transaction.
+func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, err error) {
+	raw, err := s.tx.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	payloads, err := rollup.Payloads(raw, c.maxPayload)
+	if err != nil {
+		return nil, err
+	}
+	own, sponsored := 1, 0
+	if isNext && c.credit(c.keyOf(s).Public()) == 0 {
+		most := max(1, min(maxCopiesBytes/len(raw), protocol.MaxBundleCalls/len(payloads)))
+		own, sponsored = c.share(s, len(raw)/sponsorUnit+len(payloads)+1, most)
+	}
+	for i, payload := range slices.Repeat(payloads, own+sponsored) {
+		key := c.keyOf(s)
+		if i >= own*len(payloads) {
+			key = c.sponsor
+		}
+		calls = append(calls, client.Call{Key: key, Payload: payload})
+	}
+	return calls, nil
+}
+
+// share returns how many copies of s its user's key carries, and how many follow under the
+// sponsor's. The first that is checked earns the credit, and the rest are free repeats.
+func (c *carriers) share(s *submission, weight, most int) (own, sponsored int) {
+	u := s.user
+	why := u.lost[s.tx.Nonce()]
+	again := why != nil && why.unchecked
+	if u.copies = max(1, u.copies); again { // later nonces need the user's own credit
+		u.copies = min(moreCopies*u.copies, protocol.MaxBundleCalls)
+	}
+	credit := c.credit(c.sponsor.Public())
+	switch {
+	case credit == 0 && c.mayDraw() && c.allowance.AllowN(time.Now(), most*weight):
+		return 0, most
+	case !c.allowance.AllowN(time.Now(), weight):
+		return min(u.copies, most), 0
+	case credit < ampleCredit && !again:
+		return 0, 1
+	}
+	return min(u.copies, most-1), 1
+}
+
+// mayDraw reports whether junk is about, and no other transaction is on its way to earn the sponsor's first credit.
+func (c *carriers) mayDraw() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.junkSeen) > junkMemory || time.Since(c.lastDraw) < resendEvery {
+		return false
+	}
+	c.lastDraw = time.Now()
+	return true
+}
+
+func (c *carriers) noteJunk(outcomes []rollup.Outcome) {
+	if slices.ContainsFunc(outcomes, func(o rollup.Outcome) bool { return errors.Is(o.Skipped, rollup.ErrUnchecked) }) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.junkSeen = time.Now()
+	}
+}
