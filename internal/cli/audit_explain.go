@@ -28,6 +28,7 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("transaction %s: %w", id, err)
 		}
+		r.console.warn(sharedRef(ctx, r.session, receipt.Entry))
 		entries, heights = append(entries, receipt.Entry), append(heights, receipt.Certificate.Result.Height)
 	}
 	if len(entries) == 2 {

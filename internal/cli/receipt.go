@@ -39,12 +39,31 @@ func (c *receiptCommand) Run(ctx context.Context, out *console) error {
 	switch never, proven := errors.AsType[*client.NeverError](err); {
 	case proven && c.Never:
 		return out.printJSON(never.Proof)
+	case !id.InBundle() && (proven || protocol.CodeOf(err) == protocol.CodeNotFound):
+		return fmt.Errorf("%w (if this is a receipt's ref, give its id instead)", err)
 	case err != nil:
 		return err
 	case c.Never:
 		return fmt.Errorf("%s has position %d", id, receipt.Entry.Position)
 	}
+	out.warn(sharedRef(ctx, session, receipt.Entry))
 	return out.printJSON(receipt)
+}
+
+// sharedRef warns that the ID of a bundle's first call is also the ref in the receipts of its other calls.
+func sharedRef(ctx context.Context, session *client.Client, entry protocol.Entry) string {
+	if !entry.ID.InBundle() || protocol.Ref(entry.ID) != entry.Ref {
+		return ""
+	}
+	calls := "every call of its bundle"
+	if found, err := session.Find(ctx, entry.ID); err == nil && found.Call != nil {
+		count := uint64(found.Call.Header.CallCount())
+		if count == 1 {
+			return ""
+		}
+		calls = fmt.Sprintf("all %d calls of its bundle, at positions %d to %d", count, entry.Position, entry.Position+count-1)
+	}
+	return fmt.Sprintf("%s is also the ref of %s. This shows the first; for another, give its receipt's id", entry.ID, calls)
 }
 
 func summarize(g *protocol.Genesis, receipt *protocol.Receipt) string {

@@ -21,7 +21,7 @@ func (f *follower) routes(inner *desk.Desk) http.Handler {
 	pages := &answer.Places{Limit: tune.TableSize(maxAccountPages, f.config.Memory), What: "long pages of calls"}
 	mux.Handle("GET "+protocol.CallsPath, pages.GuardLong(inner.Lookup(filter.New(f.accounts, f.archive, inner).Answer)))
 	if f.config.Support {
-		support.Route(mux, &support.Explainer{Genesis: f.config.Genesis, Archive: f.archive, Reports: f.reports}, inner.Lookup)
+		support.Route(mux, &support.Explainer{Genesis: f.config.Genesis, Archive: f.archive, Reports: f.reports, From: f.config.From}, inner.Lookup)
 	}
 	return mux
 }

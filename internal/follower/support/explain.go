@@ -26,7 +26,7 @@ const (
 
 var (
 	errNoReports = protocol.Errorf(protocol.CodePruned, "this follower keeps no reports; start it with --keep-reports")
-	errPruned    = protocol.Errorf(protocol.CodePruned, "the reports of that time are no longer kept on this follower's disk")
+	errPruned    = protocol.Errorf(protocol.CodePruned, "the reports of that time were pruned, by this follower or before it could fetch them")
 	errNotYet    = protocol.Errorf(protocol.CodeNotHeld, "this follower does not have the reports of that time yet")
 	errOccupied  = protocol.Errorf(protocol.CodeLimit, "this follower works on one explanation at a time")
 	errTooLong   = protocol.Errorf(protocol.CodeTimeout, "the audit took over %v; use tidewater audit --explain", auditTime)
@@ -38,6 +38,8 @@ type Explainer struct {
 	Archive *archive.Archive
 	// Reports is nil if the follower keeps none.
 	Reports *catchup.Followed
+	// From is the position at which the follower began.
+	From uint64
 
 	working, searching sync.Mutex
 }
@@ -156,11 +158,21 @@ func (e *Explainer) blockAfter(since protocol.Stamp, top protocol.Result) protoc
 // lacks says why the reports of some blocks are not all held.
 func (e *Explainer) lacks(from, to uint64) error {
 	if err := e.Reports.Lacks(from, to); protocol.CodeOf(err) == protocol.CodePruned {
-		return errPruned
+		return e.pruned(from)
 	} else if err != nil {
 		return errNotYet
 	}
 	return nil
+}
+
+// pruned says why reports from a block on will not come: the follower began later, or they were deleted.
+func (e *Explainer) pruned(from uint64) error {
+	first, err := e.Archive.ReadAsStored(archive.Range{From: e.From, To: e.Archive.Size()}, 0)
+	if e.From == 0 || err != nil || first.Certificate.Result.Height <= from {
+		return errPruned
+	}
+	return protocol.Errorf(protocol.CodePruned,
+		"this follower began at position %d (--from), and the explanation needs earlier reports; use tidewater audit --explain", e.From)
 }
 
 // audit starts ever earlier, until it has the whole story.
@@ -174,7 +186,7 @@ func (e *Explainer) audit(ctx context.Context, p *plan) (report *audit.Report, e
 		case ctx.Err() != nil:
 			return nil, errTooLong
 		case protocol.CodeOf(err) == protocol.CodePruned:
-			return nil, errPruned
+			return nil, e.pruned(start)
 		case lack != nil:
 			return nil, lack
 		}

@@ -1,5 +1,7 @@
 // Asks the follower that served the page, and verifies its answers with the client's checks.
 import { Address } from "../src/address.js";
+import { Header } from "../src/bundle/header.js";
+import { fromHex, Reader } from "../src/bytes.js";
 import { type ErrorCode, TidewaterError } from "../src/errors.js";
 import { type AccountPage, type Found, verifyAccountPage, verifyFound } from "../src/found.js";
 import { Genesis } from "../src/genesis.js";
@@ -13,15 +15,23 @@ export interface Explained {
   story?: { reports: { name: string; stamp?: string }[] };
 }
 
+/** A verified call, and the positions of its bundle if that has other calls. */
+export interface Placed extends Found {
+  bundle?: { first: number; last: number };
+}
+
 /** Nothing proves this. */
 interface Status {
   serving: boolean;
+  clock: string;
   first: number;
   kept: [from: number, to: number][];
   size: number;
 }
 
 const home = new Address(new URL("..", location.origin + location.pathname).href, "this page's address");
+
+export const msOf = (stamp: string): number => Number(BigInt(stamp) / 10_000n);
 
 /** Returns a handler that turns errors with these codes into undefined. */
 export const unless = (...codes: ErrorCode[]) => (error: unknown): undefined => {
@@ -52,21 +62,34 @@ export class Follower {
     return new Follower(Genesis.parse(genesis), status as Status, signal);
   }
 
+  /** The follower's time when the search began, in Unix milliseconds. The browser's clock may be anything. */
+  get now(): number {
+    return msOf(this.status.clock);
+  }
+
   #get(path: string): Promise<unknown> {
     return ask(path, this.signal);
   }
 
-  async at(position: number): Promise<Found> {
-    const found = await verifyFound(this.genesis, await this.#get(`positions/${position}`));
+  async #placed(path: string, id?: string): Promise<Placed> {
+    const answer = await this.#get(path) as { call?: string }, found = await verifyFound(this.genesis, answer, id);
+    if (answer.call === undefined) return found;
+    const proof = new Reader(fromHex(answer.call)), { callCount } = Header.read(this.genesis, proof);
+    const first = found.receipt.entry.position - proof.number(2);
+    return callCount === 1 ? found : { ...found, bundle: { first, last: first + callCount - 1 } };
+  }
+
+  async at(position: number): Promise<Placed> {
+    const found = await this.#placed(`positions/${position}`);
     if (found.receipt.entry.position !== position) throw new TidewaterError("bad_proof", "the receipt is for another position");
     return found;
   }
 
-  async find(id: string): Promise<Found> {
-    return verifyFound(this.genesis, await this.#get(`transactions/${id}`), id);
+  find(id: string): Promise<Placed> {
+    return this.#placed(`transactions/${id}`, id);
   }
 
-  async findRef(ref: string): Promise<Found> {
+  async findRef(ref: string): Promise<Placed> {
     const found = await this.at((await this.#get(`refs/${ref}`) as { position: number }).position);
     if (found.receipt.entry.ref !== ref) throw new TidewaterError("bad_proof", "the receipt has another ref");
     return found;

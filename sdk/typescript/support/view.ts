@@ -1,6 +1,8 @@
 // Makes the page's elements. Strings become text nodes, and are never read as markup.
 import { toHex } from "../src/bytes.js";
+import { messageOf } from "../src/errors.js";
 import type { Found } from "../src/found.js";
+import { msOf, type Placed } from "./follower.js";
 
 type Child = Node | string;
 
@@ -10,11 +12,14 @@ export function element<Tag extends keyof HTMLElementTagNameMap>(tag: Tag, ...ch
   return made;
 }
 
-export const warning = (text: string): Node => Object.assign(element("p", text), { role: "alert" });
+export const warning = (...children: Child[]): Element => Object.assign(element("p", ...children), { role: "alert" });
+
+/** Links to another search. */
+export const link = (text: string, field: "account" | "call", value: string | number): Node => Object.assign(element("a", text), { href: `#${field}=${value}` });
 
 export const utc = (ms: number): string => new Date(ms).toISOString().replace("T", " ").replace("Z", " UTC");
 
-const timeOf = ({ receipt }: Found) => utc(Number(BigInt(receipt.entry.time) / 10_000n));
+const timeOf = ({ receipt }: Found) => utc(msOf(receipt.entry.time));
 
 /** Spells out characters that are invisible, reorder others or pile up, so that a payload cannot use them to pass for another. */
 function payloadOf({ transaction: { payload } }: Found): string {
@@ -26,18 +31,56 @@ function payloadOf({ transaction: { payload } }: Found): string {
   }
 }
 
-export function details(found: Found): Node {
-  const { transaction, receipt: { entry, certificate } } = found;
-  const fields = {
-    ID: entry.id, Time: timeOf(found), Batch: entry.batch, Account: toHex(transaction.account), Nonce: transaction.nonce, Payload: payloadOf(found),
-    Proof: `This browser verified the signatures of ${certificate.votes.length} operators.`,
-  };
-  return element("table", ...Object.entries(fields).map(([name, value]) => element("tr", element("th", name), element("td", String(value)))));
+const COLUMNS = {
+  Position: ({ receipt: { entry } }: Found) => link(String(entry.position), "call", entry.position),
+  Time: timeOf,
+  Account: ({ transaction }: Found) => toHex(transaction.account),
+  Nonce: ({ transaction }: Found) => String(transaction.nonce),
+  Payload: payloadOf,
+};
+
+function fieldTable(fields: Record<string, Child | undefined>): Node {
+  return element("table", ...Object.entries(fields).flatMap(([name, value]) => (value === undefined ? [] : [element("tr", element("th", name), element("td", value))])));
 }
 
-export const callTable = (): HTMLTableElement => element("table", element("tr", ...["Position", "Time", "Nonce", "Payload"].map((name) => element("th", name))));
+export function details(call: Placed): Node {
+  const { bundle, receipt: { entry, certificate } } = call;
+  return fieldTable({
+    ID: entry.id, Time: timeOf(call), Batch: String(entry.batch), Account: COLUMNS.Account(call), Nonce: COLUMNS.Nonce(call), Payload: payloadOf(call),
+    Bundle: bundle && link(`Call ${entry.position - bundle.first + 1} of ${bundle.last - bundle.first + 1}`, "call", entry.ref),
+    Proof: `This browser verified the signatures of ${certificate.votes.length} operators.`,
+  });
+}
 
-export function callRow(found: Found): Node {
-  const { position } = found.receipt.entry, link = Object.assign(element("a", String(position)), { href: `#call=${position}` });
-  return element("tr", ...[link, timeOf(found), String(found.transaction.nonce), payloadOf(found)].map((cell) => element("td", cell)));
+/** What all the calls of a bundle share. */
+export const bundleDetails = (call: Placed): Node => fieldTable({ Ref: call.receipt.entry.ref, Time: timeOf(call), Batch: String(call.receipt.entry.batch) });
+
+/** A table with a row for each call. */
+export class CallList {
+  readonly table = Object.assign(element("table"), { className: "calls" });
+
+  constructor(private readonly columns: (keyof typeof COLUMNS)[]) {
+    this.table.append(element("tr", ...columns.map((name) => element("th", name))));
+  }
+
+  get length(): number {
+    return this.table.rows.length - 1;
+  }
+
+  add(calls: Found[]): void {
+    for (const call of calls) {
+      const row = this.table.insertRow();
+      for (const name of this.columns) row.appendChild(element("td", COLUMNS[name](call))).dataset.name = name;
+    }
+  }
+}
+
+const failures = new WeakMap<Element, Element>();
+
+/** Marks the output as busy during some work. Why that failed is shown until the next attempt. */
+export async function attempt(out: Element, work: () => Promise<void>): Promise<void> {
+  failures.get(out)?.remove();
+  out.ariaBusy = "true";
+  await work().catch((error: unknown) => { failures.set(out, out.appendChild(warning(messageOf(error)))); });
+  out.ariaBusy = "false";
 }

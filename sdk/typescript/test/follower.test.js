@@ -6,7 +6,7 @@ import { after, before, test } from "node:test";
 import { Client, Genesis, Key } from "../dist/index.js";
 import { bundle, committed } from "../support/build.js";
 import { launch } from "./support/browser.js";
-import { eventually, HANG_MS, Localnet, Proxy } from "./support/network.js";
+import { eventually, HANG_MS, Localnet, Proxy, run } from "./support/network.js";
 
 const key = Key.generate(), other = Key.generate(), MARKUP = '<img src=x onerror="document.title=1">\u202e';
 let network, genesis, trader, stream, receipts, unsent;
@@ -92,6 +92,7 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     await eventually("the follower has the feed", async () => (await fetch(`${url}/v1/positions/${last}`)).ok);
     await page.goto(`${url}/support`);
   };
+  const refuse = (status, code) => (route) => route.fulfill({ status, json: { error: { code, message: code } } });
   await visit(follower);
 
   await t.test("a pair has its reason, and a mark for each operator and call", async () => {
@@ -110,7 +111,57 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
   });
 
   await t.test("a receipt's ref finds its call", async () => {
-    for (const { entry } of [receipts[1], many[0]]) assert.match(await ask({ call: entry.ref }), /Ordered at position/);
+    assert.match(await ask({ call: receipts[2].entry.ref }), /Ordered at position 2\b/);
+  });
+
+  await t.test("a bundle's ref shows all its calls", async () => {
+    const { ref } = receipts[1].entry, column = (name) => page.locator(`td[data-name=${name}]`).allInnerTexts();
+    assert.match(await ask({ call: ref }), /Ordered at positions 0 to 1.*all 2 calls/s);
+    assert.deepEqual(await column("Account"), [other.account, key.account]);
+    assert.match(await ask({ call: 2, other: ref }), /A: ordered at positions 0 to 1.*B: ordered at position 2.*Why A came first/s);
+    assert.match(await ask({ call: ref, other: ref }), /Both are of one bundle.*positions 0 to 1/s);
+    assert.match(await ask({ call: 0 }), /Ordered at position 0.*Call 1 of 2/s);
+    await ask({ call: many[69].entry.ref });
+    await page.getByText("Show more of its calls").click();
+    await page.waitForSelector('section[aria-busy="false"]');
+    assert.deepEqual(await column("Position"), many.map(({ entry }) => String(entry.position)));
+    assert.ok(await page.getByText("Show more of its calls").isHidden());
+  });
+
+  await t.test("the command line says that a bundle's ref covers all its calls", async () => {
+    const { id, ref } = receipts[1].entry, warnings = async (...args) => (await run(network.binary, [...args, "--genesis", network.genesisPath])).stderr;
+    for (const args of [["receipt", ref], ["audit", "--explain", ref, receipts[2].entry.id]]) {
+      assert.match(await warnings(...args), /ref of all 2 calls of its bundle, at positions 0 to 1/);
+    }
+    assert.equal(await warnings("receipt", id), "");
+    await assert.rejects(warnings("receipt", receipts[2].entry.ref), /give its id instead/);
+  });
+
+  await t.test("the browser's clock decides nothing", async () => {
+    const live = await trader.sign(key, "live", { lifetimeMs: 25_000 }), status = await (await fetch(`${follower}/v1/status`)).json();
+    for (const errorMs of [120_000, -120_000]) {
+      const desk = await browser.newPage();
+      await desk.clock.setFixedTime(Date.now() + errorMs);
+      // The call stays alive however slowly this test runs.
+      await desk.route("**/v1/status", (route) => route.fulfill({ json: status }));
+      await desk.route("**/v1/never/*", refuse(504, "timeout"));
+      await desk.goto(`${follower}/support/#call=${live.id}`);
+      assert.match(await desk.locator('main[aria-busy="false"]').innerText(), /Not known yet.*ask again after that\.$/s);
+      await desk.close();
+    }
+  });
+
+  await t.test("an untidy paste works, or gets its own cause", async () => {
+    const { id } = receipts[2].entry, [head, tail] = [id.slice(0, 30), id.slice(30)];
+    for (const call of [`${head}\n${tail}`, `"${id}",`, `\u201c0X${id.toUpperCase()}\u201d`, `${head}\u200b${tail}\ufeff`, "'2'"]) {
+      assert.match(await ask({ call }), /Ordered at position 2\b/);
+    }
+    assert.match(await ask({ call: id.slice(1) }), /has 63 hex digits/);
+    assert.match(await ask({ call: `${head}\u0430${tail.slice(1)}` }), /U\+0430/);
+    assert.match(await ask({ call: "1 2" }), /nothing between them/);
+    assert.match(await ask({ account: id }), /Look it up as a call.*Found 0/s);
+    await page.getByText("Look it up as a call").click();
+    await page.getByText("Ordered at position 2").waitFor();
   });
 
   await t.test("a call with no position, and bad input", async () => {
@@ -118,6 +169,7 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     await eventually("the follower can tell", async () => (await fetch(`${follower}/v1/never/${unsent.id}`)).ok);
     assert.match(await ask({ call: unsent.id }), /Never ordered.*0 of 5 operators had a report/s);
     assert.match(await ask({ call: "7f".repeat(32) }), /Not known yet.*Is this an account/s);
+    assert.match(await ask({ call: "0".repeat(64) }), /too far back for a real ID\. Is this an account\? List its calls\.$/);
     assert.match(await ask({ call: 1, other: unsent.id }), /Only two ordered calls/);
     assert.match(await ask({ call: 1, other: receipts[1].entry.id }), /same call/);
     assert.match(await ask({ call: 9999 }), /no position 9999/);
@@ -130,6 +182,24 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     assert.deepEqual(await page.locator("td a").allInnerTexts(), many.map((_, index) => String(last - index)));
     await page.click(`a[href="#call=${first}"]`);
     await page.getByText(`Ordered at position ${first}`).waitFor();
+  });
+
+  await t.test("an outage's error goes once the list grows again", async () => {
+    await ask({ account: busy.account });
+    await page.route(/calls/, (route) => route.abort(), { times: 1 });
+    assert.match(await page.click("main button").then(shown), /cannot be reached/);
+    assert.doesNotMatch(await page.click("main button").then(shown), /cannot be reached/);
+  });
+
+  await t.test("a narrow window leaves room for the payload", async () => {
+    for (const width of [360, 640, 900, 1280]) {
+      await page.setViewportSize({ width, height: 720 });
+      for (const fields of [{ account: key.account }, { call: receipts[1].entry.ref }]) {
+        await ask(fields);
+        const cell = await page.locator("td[data-name=Payload]").last().boundingBox();
+        assert.ok(cell.width > 200 && cell.x + cell.width <= width, `at ${width} px: ${JSON.stringify(cell)}`);
+      }
+    }
   });
 
   await t.test("a false answer is not shown", async () => {
@@ -163,7 +233,7 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
   });
 
   await t.test("an expired ID with no proof is not called open, and a list goes past a gap", async () => {
-    await page.route("**/v1/never/*", (route) => route.fulfill({ status: 410, json: { error: { code: "pruned", message: "pruned" } } }));
+    await page.route("**/v1/never/*", refuse(410, "pruned"));
     assert.match(await ask({ call: unsent.id }), /No proof/);
     await page.route("**/v1/status", async (route) => {
       const status = await (await route.fetch()).json();
@@ -206,11 +276,23 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     assert.match(await alert.innerText(), /no answer/);
   });
 
-  await t.test("it says what is no longer kept", async () => {
+  await t.test("it says where the follower began", async () => {
     await visit(late);
-    assert.match(await ask({ call: last }), /Ordered at position.*no longer kept/s);
+    assert.match(await ask({ call: last }), new RegExp(`Ordered at position.*began at position ${last}`, "s"));
+    assert.match(await ask({ call: many[0].entry.ref }), new RegExp(`all 70 calls.*none before position ${last}`, "s"));
     assert.match(await ask({ call: 1 }), /pruned/);
     assert.match(await ask({ account: busy.account }), new RegExp(`Found 1 in.*none before position ${last}`));
+  });
+
+  await t.test("in an outage it shows what it has, and says why it cannot tell the rest", async () => {
+    const lost = await trader.sign(key, "lost"), open = (call) => page.fill("[name=call]", String(call)).then(() => page.press("[name=call]", "Enter")).then(shown);
+    await visit(follower);
+    await page.route("**/v1/never/*", refuse(504, "timeout")); // Spares the wait for operators that are gone.
+    await network.stop();
+    await eventually("the follower notices", async () => !(await fetch(`${follower}/health/serving`)).ok);
+    assert.match(await open(lost.id), /Not known yet.*once the follower is in step\.$/s);
+    assert.match(await open(9999), /no position 9999 yet\.$/);
+    assert.match(await open(receipts[2].entry.ref), /Ordered at position 2\b/);
   });
   assert.deepEqual(errors, []);
 });
