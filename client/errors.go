@@ -14,6 +14,9 @@ var (
 	// ErrFull is Send's answer when Config.MaxPending would be passed, or 1 GiB
 	// of transactions. Nothing was sent.
 	ErrFull = sender.ErrFull
+	// ErrTooLarge is a Stream's answer to calls that do not fit in one bundle. The error
+	// gives their size and the limit. It matches ErrNotSent too, but trying again cannot help.
+	ErrTooLarge = sender.ErrTooLarge
 	// ErrNoReceipt ends a transaction that has no receipt Config.Patience after
 	// its expiry. If an operator reported it in time it may still be ordered once
 	// the network recovers, so look it up before signing a replacement. Test for it with errors.Is.

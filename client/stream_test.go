@@ -111,29 +111,45 @@ func TestALoneCallLeavesAtOnceAndTheNextAreGathered(t *testing.T) {
 	}
 }
 
-func TestALargeSendIsCutIntoBundlesAndASmallOneNeverIs(t *testing.T) {
+func TestASendIsNeverSplit(t *testing.T) {
 	network, _, s := openStream(t, patient)
 	post(t, s, quotes(1, 0)...)
 	post(t, s, quotes(1000, 0)...)
 	post(t, s, quotes(100, 0)...)
-	ended := make(chan []client.Outcome, 2)
-	large, err := s.Send(func(outcomes []client.Outcome) { ended <- outcomes }, quotes(100, 4096)...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	calls := quotes(100, 4096)
+	full := post(t, s, calls[:client.Fit(calls)]...)
+	post(t, s, quotes(1, 4096)...)
+	s.Flush()
 	var counts []int
 	for _, b := range admitted(t, network, 5) {
 		counts = append(counts, b.Header().CallCount())
 	}
-	if !slices.Equal(counts, []int{1, 1000, 100, 63, 37}) {
+	if !slices.Equal(counts, []int{1, 1000, 100, 63, 1}) {
 		t.Fatalf("the bundles have %v calls", counts)
 	}
 	network.Seal()
-	outcomes, ids := <-ended, large.IDs()
-	for i, id := range ids {
+	outcomes, _ := full.Wait(within(t))
+	for i, id := range full.IDs() {
 		if outcome := outcomes[i]; outcome.Err != nil || outcome.Index != i || outcome.ID != id || outcome.Entry.Position != uint64(1101+i) {
 			t.Fatalf("call %d ended as %+v", i, outcome)
 		}
+	}
+}
+
+func TestASendThatDoesNotFitInABundleIsRefusedWithItsSize(t *testing.T) {
+	_, c, s := openStream(t, patient)
+	for size, calls := range map[string][]client.Call{"1025 calls in 14630 bytes": quotes(1025, 0), "64 calls in 263320 bytes": quotes(64, 4096)} {
+		_, sent := s.Send(nil, calls...)
+		_, after := s.SendAfter(nil, nil, calls...)
+		_, submitted := s.Submit(within(t), calls...)
+		for _, err := range []error{sent, after, submitted} {
+			if !errors.Is(err, client.ErrTooLarge) || !errors.Is(err, client.ErrNotSent) || !strings.Contains(err.Error(), size+" are over its limit of 1024 in 262144") {
+				t.Errorf("%s got %v", size, err)
+			}
+		}
+	}
+	if s.Flush(); c.Pending() > 0 {
+		t.Errorf("%d calls were sent", c.Pending())
 	}
 }
 
@@ -289,9 +305,6 @@ func TestInvalidCallsAreNamedAndNotWorthTryingAgain(t *testing.T) {
 		if _, err := s.Send(nil, calls...); err == nil || errors.Is(err, client.ErrNotSent) {
 			t.Errorf("%d calls got %v", len(calls), err)
 		}
-	}
-	if _, err := s.SendAfter(nil, nil, quotes(protocol.MaxBundleCalls+1, 0)...); protocol.CodeOf(err) != protocol.CodeTooLarge || c.Pending() > 0 {
-		t.Errorf("too many cancels got %v", err)
 	}
 	if _, err := c.Stream(client.StreamConfig{Lifetime: time.Hour}); err == nil {
 		t.Error("a lifetime over the network's cap was taken")

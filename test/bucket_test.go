@@ -35,7 +35,7 @@ func TestAnOperatorFillsARealBucketAndAFollowerServesFromIt(t *testing.T) {
 	n.awaitLog(t, 0, "WARN", "SignatureDoesNotMatch")
 	must(t, os.WriteFile(key, []byte(buckettest.KeyFile), 0o600))
 	eventually(t, "a volume is full", func() bool {
-		outcomes, err := stream.Submit(within(t), slices.Repeat([]client.Call{{Key: protocol.GenerateKey(), Payload: make([]byte, 4096)}}, 180)...)
+		outcomes, err := stream.Submit(within(t), slices.Repeat([]client.Call{{Key: protocol.GenerateKey(), Payload: make([]byte, 4096)}}, 60)...)
 		return err == nil && outcomes[0].Entry.Position > 32<<20/4096
 	})
 	eventually(t, "it is read back", func() bool {

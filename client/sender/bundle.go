@@ -3,6 +3,7 @@ package sender
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"time"
 
 	"tidewater/protocol"
@@ -66,24 +67,26 @@ func Size(calls []protocol.UnsignedCall) (size int) {
 	return size
 }
 
-// Fit returns how many of the calls, from the first, fit in one bundle.
-func Fit(calls []protocol.UnsignedCall) int {
-	calls = calls[:min(len(calls), protocol.MaxBundleCalls)]
-	size := protocol.BundleHeaderSize
-	if size+Size(calls) <= protocol.MaxBundleSize {
-		return len(calls)
-	}
+// bundleSize returns the size of the bundle that calls would make.
+func bundleSize(calls []protocol.UnsignedCall) int {
 	accounts := map[protocol.PublicKey]bool{}
-	for i, call := range calls {
+	for _, call := range calls {
 		accounts[call.Key.Public()] = true
-		if size += protocol.CallOverhead + len(call.Payload); size+len(accounts)*protocol.AccountOverhead > protocol.MaxBundleSize {
-			return i
-		}
 	}
-	return len(calls)
+	return protocol.BundleHeaderSize + Size(calls) - (len(calls)-len(accounts))*protocol.AccountOverhead
 }
 
-// Validate checks that each call could be in a bundle. It is safe for concurrent use.
+func fits(calls []protocol.UnsignedCall) bool {
+	return len(calls) <= protocol.MaxBundleCalls &&
+		(protocol.BundleHeaderSize+Size(calls) <= protocol.MaxBundleSize || bundleSize(calls) <= protocol.MaxBundleSize)
+}
+
+// Fit returns how many of the calls, from the first, fit in one bundle.
+func Fit(calls []protocol.UnsignedCall) int {
+	return sort.Search(len(calls), func(i int) bool { return !fits(calls[:i+1]) })
+}
+
+// Validate checks that the calls can be one bundle. It is safe for concurrent use.
 func (s *Sender) Validate(calls []protocol.UnsignedCall) error {
 	for i, call := range calls {
 		if call.Key == nil {
@@ -92,6 +95,10 @@ func (s *Sender) Validate(calls []protocol.UnsignedCall) error {
 		if limit := s.genesis.Params.MaxPayload; len(call.Payload) > limit {
 			return protocol.Errorf(protocol.CodeTooLarge, "call %d has a payload of %d bytes, and the network's limit is %d", i, len(call.Payload), limit)
 		}
+	}
+	if !fits(calls) {
+		return NotSent(fmt.Errorf("%w: %d calls in %d bytes are over its limit of %d in %d; send fewer at a time",
+			ErrTooLarge, len(calls), bundleSize(calls), protocol.MaxBundleCalls, protocol.MaxBundleSize))
 	}
 	return nil
 }

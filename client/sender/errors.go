@@ -13,6 +13,7 @@ import (
 // Package client says what each of these proves.
 var (
 	ErrFull            = errors.New("too many transactions await an outcome")
+	ErrTooLarge        = errors.New("the calls do not fit in one bundle")
 	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came in time; the transaction may still be ordered")
 	ErrOvertaken       = fmt.Errorf("not sent again, since a later call of its account is ordered: %w", ErrNoReceipt)
 	ErrNotSent   error = &RefusedError{Code: protocol.CodeBusy}
