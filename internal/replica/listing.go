@@ -5,6 +5,7 @@ import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
+	"tidewater/protocol"
 )
 
 // listing decides what goes into the own lane, and signs it: clients' frames, relays of what
@@ -33,6 +34,7 @@ type listing struct {
 	junk    junk
 	entries entries
 	breaks  breaks
+	overdue protocol.Stamp // the last watermark at which the order waited past its deadline
 }
 
 func (ls *listing) open(c *common, exchange exchangeForListing, execution executionForListing, machine agreementForListing) {
@@ -47,6 +49,9 @@ func (ls *listing) status() ownStatus {
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {
 	ls.own.lonely = lonely
+	if o.Overdue {
+		ls.overdue = o.Watermark
+	}
 	ls.chargeBreaks(breaksOf(o), o.Watermark)
 	ls.examine(o.Losers)
 	ls.forgetSkipped(o.Skipped, own)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/order"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/budget"
@@ -98,9 +99,6 @@ func (ls *listing) chargeBreaks(counts []int, watermark protocol.Stamp) {
 	if counts == nil {
 		return
 	}
-	// An operator lists nothing from clients once its ledger trails by maxLag, and
-	// the order counts a break by the deadline.
-	patience := breakTrial + maxLag + ls.seat.committee.Params.Deadline
 	usual := slices.Sorted(slices.Values(counts))[len(counts)-1-ls.Genesis.F()]
 	for lane, count := range counts {
 		excess, b := count-2*usual, &ls.breaks[lane]
@@ -113,10 +111,20 @@ func (ls *listing) chargeBreaks(counts []int, watermark protocol.Stamp) {
 		switch spell := &b[punished]; {
 		case ls.breakers(noticed, watermark) > ls.Genesis.F():
 			spell.first = watermark
-		case lane != ls.Self && spell.last == watermark && watermark-spell.first > patience:
+		case lane != ls.Self && spell.last == watermark && watermark-spell.first > ls.longestHonestSpell(spell.first):
 			ls.putOut(lane, standing.Burdened, "it goes on breaking up frames, or listing bundles out of turn")
 		}
 	}
+}
+
+// longestHonestSpell is how long an honest lane's breaks can go on being counted. Its operator lists nothing
+// from clients once its ledger trails by maxLag, and the order counts a break by the end of its wait.
+func (ls *listing) longestHonestSpell(began protocol.Stamp) protocol.Stamp {
+	wait := ls.seat.committee.Params.Deadline
+	if ls.overdue >= began {
+		wait = order.LongestWait(wait)
+	}
+	return breakTrial + maxLag + wait
 }
 
 // breaking reports whether the own lane must list nothing from clients, and only relay. A

@@ -58,6 +58,21 @@ func TestALaneThatGoesOnListingBundlesOutOfTurnIsPutOut(t *testing.T) {
 	}
 }
 
+func TestASpellOfBreaksMayLastLongerWhileTheOrderWaitsForStrongEdges(t *testing.T) {
+	for length, out := range map[protocol.Stamp][]int{5 * protocol.Second: nil, 7 * protocol.Second: {3}} {
+		b := newBench(t)
+		b.orderBreaks(length, func(block int) []int {
+			if block == 50 {
+				b.listing.overdue = b.execution.chain.result.Time
+			}
+			return []int{0, 0, 0, 5000, 0, 0, 0, 0, 0}
+		})
+		if got := b.lanesOut(); !slices.Equal(got, out) {
+			t.Errorf("after %v lanes %v are out, want %v", length.Duration(), got, out)
+		}
+	}
+}
+
 // orderBreaks gives the blocks of a length of time all at once, as when an operator catches up.
 func (b *bench) orderBreaks(length protocol.Stamp, breaks func(block int) []int) {
 	const every = 20 * protocol.Millisecond

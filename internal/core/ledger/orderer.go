@@ -58,6 +58,8 @@ type Ordered struct {
 	// Breaks estimates, for each lane, how often it has lately parted two neighbours in a frame. It
 	// may be nil, and differs between operators.
 	Breaks []int
+	// Overdue says that the order is waiting past its deadline, for strong edges.
+	Overdue bool
 	// Pending is nil unless the block takes a checkpoint.
 	Pending *Frozen
 	// Survey is for monitoring only.
@@ -182,10 +184,12 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.rule.SetOldRule(!out.Rules.WeighsSites)
 	o.rule.SetOwesAll(!out.Rules.ByID)
 	o.rule.SetUncapped(!out.Rules.CapsFloor)
+	o.rule.SetHasty(!out.Rules.PatientEdges)
 	for ended := false; !ended; {
 		ended = o.runStage(out)
 	}
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
+	out.Overdue = out.Watermark-o.rule.Settled() > params.Deadline
 	counted := min(out.Watermark-before, out.Rules.LongestStep(params.Tick))
 	if out.Rules.CountsTime {
 		o.outputs += o.config.patience * uint64(counted) / uint64(patienceTime)

@@ -64,7 +64,7 @@ func slowRelays(delay Stamp) (stamps [][]Stamp) {
 func TestSlowRelaysLiftTheFloorToTheirDelayOrItsCap(t *testing.T) {
 	for _, delay := range []Stamp{10 * ms, 100 * ms, 1000 * ms} {
 		w, x := newWorld(defaults(21), slowRelays(delay)), newIndexed(defaults(21))
-		w.cutAt(delay + 310*ms)
+		w.cutAt(delay + 10*ms + longestPatience)
 		if w.play(x, nil); x.Floor() != 64*ms/10 {
 			t.Errorf("a delay of %v gives a capped floor of %v", delay.Duration(), x.Floor().Duration())
 		}
@@ -96,7 +96,7 @@ func (r theft) succeeds(t *testing.T, others [][]Stamp) bool {
 		w.stamps[thief][lane] = Missing
 	}
 	w.uncapped = r.uncapped
-	w.cutAt(2000 * ms)
+	w.cutAt(2000*ms + longestPatience)
 	out := slices.DeleteFunc(w.play(newIndexed(w.Params), nil), func(p placed) bool { return txOf(p.ref) > thief })
 	if len(out) != 2 {
 		t.Fatalf("%d of the pair are ordered", len(out))
@@ -117,8 +117,8 @@ func TestAnOpenValveGivesLiarsNoMoreThanIsPublished(t *testing.T) {
 	}
 }
 
-// No relay comes within the deadline, so the thief is forced out behind a blocker that has no key.
-func TestRelaysThatMissTheDeadlineGiveOneLiarNothing(t *testing.T) {
+// No relay comes within the longest wait, so the thief is forced out behind a blocker that has no key.
+func TestRelaysThatTakeOverThreeSecondsGiveOneLiarNothing(t *testing.T) {
 	var seen error
 	// The decoy leads the first walk away from the victim. In the second case it would mislead a walk of ready blockers too.
 	for _, c := range []struct{ from, gap Stamp }{{0, ms}, {1100 * ms, 200 * ms}} {

@@ -54,6 +54,7 @@ func (q queued) lanes() (listed [21][]keyed, count int) {
 func (q queued) play(listed [21][]keyed, count int) *Order {
 	o := New(defaults(len(listed)))
 	o.SetUncapped(q.uncapped)
+	o.SetHasty(q.uncapped) // as edition 6 was
 	names, added := make([]Name, count), make([]bool, count)
 	var out []Output
 	for now := q.block; now < q.length+q.most+1000*ms; now += q.block {
@@ -86,10 +87,11 @@ func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
 			if stats.Passed > 60*stats.Output {
 				seen = fmt.Errorf("%+v: searches met %d entries for each output", q, stats.Passed/stats.Output)
 			}
-			if stats.Output < 10_000 || uncapped && seen != nil || stats.Passed > 300*stats.Output {
+			known := !uncapped && most > 1000*ms // a capped floor hides fewer of those edges
+			if stats.Output < 10_000 || !known && seen != nil || stats.Passed > 300*stats.Output {
 				t.Errorf("%+v: searches met %d entries for %d outputs", q, stats.Passed, stats.Output)
 			}
-			if !uncapped { // a capped floor hides fewer of those edges
+			if known {
 				knownbug.Always(t, seen)
 			}
 		}

@@ -35,6 +35,8 @@ type Rules struct {
 	AllDebts bool
 	// CapsFloor keeps the order's valve from hiding any lead of over 100 ms.
 	CapsFloor bool
+	// PatientEdges has the order wait past its deadline for an edge, in proportion to its strength.
+	PatientEdges bool
 	// CapsTick keeps the tick within LongestTick.
 	CapsTick bool
 	// Leases lets a process vote only in views in which its peers vouch for it.
@@ -80,8 +82,9 @@ var Known = Book{
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true, DataVersion: 6},
 	{
 		Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true,
-		OneHorizon:  true,
-		DataVersion: 7,
+		PatientEdges: true,
+		OneHorizon:   true,
+		DataVersion:  7,
 	},
 }
 
