@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -29,6 +30,9 @@ const (
 	// tries is how often one request is made. The library backs off between them, and the caller's retries come on top.
 	tries = 3
 )
+
+// namesBucket matches the hosts that Amazon gives to single buckets.
+var namesBucket = regexp.MustCompile(`(?i).\.s3(\.dualstack)?([.-][a-z0-9-]+)?\.amazonaws\.com$`)
 
 // Config says where a bucket is.
 type Config struct {
@@ -52,6 +56,9 @@ func New(config Config) (*Place, error) {
 	if err != nil || address.Scheme != "https" && address.Scheme != "http" || address.Host == "" || strings.ContainsAny(config.URL, "@?#") {
 		return nil, errors.New("it must be https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, with no password or query")
 	}
+	if namesBucket.MatchString(address.Hostname()) {
+		return nil, errors.New("the bucket's name goes in its path, and not in its host: write https://s3.REGION.amazonaws.com/BUCKET/PREFIX")
+	}
 	name, prefix, _ := strings.Cut(path.Clean("/" + address.Path)[1:]+"/", "/")
 	if err := s3utils.CheckValidBucketNameStrict(name); err != nil {
 		return nil, fmt.Errorf("its path must begin with the bucket's name: %w", err)
@@ -61,6 +68,7 @@ func New(config Config) (*Place, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.ResponseHeaderTimeout = 0 // bounded has the limits
 	client, err := minio.NewCore(address.Host, &minio.Options{Creds: credentials.New(keySource(config.Key)), Secure: secure,
 		Region: config.Region, Transport: bounded{transport}, MaxRetries: tries})
 	if err != nil {
@@ -123,8 +131,13 @@ func (p *Place) Put(ctx context.Context, name string, write func(io.Writer) erro
 
 // explain leaves out the service's message, which may quote the request's key and token.
 func explain(err error) error {
-	if answer, ok := errors.AsType[minio.ErrorResponse](err); ok {
-		return fmt.Errorf("it answers %.60q, with status %d", cmp.Or(answer.Code, "nothing"), answer.StatusCode)
+	answer, ok := errors.AsType[minio.ErrorResponse](err)
+	if !ok {
+		return err
 	}
-	return err
+	said := fmt.Sprintf("it answers %.60q, with status %d", cmp.Or(answer.Code, "nothing"), answer.StatusCode)
+	if answer.Region != "" {
+		said += fmt.Sprintf(", and gives the bucket's region as %.30q", answer.Region)
+	}
+	return errors.New(said)
 }

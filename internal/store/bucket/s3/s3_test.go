@@ -168,6 +168,36 @@ func TestEveryCallFailsAtAServerThatMisbehaves(t *testing.T) {
 	}
 }
 
+func TestARefusalNamesTheRegionThatTheServiceGives(t *testing.T) {
+	for status, answer := range map[int]func(http.Header) string{
+		http.StatusBadRequest: func(http.Header) string {
+			return "<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-north-1</Region></Error>"
+		},
+		http.StatusMovedPermanently: func(h http.Header) string {
+			h.Set("x-amz-bucket-region", "eu-north-1")
+			return "<Error><Code>PermanentRedirect</Code></Error>"
+		},
+	} {
+		place := behind(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, answer(w.Header()), status) })
+		if _, err := place.List(t.Context(), "", "", 1); err == nil || !strings.Contains(err.Error(), `region as "eu-north-1"`) {
+			t.Errorf("after status %d: %v", status, err)
+		}
+	}
+}
+
+// New sends nothing, so no host is asked.
+func TestABucketsOwnHostIsRefused(t *testing.T) {
+	for host, refused := range map[string]bool{
+		"venue.s3.eu-west-1.amazonaws.com": true, "venue.s3.amazonaws.com": true, "a.b.s3-eu-west-1.amazonaws.com:443": true,
+		"s3.eu-west-1.amazonaws.com": false, "s3.amazonaws.com": false, "bucket.vpce-1a.s3.eu-west-1.vpce.amazonaws.com": false, "eu.s3.example.com": false,
+	} {
+		_, err := s3.New(s3.Config{URL: "https://" + host + "/alpha"})
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "goes in its path") {
+			t.Errorf("%s gives %v", host, err)
+		}
+	}
+}
+
 func FuzzParseKey(f *testing.F) {
 	f.Add("[default]\r\n# a remark\r\nAWS_ACCESS_KEY_ID=\"a\"\r\naws_secret_access_key = ", "\r\naws_session_token = b=\r\n")
 	f.Add("aws_access_key_id = a\nsecret = ", "")
