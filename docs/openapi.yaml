@@ -124,6 +124,25 @@ paths:
                 properties:
                   id: {$ref: "#/components/schemas/Bytes32"}
                   statements: {type: array, items: {$ref: "#/components/schemas/Never"}}
+  /v1/clock:
+    get:
+      operationId: getClocks
+      summary: Get the operators' clocks, signed over a nonce
+      description: The answer has the clocks of 2f+1 operators, or is behind. With hops=0 an operator gives only its own.
+      parameters:
+        - {name: nonce, in: query, required: true, description: 32 fresh random bytes., schema: {$ref: "#/components/schemas/Bytes32"}}
+        - {name: hops, in: query, description: How many nodes may pass the nonce on., schema: {type: integer, minimum: 0, maximum: 8, default: 8}}
+      responses:
+        default: {$ref: "#/components/responses/Error"}
+        "200":
+          description: Signed clocks. docs/wire-format.md says how to verify them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [clocks]
+                properties:
+                  clocks: {type: array, items: {$ref: "#/components/schemas/SignedClock"}}
   /v1/transactions/{id}:
     get:
       operationId: getTransaction
@@ -479,6 +498,22 @@ components:
         ids: {$ref: "#/components/schemas/Hashes"}
         index: {$ref: "#/components/schemas/Count"}
         lists: {$ref: "#/components/schemas/Count"}
+        path: {$ref: "#/components/schemas/Hashes"}
+    SignedClock:
+      type: object
+      required: [epoch, operator, signature, time, steps]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        operator: {$ref: "#/components/schemas/Count"}
+        signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+        time: {$ref: "#/components/schemas/Stamp"}
+        steps: {type: array, items: {$ref: "#/components/schemas/NonceStep"}}
+    NonceStep:
+      type: object
+      required: [index, nonces, path]
+      properties:
+        index: {$ref: "#/components/schemas/Count"}
+        nonces: {$ref: "#/components/schemas/Count"}
         path: {$ref: "#/components/schemas/Hashes"}
     Receipt:
       type: object

@@ -86,11 +86,19 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	own := recency.New(recency.Config{Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(), Claimed: network.Now, Certified: chain.Time, Logger: slog.Default()})
-	now := func() protocol.Stamp { return max(network.Now(), own.Now()) }
+	own := recency.New(recency.Config{Genesis: genesis, Nodes: recency.NodesOf(network, genesis, nil), Limit: gateway.MaxLag, Stopwatch: clock.Stopwatch(),
+		Certified: chain.Time, Logger: slog.Default()})
+	own.Check(ctx)
+	now := func() protocol.Stamp {
+		if signed, known := own.Now(); known {
+			return signed
+		}
+		return network.Now()
+	}
+	checked := func() bool { _, known := own.Now(); return known }
 	node := &node{target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
 	node.Gateway, err = gateway.New(ctx, gateway.Config{
-		Chain: chain, Queue: chain.Queue(), Secret: secret, Clock: now, MaxPayload: genesis.Params.MaxPayload,
+		Chain: chain, Queue: chain.Queue(), Secret: secret, Clock: now, Checked: checked, MaxPayload: genesis.Params.MaxPayload,
 		NewStream: func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) },
 	})
 	if err != nil {
@@ -104,7 +112,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	wallets := socket.New(socket.Config{TrustedProxies: proxies, OwnFiles: ownFiles, Log: slog.Default()})
 	group.Go(func() error { return wallets.Serve(ctx, listener, server) })
-	group.Go(func() error { own.Run(ctx, recency.Prover(network)); return nil })
+	group.Go(func() error { own.Run(ctx); return nil })
 	group.Go(func() error {
 		if latest.Result.Size < config.From {
 			fmt.Printf("Waiting for the feed to reach position %d, the rollup's \"from\". It has %d positions.\n", config.From, latest.Result.Size)

@@ -39,4 +39,5 @@ var (
 	tagBundle   = newTag("tx2")
 
 	tagNever = newTag("never")
+	tagNonce = newTag("nonce")
 )

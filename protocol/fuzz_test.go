@@ -105,6 +105,24 @@ func FuzzEdge(f *testing.F) {
 	})
 }
 
+func FuzzClocks(f *testing.F) {
+	g, v := sampleGenesis(5), makeClockVectors()
+	for _, judged := range v.Clocks {
+		f.Add(must(json.Marshal(Clocks{[]SignedClock{judged.Clock}})))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var answer Clocks
+		if json.Unmarshal(input, &answer) != nil {
+			return
+		}
+		for _, clock := range answer.Clocks {
+			if clock.Verify(g, v.Nonce) == nil && clock.Time != v.Clocks[0].Clock.Time || clock.Verify(g, Hash{99}) == nil {
+				t.Fatalf("%+v passed", clock)
+			}
+		}
+	})
+}
+
 func FuzzJSON(f *testing.F) {
 	v := makeVectors()
 	for _, value := range []any{v.Genesis, v.Receipts[0], v.ServerFrames[4].Fields} {

@@ -156,6 +156,16 @@ func (g *Genesis) At(term int) (*Genesis, error) {
 	return nil, ErrUnknownCommittee
 }
 
+// atEpoch is At for an epoch, which may be any number.
+func (g *Genesis) atEpoch(epoch uint64) (*Genesis, error) {
+	return g.At(int(min(epoch-g.first().Epoch, MaxHandovers+1)))
+}
+
+// retired reports whether a seat's key of an epoch has left the latest committee that g knows.
+func (g *Genesis) retired(seat int, epoch uint64) bool {
+	return epoch < g.first().Epoch+uint64(g.Latest().KeyTerm(seat))
+}
+
 // Latest is At for the last term that g has learned.
 func (g *Genesis) Latest() *Genesis {
 	if later := g.later(); later != nil {

@@ -53,7 +53,7 @@ func neverLeaf(ids []ID) Hash { return hashJoined(tagNever[:], appendIDs(nil, id
 // Verify checks that the operator signed n. If g has yet to learn its committee, it fails with ErrUnknownCommittee.
 // One operator's word proves nothing: see NeverProof.
 func (n *Never) Verify(g *Genesis) error {
-	committee, err := n.committee(g)
+	committee, err := g.atEpoch(n.Epoch)
 	if err != nil {
 		return err
 	}
@@ -66,13 +66,7 @@ func (n *Never) Verify(g *Genesis) error {
 
 // Retired reports whether the key of a verified statement has left the latest committee that g knows.
 // Nobody need guard such a key, so its statement counts in a saved proof, but not if a node gives it now.
-func (n *Never) Retired(g *Genesis) bool {
-	return n.Epoch < g.first().Epoch+uint64(g.Latest().KeyTerm(n.Operator))
-}
-
-func (n *Never) committee(g *Genesis) (*Genesis, error) {
-	return g.At(int(min(n.Epoch-g.first().Epoch, MaxHandovers+1)))
-}
+func (n *Never) Retired(g *Genesis) bool { return g.retired(n.Operator, n.Epoch) }
 
 // AppendFrame implements Frame.
 func (n *Never) AppendFrame(b []byte) []byte {
@@ -115,7 +109,7 @@ func (p *NeverProof) VerifyCount(g *Genesis) error {
 	if len(p.Statements) == 0 || slices.Contains(p.Statements, nil) {
 		return errors.New("the proof lacks a statement")
 	}
-	committee, err := p.Statements[0].committee(g)
+	committee, err := g.atEpoch(p.Statements[0].Epoch)
 	if err != nil {
 		return err
 	}

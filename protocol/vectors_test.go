@@ -148,6 +148,7 @@ func TestFormatsMatchTheVectors(t *testing.T) {
 	matchFile(t, vectorsPath, makeVectors())
 	matchFile(t, bundleVectorsPath, makeBundleVectors())
 	matchFile(t, neverVectorsPath, makeNeverVectors())
+	matchFile(t, clockVectorsPath, makeClockVectors())
 	matchFile(t, settledVectorsPath, makeSettledVectors())
 }
 

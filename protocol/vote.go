@@ -23,6 +23,7 @@ const (
 	PurposeApprove Purpose = 6
 	PurposeEdition Purpose = 7
 	PurposeNever   Purpose = 8
+	PurposeClock   Purpose = 9
 )
 
 // Vote is one operator's signature.

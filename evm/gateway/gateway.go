@@ -47,6 +47,8 @@ type Config struct {
 	Clock      func() protocol.Stamp
 	MaxPayload int
 	NewStream  func() (Stream, error)
+	// Checked, unless nil, reports whether the operators have vouched for Clock. Otherwise the gateway is behind.
+	Checked func() bool
 }
 
 // Gateway gives each user a Stream and a Tidewater account. So a user's transactions keep their order,
@@ -126,7 +128,7 @@ func (f *failure) durable() (*failure, error) {
 // New returns a gateway that has taken up what is in its queue. It sends nothing again once ctx has ended.
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
-		view: newView(config.Chain, config.Clock), running: ctx, queue: config.Queue, newStream: config.NewStream,
+		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream,
 		carriers:   newCarriers(config.Secret, config.MaxPayload, config.Chain.Credit),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),

@@ -25,14 +25,15 @@ var (
 // view finds the blocks that callers name. Blocks are final, so one that it has is always good. But
 // only a view that is current knows which is the latest, or that something is not in the chain.
 type view struct {
-	chain *rollup.Chain
-	clock func() protocol.Stamp
+	chain   *rollup.Chain
+	clock   func() protocol.Stamp
+	checked func() bool // or nil
 	// announced is the last block of the chain when it was last current, or opened.
 	announced *atomic.Uint64
 }
 
-func newView(chain *rollup.Chain, clock func() protocol.Stamp) view {
-	v := view{chain, clock, new(atomic.Uint64)}
+func newView(chain *rollup.Chain, clock func() protocol.Stamp, checked func() bool) view {
+	v := view{chain, clock, checked, new(atomic.Uint64)}
 	v.announced.Store(chain.CurrentHeader().Number.Uint64())
 	return v
 }
@@ -46,6 +47,9 @@ func (v view) announce() {
 
 // Behind returns an error unless the chain is current.
 func (v view) Behind() error {
+	if v.checked != nil && !v.checked() {
+		return fmt.Errorf("too few operators have signed their clocks to rule out that %w", errBehind)
+	}
 	if (v.clock() - v.chain.Time()).Duration() > MaxLag {
 		return errBehind
 	}

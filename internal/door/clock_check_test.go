@@ -1,12 +1,10 @@
 package door_test
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -34,23 +32,5 @@ func TestAReservedDoorTakesOnlyAFewClockChecks(t *testing.T) {
 				t.Fatalf("call %d of stream %d is taken: %v", try, i, taken)
 			}
 		}
-	}
-}
-
-func TestOthersCannotKeepAFollowerFromCheckingItsClock(t *testing.T) {
-	r := reservedRig(t)
-	for stranger := range uint64(16) {
-		r.forwards(r.dial(1), stranger, "")
-	}
-	for name, r := range map[string]*rig{"reserved": r, "overloaded": overloaded(t)} {
-		t.Run(name, func(t *testing.T) {
-			var seen error
-			for follower := range uint64(20) {
-				if !r.forwards(r.dial(2), 1000+follower, "") {
-					seen = errors.New("its call is refused")
-				}
-			}
-			knownbug.Always(t, seen)
-		})
 	}
 }

@@ -58,6 +58,10 @@ func (n *notary) SignNevers(lists [][]protocol.ID) []protocol.Never {
 	return n.sequencer.SignNevers(0, lists)
 }
 
+func (n *notary) SignClock(nonce protocol.Hash, time protocol.Stamp) (protocol.SignedClock, bool) {
+	return n.sequencer.SignClock(0, nonce, time), !n.keyless
+}
+
 func (n *notary) dialNever(address byte) *wire {
 	w := n.dial(address)
 	w.SetOptions(deskapi.Never)

@@ -14,6 +14,7 @@ const adviceParameter = "advice"
 
 // parameters lists, by path, the query parameters of every call that has any.
 var parameters = map[string][]string{
+	protocol.ClockPath:  {"nonce", "hops"},
 	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter},
 	transactionsPath:    {"wait", "timeout_ms", "forward"},
 	bundlesPath:         {"wait", "timeout_ms", "forward"},

@@ -24,27 +24,38 @@ type certified struct {
 
 func newCertified(f *follower) *certified {
 	c := &certified{follower: f}
-	c.clock = recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Claimed: func() protocol.Stamp { return f.State().Clock }, Certified: c.reached,
-		Relayed: true, Logger: f.config.Logger})
+	c.clock = recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Certified: c.reached,
+		Genesis: f.config.Genesis, Nodes: f.clockNodes(), Logger: f.config.Logger})
 	return c
+}
+
+func (f *follower) clockNodes() recency.Nodes {
+	return recency.NodesOf(f.client, f.config.Genesis, f.config.Upstreams)
 }
 
 func (c *certified) reached() protocol.Stamp { return protocol.Stamp(c.time.Load()) }
 
-// old reports whether the follower has all the positions of no recent certificate. Only the judge calls it.
-func (c *certified) old() bool {
+// doubt says why the follower cannot be shown to have all the positions of a recent certificate, or nothing.
+// Only the judge calls it.
+func (c *certified) doubt() string {
 	if head := c.archive.Head(); head != nil {
 		c.open = append(c.open[max(len(c.open)-int(maxAge/judgeInterval), 0):], &head.Result)
 	}
 	for ; len(c.open) > 0 && c.open[0].Size <= c.next.Load(); c.open = c.open[1:] {
 		c.time.Store(int64(c.open[0].Time))
 	}
-	return c.clock.Old()
+	switch now, known := c.clock.Now(); {
+	case !known:
+		return noClocks
+	case (now - c.reached()).Duration() > maxAge:
+		return noCertificate
+	}
+	return ""
 }
 
 func (c *certified) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { c.clock.Run(ctx, recency.Prover(c.client)); return nil })
+	group.Go(func() error { c.clock.Run(ctx); return nil })
 	group.Go(func() error {
 		return wait.EveryUntilError(ctx, protocol.Heartbeat, func() error { return c.fetch(ctx) })
 	})

@@ -183,7 +183,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	c, registry := f.config, monitor.NewRegistry()
 	settings := desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
-		Gather: f.gather, Memory: c.Memory,
+		Gather: f.gather, Clocks: f.clockNodes(), Memory: c.Memory,
 	}
 	if f.bucket != nil {
 		settings.Bucket = f.bucket

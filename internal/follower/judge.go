@@ -18,7 +18,8 @@ import (
 const (
 	judgeInterval = 100 * time.Millisecond
 	tooFew        = "too few upstream nodes are ready"
-	noCertificate = "its upstream nodes give no certificate that is recent by its own clock"
+	noCertificate = "its upstream nodes give no certificate that is recent by the operators' signed clocks"
+	noClocks      = "its upstream nodes give no signed clocks of the operators"
 )
 
 // verdict is what the judge last found.
@@ -29,7 +30,7 @@ type verdict struct {
 	final protocol.Stamp
 	// reason is why the follower is behind, once that claim is too old.
 	reason string
-	// refuted says that the certificates are too old for that claim to be true.
+	// refuted says that the certificates are too old, or of too uncertain an age, to back that claim.
 	refuted bool
 	// size is a size that the feed has reached. current says that ready nodes
 	// report it as the present size.
@@ -154,8 +155,9 @@ func (j *judge) judge() error {
 	case v.met == nil:
 		v.reason = tooFew
 	}
-	if v.refuted = j.certified != nil && j.certified.old(); v.refuted {
-		v.reason = cmp.Or(v.reason, noCertificate)
+	if j.certified != nil {
+		doubt := j.certified.doubt()
+		v.refuted, v.reason = doubt != "", cmp.Or(v.reason, doubt)
 	}
 	state := v.state(j.now())
 	j.client.SetClock(state.Clock)

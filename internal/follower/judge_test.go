@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
@@ -95,34 +94,4 @@ func (r *running) lacksCertificates(t *testing.T) bool {
 	var status struct{ Reason string }
 	r.ask(t, http.MethodGet, "/v1/status", "", &status)
 	return strings.Contains(status.Reason, noCertificate)
-}
-
-// The upstream may trail, or the operators may have been frozen with their clocks.
-func TestAFeedThatSeemsOldIsCurrentOnlyOnceACallIsOrdered(t *testing.T) {
-	awaitClockCheck(t, 3600*protocol.Second, nil)
-}
-
-func TestASlowWallClockIsSetByACall(t *testing.T) { awaitClockCheck(t, -3600*protocol.Second, nil) }
-
-func TestAFastWallClockIsSetThroughAReservedDoor(t *testing.T) {
-	awaitClockCheck(t, 3600*protocol.Second, func(c *door.Config, _ *desk.Config) { c.Reserved = []protocol.PublicKey{{1}} })
-}
-
-// awaitClockCheck starts a follower whose wall clock is so far ahead of the network's.
-func awaitClockCheck(t *testing.T, ahead protocol.Stamp, configure func(*door.Config, *desk.Config)) {
-	network := doortest.Start(t, configure)
-	network.Settle()
-	network.SetState(desk.State{Clock: -ahead})
-	for _, back := range network.Desks {
-		back.SetDoors(nil) // which tells the doors the time
-	}
-	network.Censor(true)
-	network.KeepSealing()
-	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{network.URL()}})
-	doortest.Eventually(t, "it sends a call", func() bool { return len(network.Pending()) > 0 })
-	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodeBehind {
-		t.Errorf("it says %v", code)
-	}
-	network.Censor(false)
-	f.awaitReady(t)
 }

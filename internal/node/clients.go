@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/reports"
 	"tidewater/internal/follower/remote"
+	"tidewater/internal/recency"
 	"tidewater/protocol"
 )
 
@@ -20,11 +21,13 @@ type Outbox interface {
 // openDoor makes the desk, and the door in the same process. If that door is
 // off, it is not attached to the desk, and its metrics stay at zero.
 func (n *node) openDoor() {
+	others := remote.New(n.Genesis, n.otherDoors)
 	inner := desk.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger, Metrics: n.metrics.registry,
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
-		Change: answer.Call(n.postChange), Corroborate: remote.New(n.Genesis, n.otherDoors).Statements, LeastPosition: (&oldestWindow{node: n}).leastPosition,
-		Exports: (&reports.Handler{Reports: n.reports, Archive: n.archive, Bucket: n.bucket, Logger: n.Logger}).Exports()}
+		Change: answer.Call(n.postChange), Corroborate: others.Statements, Clocks: recency.Nodes{Sources: others.Clocks},
+		LeastPosition: (&oldestWindow{node: n}).leastPosition,
+		Exports:       (&reports.Handler{Reports: n.reports, Archive: n.archive, Bucket: n.bucket, Logger: n.Logger}).Exports()}
 	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry,
 		URL: clientURL(n.Genesis, n.self)}
 	if n.Outbox != nil {

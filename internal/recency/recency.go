@@ -1,128 +1,139 @@
 // Package recency tells a reader of the feed how old its newest certificate is.
 //
 // The network's clock comes by the same nodes and lines as the feed. If they trail, it trails too, and hides the delay.
-// So a reader keeps the time itself. It starts from its wall clock, runs on its stopwatch, and moves forward with any
-// later certificate. Only a receipt can set it back past a certificate, since the operators cannot have signed that before the call was made.
-// A reader behind relays also needs a receipt once its wall clock disagrees with that time.
+// A wall clock may be wrong by just as much. So a reader has the operators sign their clocks over a nonce, and takes the
+// median of 2f+1. An honest operator's clock had reached that time after the nonce was made. The reader counts on from the moment
+// when it made the nonce, on its stopwatch. So delays and liars can make a certificate seem older, but never younger.
 package recency
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
-	"tidewater/client"
-	"tidewater/client/sender"
+	"golang.org/x/time/rate"
+
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
 const (
-	// tolerance is the largest lead over the nodes' clock that is not worth a call.
-	tolerance = protocol.Second / 2
-	// Run looks for a doubt every lookEvery, and rests for callEvery after each call.
-	lookEvery = 100 * time.Millisecond
-	callEvery = 5 * time.Second
+	// A check holds for checkLife. That bounds what a step of the operators' clocks, or a stopwatch that stood still, can hide.
+	checkLife = time.Minute
+	// Run checks once in checkEvery, and once in retryEvery while the reader is behind.
+	checkEvery = 10 * time.Second
+	retryEvery = 500 * time.Millisecond
+	// skew is how far the operators' clocks may differ before a check counts as disproved.
+	skew = protocol.Second / 2
 )
 
 // Config describes a reader. Its functions must be safe for concurrent use.
 type Config struct {
+	Genesis *protocol.Genesis
+	Nodes   Nodes
 	// Limit is the age at which the reader counts as behind.
 	Limit     time.Duration
 	Stopwatch func() time.Duration
-	// Claimed is the network's time as nodes give it, and Certified that of the reader's newest certificate.
-	Claimed, Certified func() protocol.Stamp
-	// Relayed says that nobody vouches for Claimed.
-	Relayed bool
-	// Logger is told why a doubt stays.
+	// Certified is the time of the reader's newest certificate.
+	Certified func() protocol.Stamp
+	// Logger is told why checks fail.
 	Logger *slog.Logger
+}
 
-	wall func() time.Time // Replaces the wall clock, in tests.
+// check says that the operators' time is at most the stopwatch plus lead.
+type check struct {
+	asked time.Duration
+	lead  protocol.Stamp
 }
 
 // Clock is safe for concurrent use.
 type Clock struct {
-	config Config
+	config   Config
+	warnings rate.Sometimes
 
-	mu sync.Mutex
-	// Both are a time less the stopwatch. wall is the least by the wall clock, which may be mended after the start.
-	lead, wall protocol.Stamp
-	// latest is the last by the wall clock. proven says that a receipt has set the time.
-	latest protocol.Stamp
-	proven bool
+	mu     sync.Mutex
+	checks []check // oldest first
 }
 
-// New returns a clock that is set from the wall clock.
+// New returns a clock that does not know the time yet.
 func New(config Config) *Clock {
-	if config.wall == nil {
-		config.wall = time.Now
+	return &Clock{config: config, warnings: rate.Sometimes{Interval: checkEvery}}
+}
+
+// Now returns the latest that the operators' time can be, if a check still holds.
+func (c *Clock) Now() (now protocol.Stamp, known bool) {
+	certified := c.config.Certified()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	elapsed := c.config.Stopwatch()
+	c.forget(certified, elapsed)
+	if len(c.checks) == 0 {
+		return 0, false
 	}
-	return &Clock{config: config, wall: protocol.MaxStamp}
+	lead := protocol.MaxStamp
+	for _, held := range c.checks {
+		lead = min(lead, held.lead)
+	}
+	return max(lead+protocol.SpanOf(elapsed), certified), true
 }
 
-// Now returns the time by which to date certificates.
-func (c *Clock) Now() protocol.Stamp {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	certified, before, wall := c.config.Certified(), protocol.SpanOf(c.config.Stopwatch()), protocol.StampOf(c.config.wall())
-	elapsed := protocol.SpanOf(c.config.Stopwatch())
-	c.lead, c.wall = max(c.lead, certified-elapsed), min(c.wall, wall-before)
-	c.latest = wall - before
-	return max(c.lead, c.wall) + elapsed
-}
-
-// Old reports whether the newest certificate is over the limit, or of unknown age.
-func (c *Clock) Old() bool {
-	return c.Now()-c.config.Certified() > protocol.SpanOf(c.config.Limit) || c.baseless()
-}
-
-// baseless reports whether neither a receipt nor the wall clock backs the time of a reader behind relays.
-func (c *Clock) baseless() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.config.Relayed && !c.proven && (max(c.lead, c.wall)-c.latest).Duration().Abs() > sender.MaxSkew
-}
-
-// Run sets the clock by a receipt whenever it is in doubt, until ctx ends.
-// prove returns a time that a quorum has signed since prove was called: see Prover.
-func (c *Clock) Run(ctx context.Context, prove func(context.Context) (protocol.Stamp, error)) {
-	wait.Every(ctx, lookEvery, func() {
-		if !c.inDoubt() {
-			return
-		}
-		asked := protocol.SpanOf(c.config.Stopwatch())
-		if proven, err := prove(ctx); err == nil {
-			c.mu.Lock()
-			c.lead, c.wall, c.proven = proven-asked, min(c.wall, proven-asked), true
-			c.mu.Unlock()
-		} else if ctx.Err() == nil {
-			c.config.Logger.Warn("this machine's clock differs from the feed's, and a call to check the time got no receipt; check the clock and the upstream nodes",
-				"clock_ahead", (protocol.StampOf(c.config.wall()) - c.config.Claimed()).Duration().String(), "error", err)
-		}
-		wait.Sleep(ctx, callEvery)
+// forget drops the checks that have lapsed, and those that a time which the operators have reached disproves. It needs the lock.
+func (c *Clock) forget(reached protocol.Stamp, elapsed time.Duration) {
+	c.checks = slices.DeleteFunc(c.checks, func(held check) bool {
+		return elapsed-held.asked > checkLife || held.lead+protocol.SpanOf(elapsed)+skew < reached
 	})
 }
 
-// inDoubt reports whether the reader is behind by this clock alone, or for lack of one.
-func (c *Clock) inDoubt() bool {
-	// A pause between these readings raises no doubt.
-	certified, now, claimed := c.config.Certified(), c.Now(), c.config.Claimed()
-	stale := certified + protocol.SpanOf(c.config.Limit)
-	return claimed <= stale && (now > stale && now-claimed > tolerance || c.baseless())
+// Check asks for the operators' clocks once, and logs a failure.
+func (c *Clock) Check(ctx context.Context) {
+	var nonce protocol.Hash
+	asked := c.config.Stopwatch()
+	rand.Read(nonce[:])
+	clocks, err := Gather(ctx, c.config.Genesis, c.config.Nodes.Sources(), nonce, c.config.Nodes.Hops(protocol.MaxClockHops))
+	if err != nil {
+		if ctx.Err() == nil {
+			c.warnings.Do(func() {
+				c.config.Logger.Warn("cannot check the time against the operators' signed clocks; upgrade upstream nodes and operators that run 0.6.0, "+
+					"and let operators reach each other's client URLs", "error", err)
+			})
+		}
+		return
+	}
+	signed := median(clocks)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forget(signed, c.config.Stopwatch())
+	c.checks = append(c.checks, check{asked, signed - protocol.SpanOf(asked)})
 }
 
-// Prover returns a function that has an empty call ordered, from a key that it then forgets, and gives its receipt's time.
-func Prover(network *client.Client) func(context.Context) (protocol.Stamp, error) {
-	return func(ctx context.Context) (protocol.Stamp, error) {
-		tx, err := network.Sign(protocol.GenerateKey(), 0, nil)
-		if err != nil {
-			return 0, err
-		}
-		receipt, err := network.Submit(ctx, tx)
-		if err != nil {
-			return 0, err
-		}
-		return max(receipt.Entry.Time, receipt.Certificate.Result.Time), nil
+func median(clocks []protocol.SignedClock) protocol.Stamp {
+	times := make([]protocol.Stamp, len(clocks))
+	for i := range clocks {
+		times[i] = clocks[i].Time
 	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+// Run keeps checking until ctx ends.
+func (c *Clock) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if c.due() {
+			c.Check(ctx)
+		}
+		wait.Sleep(ctx, retryEvery)
+	}
+}
+
+// due reports whether the last check is old, or the reader behind. It may only seem so, after a slow check or a freeze of the operators' clocks.
+func (c *Clock) due() bool {
+	if now, known := c.Now(); !known || (now-c.config.Certified()).Duration() > c.config.Limit {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.checks) == 0 || c.config.Stopwatch()-c.checks[len(c.checks)-1].asked > checkEvery
 }

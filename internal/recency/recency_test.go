@@ -3,7 +3,9 @@ package recency
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,110 +14,220 @@ import (
 	"tidewater/protocol"
 )
 
-func TestOnlyAReceiptSetsTheClockBack(t *testing.T) {
-	const limit = 3 * time.Second
-	type span = time.Duration
-	steady := func(d span) func(span) span { return func(span) span { return d } }
-	freeze := func(at span) span { return min(max(at-time.Minute, 0), time.Minute) }
-	for name, c := range map[string]struct {
-		// lost is how far the network's time is behind the wall clock, and delay how far the nodes trail it.
-		lost, delay func(at span) span
-		after       span
-		behind      bool
-		calls       int64
-	}{
-		"all is well":                   {steady(0), steady(0), time.Hour, false, 0},
-		"the wall clock is slow":        {steady(-time.Hour), steady(0), time.Minute, false, 0},
-		"the wall clock is fast":        {steady(time.Hour), steady(0), time.Second, false, 1},
-		"the network loses a minute":    {freeze, steady(0), 2*time.Minute + time.Second, false, 1},
-		"the nodes lose a minute":       {steady(0), freeze, time.Hour, true, 0},
-		"the nodes have always trailed": {steady(0), steady(time.Minute), time.Hour, true, 0},
-		"the nodes lose 1%":             {steady(-time.Hour), func(at span) span { return at / 100 }, time.Hour, true, -1},
-		"the nodes pass calls on":       {steady(0), steady(5 * time.Second), time.Hour, true, -1},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			began := time.Now()
-			at := func() span { return time.Since(began) }
-			network := func() protocol.Stamp { return protocol.StampOf(time.Now().Add(-c.lost(at()))) }
-			shown := func() protocol.Stamp { return network() - protocol.SpanOf(c.delay(at())) }
-			frozen := func() bool { return c.lost(at()+time.Millisecond) > c.lost(at()) }
-			clock := New(Config{Limit: limit, Logger: slog.New(slog.DiscardHandler), Stopwatch: at, Certified: shown, Claimed: func() protocol.Stamp {
-				if frozen() { // No node says otherwise.
-					return protocol.StampOf(time.Now())
-				}
-				return shown()
-			}})
-			var calls atomic.Int64
-			go clock.Run(t.Context(), func(context.Context) (protocol.Stamp, error) {
-				if c.delay(at()) > 2*time.Second && c.calls == 0 {
-					return 0, errors.New("dropped")
-				}
-				calls.Add(1)
-				return network(), nil
-			})
-			time.Sleep(c.after)
-			if age := (clock.Now() - shown()).Duration(); age > limit != c.behind || c.calls >= 0 && calls.Load() != c.calls {
-				t.Errorf("%s: the certificate seems %v old, after %d calls", name, age, calls.Load())
-			}
-		})
+const limit = 3 * time.Second
+
+type span = time.Duration
+
+// venue is nine operators, of which two may lie, and a reader behind one upstream node.
+type venue struct {
+	genesis *protocol.Genesis
+	keys    []*protocol.PrivateKey
+	began   time.Time
+	// lost is how far the operators' time is behind the wall clock, and trails how far the upstream's feed is behind that.
+	lost, trails func(at span) span
+	// upstream is given what an honest one would do.
+	upstream func(honest func(protocol.Hash) []protocol.SignedClock, nonce protocol.Hash) []protocol.SignedClock
+	asked    atomic.Int64
+}
+
+func steady(d span) func(span) span { return func(span) span { return d } }
+
+// from returns what is 0 for a minute and a half, and then d.
+func from(d span) func(span) span {
+	return func(at span) span { return min(at/(90*time.Second), 1) * d }
+}
+
+func newVenue(t *testing.T) *venue {
+	v, draft := &venue{began: time.Now(), lost: steady(0), trails: steady(0)}, protocol.Genesis{Name: "recency"}
+	for seat := range 9 {
+		v.keys = append(v.keys, protocol.KeyFromSeed([32]byte{byte(seat)}))
+		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint(seat), Key: v.keys[seat].Public()})
+	}
+	var err error
+	if v.genesis, err = protocol.NewGenesis(draft); err != nil {
+		t.Fatal(err)
+	}
+	v.upstream = func(honest func(protocol.Hash) []protocol.SignedClock, nonce protocol.Hash) []protocol.SignedClock {
+		return honest(nonce)
+	}
+	return v
+}
+
+func (v *venue) at() span             { return time.Since(v.began) }
+func (v *venue) time() protocol.Stamp { return protocol.StampOf(time.Now().Add(-v.lost(v.at()))) }
+func (v *venue) shown() protocol.Stamp {
+	return v.time() - protocol.SpanOf(v.trails(v.at()))
+}
+
+func (v *venue) sign(nonce protocol.Hash, time protocol.Stamp, seats ...int) (clocks []protocol.SignedClock) {
+	for _, seat := range seats {
+		clocks = append(clocks, v.genesis.SignClock(seat, v.keys[seat], nonce, time))
+	}
+	return clocks
+}
+
+// read runs a reader, and returns a function that reports whether it takes its feed for current.
+func (v *venue) read(t *testing.T) (current func() bool) {
+	var source Source = func(_ context.Context, nonce protocol.Hash, _ int) ([]protocol.SignedClock, error) {
+		v.asked.Add(1)
+		return v.upstream(func(nonce protocol.Hash) []protocol.SignedClock { return v.sign(nonce, v.time(), 2, 3, 4, 5, 6) }, nonce), nil
+	}
+	clock := New(Config{Genesis: v.genesis, Nodes: Nodes{Sources: func() []Source { return []Source{source} }, Relays: true},
+		Limit: limit, Stopwatch: v.at, Certified: v.shown, Logger: slog.New(slog.DiscardHandler)})
+	go clock.Run(t.Context())
+	t.Cleanup(func() { time.Sleep(time.Hour) }) // for an upstream that is holding an answer
+	return func() bool {
+		now, known := clock.Now()
+		return known && (now-v.shown()).Duration() <= limit
 	}
 }
 
-func TestAMendedWallClockCountsButNotPastACertificate(t *testing.T) {
-	const certified = 1_800_000_000 * protocol.Second
-	var wall protocol.Stamp
-	clock := New(Config{Stopwatch: func() time.Duration { return 0 }, Certified: func() protocol.Stamp { return certified }, wall: func() time.Time { return wall.Time() }})
-	for _, step := range [][2]protocol.Stamp{{60, 60}, {600, 60}, {1, 1}, {-60, 0}} {
-		if wall = certified + step[0]*protocol.Second; clock.Now() != certified+step[1]*protocol.Second {
-			t.Errorf("with a wall clock %d s ahead, it is %v ahead", step[0], (clock.Now() - certified).Duration())
+// expect looks ten times a second.
+func expect(t *testing.T, current func() bool, want bool, during span) {
+	t.Helper()
+	for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if current() != want {
+			t.Fatalf("current is %v, %v before the end", !want, time.Until(end))
 		}
 	}
 }
 
-func TestASlowWallClockHidesNoOldFeed(t *testing.T) {
-	for name, c := range map[string]struct {
-		delay      time.Duration
-		drops, old bool
-	}{
-		"is current":                 {},
-		"trails":                     {delay: time.Minute, old: true},
-		"trails, and drops the call": {delay: time.Minute, drops: true, old: true},
+func TestAnUpstreamThatTrailsByJustTheClocksErrorIsFoundOut(t *testing.T) {
+	type honest = func(protocol.Hash) []protocol.SignedClock
+	type clocks = []protocol.SignedClock
+	for name, trick := range map[string]func(v *venue, ask honest, nonce protocol.Hash) clocks{
+		"passes the nonce on": func(_ *venue, ask honest, nonce protocol.Hash) clocks { return ask(nonce) },
+		"gives no clocks":     func(*venue, honest, protocol.Hash) clocks { return nil },
+		"holds the answer for as long as it trails": func(_ *venue, ask honest, nonce protocol.Hash) clocks {
+			defer time.Sleep(time.Minute / 2)
+			return ask(nonce)
+		},
+		"replays old clocks": func(v *venue, _ honest, _ protocol.Hash) clocks {
+			return v.sign(protocol.Hash{1}, v.shown(), 2, 3, 4, 5, 6)
+		},
+		"puts f liars first": func(v *venue, ask honest, nonce protocol.Hash) clocks {
+			return append(v.sign(nonce, v.shown(), 0, 1), ask(nonce)...)
+		},
+		"gives f liars and one more": func(v *venue, ask honest, nonce protocol.Hash) clocks {
+			return append(v.sign(nonce, v.shown(), 0, 1), ask(nonce)[0])
+		},
+		"repeats f liars": func(v *venue, ask honest, nonce protocol.Hash) clocks {
+			return append(v.sign(nonce, v.shown(), 0, 1, 0, 1), ask(nonce)...)
+		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			began, calls := time.Now(), new(atomic.Int64)
-			shown := func() protocol.Stamp { return protocol.StampOf(time.Now().Add(-c.delay)) }
-			clock := New(Config{Limit: 3 * time.Second, Relayed: true, Logger: slog.New(slog.DiscardHandler), Certified: shown, Claimed: shown,
-				Stopwatch: func() time.Duration { return time.Since(began) }, wall: func() time.Time { return time.Now().Add(-time.Hour) }})
-			if !clock.Old() {
-				t.Errorf("an upstream that %s is believed before any receipt", name)
-			}
-			go clock.Run(t.Context(), func(context.Context) (protocol.Stamp, error) {
-				if calls.Add(1); c.drops {
-					return 0, errors.New("dropped")
-				}
-				return protocol.StampOf(time.Now()), nil
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := newVenue(t)
+				v.lost, v.trails = steady(-time.Minute/2), steady(time.Minute/2)
+				v.upstream = func(ask honest, nonce protocol.Hash) clocks { return trick(v, ask, nonce) }
+				expect(t, v.read(t), false, 40*time.Second)
 			})
-			if time.Sleep(time.Minute); clock.Old() != c.old || !c.old && calls.Load() != 1 {
-				t.Errorf("behind an upstream that %s, Old is %v after %d calls", name, clock.Old(), calls.Load())
+		})
+	}
+}
+
+func TestACurrentFeedPassesWhateverTheWallClockAndFLiarsSay(t *testing.T) {
+	for _, wrong := range []span{0, time.Hour, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newVenue(t)
+			v.lost, v.trails = steady(wrong), steady(time.Second)
+			v.upstream = func(ask func(protocol.Hash) []protocol.SignedClock, nonce protocol.Hash) []protocol.SignedClock {
+				if v.asked.Load()%3 == 0 { // One slow check spoils nothing.
+					time.Sleep(limit)
+				}
+				return append(v.sign(nonce, v.time()+protocol.SpanOf(wrong), 0, 1), ask(nonce)...)
+			}
+			current := v.read(t)
+			synctest.Wait()
+			if expect(t, current, true, 5*time.Minute); v.asked.Load() > 30 {
+				t.Errorf("it asked %d times", v.asked.Load())
 			}
 		})
 	}
 }
 
-func TestAMendedWallClockHidesNoOldFeed(t *testing.T) {
-	const now = 1_800_000_000 * protocol.Second
-	for _, slow := range [][]protocol.Stamp{{3600, 0}, {12, 0}, {0, 3600, 0}} {
-		for delay, old := range map[protocol.Stamp]bool{0: false, 12: true} {
-			var wall protocol.Stamp
-			clock := New(Config{Limit: 3 * time.Second, Relayed: true, Stopwatch: func() time.Duration { return 0 },
-				Certified: func() protocol.Stamp { return now - delay*protocol.Second }, wall: func() time.Time { return wall.Time() }})
-			for _, by := range slow {
-				wall = now - by*protocol.Second
-				clock.Now()
-			}
-			if clock.Old() != old {
-				t.Errorf("after a clock that was slow by %d s, a feed %d s late is old: %v", slow, delay, !old)
-			}
+func TestItFollowsAStepOfTheOperatorsClocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost, trails span
+		silent       bool
+		within       span
+		current      bool
+	}{
+		"they lose a minute":                        {lost: time.Minute, within: time.Second, current: true},
+		"they gain a minute":                        {lost: -time.Minute, within: time.Second, current: true},
+		"the upstream hides a gain":                 {lost: -time.Minute, trails: time.Minute, within: checkEvery + time.Second},
+		"it hides a gain, and gives no clocks":      {lost: -time.Minute, trails: time.Minute, silent: true, within: checkLife},
+		"it hides half of one, and gives no clocks": {lost: -time.Minute, trails: time.Minute / 2, silent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := newVenue(t)
+				v.lost, v.trails = from(c.lost), from(c.trails)
+				v.upstream = func(ask func(protocol.Hash) []protocol.SignedClock, nonce protocol.Hash) []protocol.SignedClock {
+					if c.silent && v.lost(v.at()) != 0 {
+						return nil
+					}
+					return ask(nonce)
+				}
+				current := v.read(t)
+				time.Sleep(90*time.Second + c.within)
+				expect(t, current, c.current, 5*time.Second)
+			})
+		})
+	}
+}
+
+func TestACrowdSharesOneRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVenue(t)
+		source := InRounds(func(_ context.Context, nonce protocol.Hash, _ int) ([]protocol.SignedClock, error) {
+			v.asked.Add(1)
+			return v.sign(nonce, v.time(), 0), nil
+		}, time.Second)
+		var crowd sync.WaitGroup
+		for i := range 300 {
+			crowd.Go(func() {
+				time.Sleep(span(i) * 10 * time.Millisecond)
+				nonce, asked := protocol.Hash{byte(i), byte(i >> 8)}, v.time()
+				clocks, err := source(t.Context(), nonce, 0)
+				if err = errors.Join(err, clocks[0].Verify(v.genesis, nonce)); err != nil || clocks[0].Time < asked {
+					t.Errorf("asker %d got a time %v after it asked: %v", i, (clocks[0].Time - asked).Duration(), err)
+				}
+			})
+		}
+		if crowd.Wait(); v.asked.Load() != 4 {
+			t.Errorf("%d rounds in 3 s", v.asked.Load())
+		}
+	})
+}
+
+func TestAFullRoundRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := InRounds(func(context.Context, protocol.Hash, int) ([]protocol.SignedClock, error) { return nil, nil }, time.Second)
+		_, err := source(t.Context(), protocol.Hash{}, 0)
+		gone, cancel := context.WithCancel(t.Context())
+		cancel()
+		for range protocol.MaxRoundNonces + 1 {
+			_, err = source(gone, protocol.Hash{}, 0)
+		}
+		if protocol.CodeOf(err) != protocol.CodeLimit {
+			t.Error(err)
+		}
+	})
+}
+
+func TestTrapALiarCannotLengthenItsClockToSpoilARelaysAnswer(t *testing.T) {
+	v, nonce := newVenue(t), protocol.Hash{1}
+	var sources []Source
+	for seat := range 5 {
+		sources = append(sources, func(_ context.Context, nonce protocol.Hash, _ int) ([]protocol.SignedClock, error) {
+			return v.sign(nonce, v.time(), seat), nil
+		})
+	}
+	sources[0] = InRounds(InRounds(sources[0], 0), 0)
+	for hops, passes := range []bool{false, true} {
+		if _, err := Gather(t.Context(), v.genesis, sources, nonce, hops); (err == nil) != passes {
+			t.Errorf("with %d hops: %v", hops, err)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"tidewater/protocol"
 )
 
-// Notary lets the desk say that IDs will never be ordered: see desk.Notary. Any goroutine may use it.
+// Notary lets the desk say that IDs will never be ordered, and sign its clock: see desk.Notary. Any goroutine may use it.
 type Notary struct {
 	sealer *ledger.Sealer
 	seat   seat
@@ -21,8 +21,20 @@ func (n *Notary) Seek(id protocol.ID, size uint64) (position uint64, placed bool
 
 // SignNevers returns nil unless the operator has a key in the latest committee that it knows of.
 func (n *Notary) SignNevers(lists [][]protocol.ID) []protocol.Never {
-	if n.seat.key == nil || n.seat.committee.Epoch != n.seat.committee.Latest().Epoch {
+	if !n.seated() {
 		return nil
 	}
 	return n.seat.committee.SignNevers(n.self, n.seat.key, lists)
+}
+
+// SignClock reports false where SignNevers returns nil.
+func (n *Notary) SignClock(nonce protocol.Hash, time protocol.Stamp) (protocol.SignedClock, bool) {
+	if !n.seated() {
+		return protocol.SignedClock{}, false
+	}
+	return n.seat.committee.SignClock(n.self, n.seat.key, nonce, time), true
+}
+
+func (n *Notary) seated() bool {
+	return n.seat.key != nil && n.seat.committee.Epoch == n.seat.committee.Latest().Epoch
 }

@@ -15,6 +15,7 @@ func (d *Desk) Handler() http.Handler {
 	mux.Handle("GET /v1/transactions/{id}", d.Lookup(d.getTransaction))
 	mux.Handle("GET /v1/receipts/{id}", d.Lookup(d.getReceipt))
 	mux.Handle("GET "+protocol.NeverPath+"/{id}", answer.Call(d.getNever))
+	mux.Handle("GET "+protocol.ClockPath, d.clocks)
 	mux.Handle("GET /v1/positions/{position}", d.Lookup(d.getPosition))
 	mux.Handle("GET /v1/feed", d.feedCalls.Guard(d.Lookup(d.getFeed)))
 	mux.Handle("GET "+protocol.CallsPath, answer.Call(func(*http.Request) (any, error) { // a follower answers it before its desk

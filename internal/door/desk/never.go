@@ -22,6 +22,8 @@ type Notary interface {
 	Seek(id protocol.ID, size uint64) (position uint64, placed bool)
 	// SignNevers is protocol.Genesis.SignNevers. It returns nil if the operator cannot sign.
 	SignNevers(lists [][]protocol.ID) []protocol.Never
+	// SignClock is protocol.Genesis.SignClock. It reports whether the operator can sign.
+	SignClock(nonce protocol.Hash, time protocol.Stamp) (protocol.SignedClock, bool)
 }
 
 // denied is the outcome of a lookup whose ID is to get a statement. It is never sent.
@@ -265,13 +267,15 @@ func (d *Desk) getNever(r *http.Request) (any, error) {
 	select {
 	case never := <-call.answer:
 		if never == nil {
-			return nil, protocol.Errorf(protocol.CodeBehind, "this operator has no key in the latest committee")
+			return nil, errKeyless
 		}
 		return &protocol.NeverProof{ID: id, Statements: []*protocol.Never{never}}, nil
 	case <-d.life.Done():
 		return nil, errStopping
 	}
 }
+
+var errKeyless = protocol.Errorf(protocol.CodeBehind, "this operator has no key in the latest committee")
 
 var errUndecided = protocol.Errorf(protocol.CodeTimeout, "the ID may yet be ordered; ask again once it has expired")
 

@@ -1,7 +1,10 @@
 package doortest
 
 import (
+	"context"
+
 	"tidewater/internal/door/desk"
+	"tidewater/internal/recency"
 	"tidewater/protocol"
 )
 
@@ -33,4 +36,29 @@ func (s *Sequencer) SignNevers(seat int, lists [][]protocol.ID) []protocol.Never
 	s.seating.Lock()
 	defer s.seating.Unlock()
 	return s.Genesis.Latest().SignNevers(seat, s.keys[seat], lists)
+}
+
+func (s *seated) SignClock(nonce protocol.Hash, time protocol.Stamp) (protocol.SignedClock, bool) {
+	return s.sequencer.SignClock(s.seat, nonce, time), true
+}
+
+// SignClock signs as one of the operators, whatever the time is.
+func (s *Sequencer) SignClock(seat int, nonce protocol.Hash, time protocol.Stamp) protocol.SignedClock {
+	s.seating.Lock()
+	defer s.seating.Unlock()
+	return s.Genesis.Latest().SignClock(seat, s.keys[seat], nonce, time)
+}
+
+// clocksBeside stands in for the doors of all seats but one.
+func (s *Sequencer) clocksBeside(seat int) func() []recency.Source {
+	return func() (sources []recency.Source) {
+		for other := range s.Genesis.N() {
+			if other != seat {
+				sources = append(sources, func(_ context.Context, nonce protocol.Hash, _ int) ([]protocol.SignedClock, error) {
+					return []protocol.SignedClock{s.SignClock(other, nonce, s.State().Clock)}, nil
+				})
+			}
+		}
+		return sources
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/recency"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
@@ -72,7 +73,7 @@ func Start(t testing.TB, configure func(*door.Config, *desk.Config)) *Sequencer 
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for seat, listener := range listeners {
-		outer, inner := door.Config{Genesis: s.Genesis}, desk.Config{Genesis: s.Genesis, Backend: s, Archive: s.Archive}
+		outer, inner := door.Config{Genesis: s.Genesis}, desk.Config{Genesis: s.Genesis, Backend: s, Archive: s.Archive, Clocks: recency.Nodes{Sources: s.clocksBeside(seat)}}
 		if configure != nil {
 			configure(&outer, &inner)
 		}

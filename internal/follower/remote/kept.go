@@ -34,7 +34,7 @@ func (n *Nodes) Offers(ctx context.Context) catchup.Offers {
 
 func (n *Nodes) offerOf(ctx context.Context, url string) catchup.Offer {
 	var status desk.Status
-	_, err := n.download(ctx, strings.TrimSuffix(url, "/")+"/v1/status", func(body io.Reader) (bool, error) {
+	_, err := download(ctx, &n.web, strings.TrimSuffix(url, "/")+"/v1/status", func(body io.Reader) (bool, error) {
 		return false, json.NewDecoder(io.LimitReader(body, maxStatusBytes)).Decode(&status)
 	})
 	if err != nil || status.Kept == nil || len(status.Kept) > desk.MaxKept {

@@ -28,15 +28,22 @@ type Nodes struct {
 	genesis *protocol.Genesis
 	urls    func() []string
 	web     http.Client
+	brief   http.Client // keeps its connections, for frequent short answers
 	turn    atomic.Uint64
 	hung    sync.Map // by URL: whether its last download ran out of time
 }
 
 // New connects to nobody. It calls urls for each fetch, since the committee may change.
 func New(genesis *protocol.Genesis, urls func() []string) *Nodes {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
-	return &Nodes{genesis: genesis, urls: urls, web: http.Client{Transport: transport, Timeout: copyTime,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
+	return &Nodes{genesis: genesis, urls: urls,
+		web:   newWeb(&http.Transport{DisableKeepAlives: true}),
+		brief: newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 4})}
+}
+
+func newWeb(transport *http.Transport) http.Client {
+	transport.Proxy = http.ProxyFromEnvironment
+	return http.Client{Transport: transport, Timeout: copyTime,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // Follow is a client's Follow by block, on connections of its own.
@@ -61,7 +68,7 @@ func (n *Nodes) Reports(ctx context.Context, from, to uint64, take func(source i
 	for try, tries := 0, len(urls); try < tries && !stored; try++ {
 		node := urls[try%len(urls)]
 		url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(node, "/"), from, to)
-		stored, err = n.download(ctx, url, func(source io.Reader) (bool, error) { return take(source, try < len(urls)) })
+		stored, err = download(ctx, &n.web, url, func(source io.Reader) (bool, error) { return take(source, try < len(urls)) })
 		n.hung.Store(node, errors.Is(err, context.DeadlineExceeded))
 		if errors.Is(err, history.ErrSparse) {
 			tries = 2 * len(urls)
@@ -85,12 +92,12 @@ func (n *Nodes) inTurn() []string {
 	return append(prompt, hung...)
 }
 
-func (n *Nodes) download(ctx context.Context, url string, take func(io.Reader) (bool, error)) (stored bool, err error) {
+func download(ctx context.Context, web *http.Client, url string, take func(io.Reader) (bool, error)) (stored bool, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil { // err may quote part of a password
 		return false, errors.New("a node's URL is not valid")
 	}
-	response, err := n.web.Do(request)
+	response, err := web.Do(request)
 	if err != nil {
 		return false, err
 	}
