@@ -155,12 +155,16 @@ func TestTheStoryOfACall(t *testing.T) {
 		{w.export(1), orphan.ID.Call(1), Dead, "1 of 5 operators had a report that counted"},
 		{w.export(1), orphan.ID, Dead, "before the lane's report of the bundle that it follows"},
 		{w.export(1), orphan.ID.Call(3), Dead, "0 of 5 operators"},
+		{w.export(1), protocol.ID{}, Dead, "0 of 5 operators"},
 	} {
 		report, err := w.tell(test.reports, test.id)
 		must(t, err)
 		if text := printed(t, report); report.Story.Fate != test.fate || !strings.Contains(text, test.words) {
 			t.Errorf("want %s and %q:\n%s", test.fate, test.words, text)
 		}
+	}
+	if _, err := w.tell(w.export(1), protocol.ID(plain.Ref)); !strings.Contains(fmt.Sprint(err), fmt.Sprint("the ref of ID ", plain.ID, " at position 0")) {
+		t.Errorf("a ref gave %v", err)
 	}
 	if report, err := w.tell(w.export(30), placed.ID); !errors.Is(err, ErrOutOfRange) {
 		t.Errorf("reports from after its position gave %+v, %v", report, err)

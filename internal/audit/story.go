@@ -71,10 +71,11 @@ var skipWords = map[ledger.Reason]string{
 type narrator struct {
 	Story
 	genesis *protocol.Genesis
-	partial bool           // it was pending at the start
-	ended   protocol.Stamp // the time of block Height
-	unnamed bool           // its edition's reports do not show IDs
-	over    bool           // no more of its reports are awaited
+	partial bool            // it was pending at the start
+	ended   protocol.Stamp  // the time of block Height
+	unnamed bool            // its edition's reports do not show IDs
+	refOf   *protocol.Entry // whose ref it is, and so no ID
+	over    bool            // no more of its reports are awaited
 }
 
 func newNarrator(g *protocol.Genesis, id *protocol.ID) *narrator {
@@ -124,7 +125,7 @@ func (n *narrator) note(lanes [][]*lane.Segment, orderer *ledger.Orderer, ordere
 	if n == nil || n.over {
 		return
 	}
-	n.unnamed = !ordered.Naming.ByID(protocol.Ref(n.ID))
+	n.unnamed = ordered.Naming != ledger.NamingFromStart && !ordered.Naming.ByID(protocol.Ref(n.ID))
 	for r := range reportsOf(lanes, ordered.Skipped) {
 		switch listed := &n.Reports[r.lane]; {
 		case !n.holds(r.tx()):
@@ -141,6 +142,8 @@ func (n *narrator) note(lanes [][]*lane.Segment, orderer *ledger.Orderer, ordere
 	for _, entry := range sealed.Entries {
 		if entry.ID == n.ID {
 			n.Fate, n.Entry = Placed, &entry
+		} else if !n.ID.InBundle() && entry.Ref == protocol.Ref(n.ID) {
+			n.refOf = &entry
 		}
 	}
 	// Below the crossover, format 1 has no horizon: what is pending lives on.
@@ -166,6 +169,9 @@ func (n *narrator) note(lanes [][]*lane.Segment, orderer *ledger.Orderer, ordere
 func (n *narrator) finish(began protocol.Stamp) (*Story, error) {
 	if n == nil {
 		return nil, nil
+	}
+	if e := n.refOf; e != nil {
+		return nil, fmt.Errorf("%s is not an ID, but the ref of ID %s at position %d", n.ID, e.ID, e.Position)
 	}
 	if n.unnamed {
 		return nil, errors.New("the reports of that earlier edition name a transaction only by a hash, so only a pair with positions can be explained")

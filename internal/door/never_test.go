@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
@@ -21,6 +22,7 @@ import (
 type notary struct {
 	*rig
 	horizon   protocol.Stamp
+	crossover ledger.Crossover
 	lingering desk.Lingering
 	// from is what the ledger says of an ID that it has no position for, unless it remembers.
 	from       uint64
@@ -37,7 +39,7 @@ func newNotary(t testing.TB) *notary {
 
 func (n *notary) State() desk.State {
 	state := n.rig.State()
-	state.Notary, state.Horizon, state.Lingering = n, n.horizon, new(n.lingering)
+	state.Notary, state.Horizon, state.Crossover, state.Lingering = n, n.horizon, n.crossover, new(n.lingering)
 	return state
 }
 
@@ -234,7 +236,30 @@ func TestAnOperatorWithAHoleDeniesOnlyWhatItsLedgerRulesOut(t *testing.T) {
 	w.expectDenied(1)
 }
 
-func TestFormatOneIsDeniedOnlyOnceACheckpointShowsThatItIsNotPending(t *testing.T) {
+// No checkpoint comes until the end, and the one that does shows the oldest ID pending.
+func TestFromTheCrossoverFormatOneIsDeniedByTheHorizon(t *testing.T) {
+	n := newNotary(t)
+	seam := n.clock().WholeMilliseconds() + protocol.Millisecond
+	owed, dead, open := n.SignUntil(1, 8, seam-protocol.Millisecond), n.SignUntil(2, 8, seam), n.SignUntil(3, 8, seam+protocol.Millisecond)
+	n.wait(time.Second)
+	n.crossover, n.horizon = ledger.Crossover(seam), seam+protocol.Millisecond
+	w, other := n.dialNever(1), n.dialNever(2)
+	w.watch(n.ID(dead), n.ID(open))
+	other.watch(n.ID(owed))
+	n.ticks(2)
+	if ids := w.denied(); len(ids) != 1 || ids[0] != n.ID(dead) {
+		t.Fatalf("it denies %v", ids)
+	}
+	n.lingers(n.ID(owed))
+	n.lingering.Time = seam
+	n.wait(time.Second)
+	w.expectDenied(1)
+	other.expectDenied(0)
+	n.seal(open)
+	w.expectReceipts(nil, n.ID(open))
+}
+
+func TestBeforeTheCrossoverFormatOneIsDeniedOnlyOnceACheckpointShowsThatItIsNotPending(t *testing.T) {
 	n := newNotary(t)
 	pending, dead := n.SignUntil(1, 8, n.clock()), n.SignUntil(2, 8, n.clock())
 	w := n.dialNever(1)

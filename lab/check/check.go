@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/lab/record"
 	"tidewater/lab/report"
 	"tidewater/lab/scene"
@@ -79,6 +80,7 @@ type checker struct {
 	replayed     map[rowNumber]bool
 	certificates certificates
 	blocks       []blockNote
+	crossover    ledger.Crossover
 	honesty      honesty
 
 	mu     sync.Mutex // guards report within a step

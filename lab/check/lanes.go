@@ -7,7 +7,9 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/store/history"
 	"tidewater/lab/record"
 	"tidewater/protocol"
@@ -17,6 +19,8 @@ type blockNote struct {
 	read         bool
 	hash, parent protocol.Hash
 	cut          cutNote
+	watermark    protocol.Stamp
+	edition      protocol.Edition
 	size         uint64 // of the feed after it, or zero if it has no certificate
 }
 
@@ -47,6 +51,7 @@ func (c *checker) readLanes(ctx context.Context) error {
 		}
 	}
 
+	c.crossover = crossoverOf(c.blocks)
 	all := allBut(c.n, nil)
 	var unreported atomic.Int64
 	inParts(len(c.rows), func(from, to int) {
@@ -72,6 +77,18 @@ func (c *checker) readLanes(ctx context.Context) error {
 		c.fail("%d positions are in fewer than 2f+1 lanes, so their order was not judged", count)
 	}
 	return nil
+}
+
+// crossoverOf returns the watermark before the first block whose rules have one horizon.
+func crossoverOf(blocks []blockNote) ledger.Crossover {
+	watermark := protocol.Stamp(1)
+	for _, b := range blocks {
+		if b.edition != 0 && rules.Known[min(b.edition, rules.Known.Newest())-1].OneHorizon {
+			return ledger.Crossover(watermark)
+		}
+		watermark = max(watermark, b.watermark)
+	}
+	return 0
 }
 
 // laneReader takes consecutive blocks from one operator.
@@ -125,7 +142,8 @@ func (l *laneReader) block(b history.Block) error {
 			frontier = max(frontier, s.Frontier)
 		}
 	}
-	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent, cut: noteCut(b)}
+	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent, cut: noteCut(b),
+		watermark: b.Block.Watermark(), edition: b.Block.Edition}
 	if b.Certificate != nil {
 		l.admit(b.Certificate, fmt.Sprint("operator ", l.operator), record.Never)
 		l.blocks[l.next].size = b.Certificate.Result.Size

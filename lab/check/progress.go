@@ -77,7 +77,7 @@ func (c *checker) finalTimes() func(position int) record.Time {
 	}
 }
 
-// judgeWaits checks promise 4, for each unit. A bundle is received only if it is listed by its expiry.
+// judgeWaits checks promise 4, for each unit. What dies by the horizon is received only if it is listed by its expiry.
 func (c *checker) judgeWaits() {
 	outages, finalAt := c.outages(), c.finalTimes()
 	inParts(len(c.rows), func(from, to int) {

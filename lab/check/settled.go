@@ -49,8 +49,8 @@ func (c *checker) judgeSettled() {
 
 // inTime reports whether a row counts as received by a lane that lists it at a stamp.
 func (c *checker) inTime(number int, stamp protocol.Stamp) bool {
-	r := &c.rows[number]
-	return !r.bundled() || stamp <= protocol.ID(r.id).UnitExpiry()
+	id := protocol.ID(c.rows[number].id)
+	return !c.crossover.ByHorizon(id) || stamp <= id.UnitExpiry()
 }
 
 // measureCancels plays all the liars' races, whatever their leads, at a venue that delays takers. Each victim stands for a cancel.

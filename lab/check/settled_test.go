@@ -1,7 +1,9 @@
 package check
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +102,26 @@ func TestAPromptCancelThatIsBeatenFailsTheRun(t *testing.T) {
 		r := s.judge()
 		if r.Cancels.BeatenWithDelay != 1 || r.Passed() != passes {
 			t.Errorf("a cancel that took %v: %v, and the failures are %q", took, r.Cancels, r.Failures)
+		}
+	}
+}
+
+func TestFormat1ThatIsListedLateIsOwedAPositionOnlyBeforeTheCrossover(t *testing.T) {
+	for _, test := range []struct {
+		edition protocol.Edition
+		late    time.Duration
+		owed    bool
+	}{{7, 10 * ms, true}, {8, -10 * ms, true}, {8, 10 * ms, false}} {
+		p := smallPlot
+		p.edition, p.seconds, p.txs = test.edition, 30, 300
+		s := newStory(t, p)
+		const victim = 10
+		s.arrivals[victim] = slices.Repeat([]record.Time{s.txs[victim].Scheduled + 20*time.Second + test.late}, s.operators)
+		s.order = slices.DeleteFunc(s.order, func(n int) bool { return n == victim })
+		s.txs[victim].Outcome = record.Refused
+		report := s.publish().judge()
+		if owed := strings.Contains(fmt.Sprint(report), "never ordered"); owed != test.owed {
+			t.Errorf("in edition %d, %v after its expiry: %+v", test.edition, test.late, report)
 		}
 	}
 }

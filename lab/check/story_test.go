@@ -37,6 +37,7 @@ type plot struct {
 	liars                   []int // they stamp up to 200 ms early or late
 	fair                    bool  // order by the honest operators' median, so that liars invert nothing
 	bundles                 bool  // each frame is a bundle, which follows the last one from its site
+	edition                 protocol.Edition
 	seed                    uint64
 }
 
@@ -243,7 +244,7 @@ func (s *story) publish() *story {
 	s.ended = s.run.Workload.Duration() + time.Second
 	s.entries = make([]protocol.Entry, 0, len(s.order))
 	for now := blockTime; now <= s.ended; now += blockTime {
-		block := &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash()}
+		block := &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Edition: s.edition}
 		var segments [][]*lane.Segment
 		for operator := range lanes {
 			header := lane.Header{Lane: operator, Height: block.Height, Parent: parent.Cut[operator].Hash, Frontier: s.stamp(now) - 1, Acks: make([]uint64, s.operators)}

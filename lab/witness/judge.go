@@ -292,7 +292,7 @@ func (e *evidence) judgeListed(v *verdict, placed map[hash]entry) {
 		slices.Sort(honest)
 		stamp, c := honest[e.g.f], checkBounded
 		if v.count(checkListedLate, 1); stamp > id.expiry()*stampsPerMs {
-			if c = checkListedLate; stamp == missing || id.inBundle() {
+			if c = checkListedLate; stamp == missing || !e.stamps.lingers(id) {
 				continue
 			}
 		}

@@ -22,13 +22,16 @@ const (
 	// Past stampBudget positions, only stretches of the feed and the witness's own are judged.
 	stampBudget = 1_000_000
 	stretch     = 10_000
+
+	oneHorizonEdition = 8
 )
 
 // stamps is when each operator says that it received some of the feed's entries.
 type stamps struct {
-	entries []entry   // by position
-	rows    [][]int64 // by entry, then by lane
-	naming  int64     // see reportReader
+	entries   []entry   // by position
+	rows      [][]int64 // by entry, then by lane
+	naming    int64     // see reportReader
+	crossover int64     // likewise
 	// doubts has the lanes whose report of a bundle may or may not have counted.
 	doubts map[hash][]int
 	// own has the row of each of the witness's valid units, ordered or not.
@@ -36,6 +39,11 @@ type stamps struct {
 }
 
 func timeOf(stamp int64) time.Time { return time.Unix(0, stamp*100) }
+
+// lingers reports whether an ID is owed a position even if it is listed after its expiry.
+func (s *stamps) lingers(id hash) bool {
+	return !id.inBundle() && (s.crossover == 0 || id.expiry()*stampsPerMs < s.crossover)
+}
 
 // sureRows returns the rows without the reports that are in doubt.
 func (s *stamps) sureRows() [][]int64 {
@@ -66,6 +74,7 @@ type reportReader struct {
 	parent    protocol.Hash
 	next      uint64
 	naming    int64 // the expiry from which transactions count by ID, as a stamp, or zero until a block sets it
+	crossover int64 // the same for the expiry from which format 1 dies by the horizon
 	forks     map[int]bool
 	feed      *feed
 	placed    map[hash]uint64 // the position of each bundle that has a row
@@ -125,7 +134,7 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 			return nil, fmt.Errorf("no honest operator serves the reports of block %d: %w", began, errors.Join(failures...))
 		}
 	}
-	s.naming = reader.naming
+	s.naming, s.crossover = reader.naming, reader.crossover
 	for _, e := range s.entries {
 		s.rows = append(s.rows, reader.rows[e.ID])
 	}
@@ -164,6 +173,9 @@ func (r *reportReader) block(b history.Block) error {
 	}
 	if r.naming == 0 && slices.ContainsFunc(slices.Concat(b.Segments...), func(s *lane.Segment) bool { return s.ByID }) {
 		r.beginNaming()
+	}
+	if r.crossover == 0 && b.Block.Edition >= oneHorizonEdition {
+		r.crossover = max(slices.Sorted(slices.Values(r.frontiers))[r.g.f], 1)
 	}
 	for operator, segments := range b.Segments {
 		for _, s := range segments {

@@ -26,7 +26,7 @@ const (
 	checkPairs       check = "pairs"            // 3, 6 and 7
 	checkCausal      check = "real-time"        // what is sent after a position is final comes after it
 	checkBounded     check = "bounded-time"     // 4
-	checkListedLate  check = "listed-late"      // 4, for format 1 that is listed after its expiry
+	checkListedLate  check = "listed-late"      // 4, for format 1 that is listed after an expiry below the crossover
 	checkProgress    check = "progress"         // 4
 	checkReports     check = "reports"          // the order can be recomputed from the reports
 	checkQuorum      check = "no-quorum"        // 5

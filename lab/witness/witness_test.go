@@ -126,7 +126,8 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 		{"the order ignores unanimous reports", checkDispute, func(e *evidence) { slices.Reverse(e.stamps.rows) }},
 		{"a receipt is late", checkBounded, func(e *evidence) { e.bound = time.Microsecond }},
 		{"a linked bundle is listed and not ordered", checkBounded, listed(hash{0x80}, -1)},
-		{"a transaction is listed after its expiry and not ordered", checkListedLate, listed(hash{}, 1)},
+		{"a transaction is listed by its expiry and not ordered", checkBounded, listed(hash{}, -1)},
+		{"one that expired before the crossover is listed late and not ordered", checkListedLate, listed(hash{}, 1)},
 		{"a proof of never is late", checkNeverTime, func(e *evidence) { e.unordered, e.never = clean.unordered, 0 }},
 		{"one operator drops what had a short life", checkAnswered, func(e *evidence) {
 			at := e.load.from.Add(-time.Hour)

@@ -489,3 +489,22 @@ func TestNoVoteTakesALaneFarIntoTheFuture(t *testing.T) {
 		t.Error("the cut is refused though its time is near")
 	}
 }
+
+// Only the second transaction of the run was listed in time and has expired since.
+func TestARestartKeepsAStampThatWasInTime(t *testing.T) {
+	w := newWorld(t)
+	var items []pool.Item
+	for _, life := range []protocol.Stamp{20 * protocol.Second, protocol.Second} {
+		body, err := protocol.SignTx(w.g.Network(), protocol.KeyFromSeed([32]byte{9}), 1, start+life, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		items = append(items, pool.TxItem(w.g.Network(), body))
+	}
+	author := w.writers[1]
+	author.List(pool.Draft(items...), start)
+	author.Relist(nil, start+10*protocol.Second, 0, func(e Entry) { author.List(e.Run, e.Stamp) })
+	if stamp := author.Restart()[0].Stamp; stamp != start {
+		t.Errorf("it has moved by %v", (stamp - start).Duration())
+	}
+}

@@ -14,6 +14,9 @@ import (
 // references, as in earlier releases. It is set once, so no transaction ever has two names.
 type Naming protocol.Stamp
 
+// NamingFromStart is that of a network which has never counted by reference.
+const NamingFromStart Naming = 1
+
 // namingSlack is well over the time by which an operator's feed may trail while it admits anything. So all
 // that honest lanes listed before the upgrade expires before the Naming, even if no block has taken it yet.
 const namingSlack = 10 * protocol.Second
@@ -56,7 +59,7 @@ func (c *Checkpoint) PastReferences() bool {
 
 func (o *Orderer) beginNaming() {
 	// No liar can raise the (f+1)-th highest frontier. It is zero on a new network.
-	o.naming = 1
+	o.naming = NamingFromStart
 	if frontier := slices.Sorted(slices.Values(o.frontiers))[3*o.config.Genesis.F()]; frontier > 0 {
 		o.naming = Naming(min(frontier+namingSlack+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp))
 	}
