@@ -2,7 +2,7 @@
 name: tidewater
 services:
   operator:
-    image: tidewater:0.6.0
+    image: tidewater:0.7.0
     # The image comes from docker load. One of this name on a registry is not ours.
     pull_policy: never
     command: [start, --config, /etc/tidewater/tidewater.toml]

@@ -1,4 +1,4 @@
 package protocol
 
 // ReleaseVersion is the version of the program and of all its clients.
-const ReleaseVersion = "0.6.0"
+const ReleaseVersion = "0.7.0"
