@@ -132,18 +132,17 @@ type auditor struct {
 	// goroutine runs them, in order.
 	notes chan func()
 
-	last        *consensus.Block // the block last read
-	checked     *consensus.Block // the block last recomputed, or started from
-	broken      bool             // the recomputation has failed, and cannot go on
-	passedStart bool             // it has passed over a checkpoint with no certificate
-	feed        *cursor
-	orderer     *ledger.Orderer
-	sealer      *ledger.Sealer
-	checker     *pool.Checker
-	conduct     *conduct
-	links       links
-	explainer   *explainer
-	narrator    *narrator
+	last      *consensus.Block // the block last read
+	checked   *consensus.Block // the block last recomputed, or started from
+	broken    bool             // the recomputation has failed, and cannot go on
+	feed      *cursor
+	orderer   *ledger.Orderer
+	sealer    *ledger.Sealer
+	checker   *pool.Checker
+	conduct   *conduct
+	links     links
+	explainer *explainer
+	narrator  *narrator
 
 	began          protocol.Stamp // the time of the checkpoint that it started from
 	pastReferences bool           // of the last checkpoint
@@ -331,10 +330,6 @@ func (a *auditor) take(b history.Block) error {
 // startAt starts after b if it carries a checkpoint and a certificate. Without one, the checkpoint would rest on the source's word.
 func (a *auditor) startAt(b history.Block) error {
 	if b.Checkpoint == nil || b.Certificate == nil {
-		// Nodes of earlier releases send no second checkpoint, so their export is not read to its end.
-		if a.passedStart = a.passedStart || b.Checkpoint != nil; a.passedStart && a.FromHeight > 0 && b.Block.Height >= a.FromHeight {
-			return fmt.Errorf("%w: their first checkpoint has no certificate", ErrOutOfRange)
-		}
 		return nil
 	}
 	c, err := ledger.DecodeCheckpoint(b.Checkpoint)

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
 )
@@ -25,18 +24,6 @@ func (n *network) ageFolder() (marked func() error) {
 		}
 		return nil
 	}
-}
-
-func TestAStartThatMeetsNoPeerLeavesTheFolderToTheEarlierRelease(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t)
-	for operator := range n.configs {
-		n.must(n.stop(operator))
-	}
-	marked := n.ageFolder()
-	n.start(0)
-	n.await(0, "/health/live")
-	knownbug.Always(t, marked())
 }
 
 func TestAStartThatCannotListenLeavesTheFolderToTheEarlierRelease(t *testing.T) {

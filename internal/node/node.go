@@ -88,7 +88,6 @@ type Config struct {
 
 type node struct {
 	Config
-	marking sync.Mutex // Keeps a lower mark of the folder from replacing a higher one.
 
 	self     int
 	stop     context.CancelCauseFunc
@@ -161,8 +160,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	markVolumes := func() error { return n.markFolder(owner.VolumesVersion) }
-	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{FileBytes: n.LogFileBytes, BeforeVolume: markVolumes}); err != nil {
+	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{FileBytes: n.LogFileBytes}); err != nil {
 		return err
 	}
 	defer func() {
@@ -181,11 +179,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if err := claimant.Claim(n.FS, n.DataDir); err != nil {
 		return err
-	}
-	if len(n.log.Volumes()) > 0 {
-		if err := markVolumes(); err != nil {
-			return err
-		}
 	}
 	if err := committees.Complete(n.FS, n.DataDir, n.Genesis); err != nil {
 		return err
@@ -266,7 +259,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, KeyNote: n.KeyNote, Self: n.self, Log: n.log, Archive: n.archive,
 		Env: world, LingerBytes: n.lingerBytes(), HeldBytes: n.heldBytes(), UnsyncedBytes: n.unsyncedBytes(), RetainTxs: n.retainTxs(), UnprovenCalls: n.unprovenCalls(),
 		Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
-		MarkFolder: n.markFolder,
+		MarkFolder: func(version int) error { return n.owner().Mark(n.FS, n.DataDir, version) },
 		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Relayed: func(id protocol.ID) { n.desk.Relayed(id) }})
 	if err != nil {
 		return err
@@ -315,12 +308,6 @@ func (n *node) serve(ctx context.Context) error {
 	n.lobby.open()
 	group.Wait()
 	return nil
-}
-
-func (n *node) markFolder(version int) error {
-	n.marking.Lock()
-	defer n.marking.Unlock()
-	return n.owner().Mark(n.FS, n.DataDir, version)
 }
 
 func (n *node) owner() owner.Owner {

@@ -119,23 +119,16 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 		if run := c.pool.Revive(e.Run); run != e.Run {
 			e.Run = run
 		}
-		if c.edition.marked < bundlesVersion && e.Run.IsBundle() {
-			c.markVersion(bundlesVersion)
-		}
 		if s.ByID && e.Run.Bare { // the own lane may list a run that an earlier release left bare
 			c.pool.Identify(e.Run)
 		}
 		c.counts.Loaded++
 	}
-	if s.Marked() {
-		c.markVersion(marksVersion)
-	}
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
-	if s.Triage, c.grown = nil, true; c.finalRules.Bundles {
-		c.forecast.earn(s.Txs, c.Genesis.N())
-		c.forecast.earnBytes(s, c.Genesis.N())
-	}
+	s.Triage, c.grown = nil, true
+	c.forecast.earn(s.Txs, c.Genesis.N())
+	c.forecast.earnBytes(s, c.Genesis.N())
 	return triage.Unsated(s.Entries)
 }
 

@@ -35,9 +35,6 @@ func (c *common) requireRules(b *consensus.Block) bool {
 	} else if b.Height > 0 {
 		c.edition.sawUncapped = true
 	}
-	if next.AllDebts {
-		c.lanes.DemandAllDebts()
-	}
 	return !c.edition.outdated
 }
 
@@ -62,16 +59,8 @@ func (c *common) noteMarker(from int, h *lane.Header) {
 }
 
 // markFolder keeps a release that could not read a block from opening the data folder. Call it before the block is logged.
-func (c *common) markFolder(b *consensus.Block) { c.markVersion(c.Rules.DataVersion(b)) }
-
-// bundlesVersion is the least of a data folder whose log has a bundle. A peer's segment can bring one before any block takes it.
-const bundlesVersion = 5
-
-// marksVersion is the same for a header with marks.
-const marksVersion = 6
-
-func (c *common) markVersion(version int) {
-	if version > c.edition.marked && c.MarkFolder != nil {
+func (c *common) markFolder(b *consensus.Block) {
+	if version := c.Rules.DataVersion(b); version > c.edition.marked && c.MarkFolder != nil {
 		c.edition.marked = version
 		c.failOn(c.MarkFolder(version))
 	}

@@ -26,7 +26,6 @@ type inbox struct {
 	ticks   int
 	resumed int // entries, in this pass
 	stalls  [protocol.MaxOperators]stall
-	unclear [protocol.MaxOperators]uint64 // by lane: the highest segment whose short names have failed
 }
 
 // stall is when a lane's next segment first waited, while the lane was held up to frontier.

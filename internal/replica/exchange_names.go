@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/peer"
 )
@@ -47,20 +46,8 @@ func (xc *exchange) unclear(from int, w *waiting, name pool.Name) bool {
 func (xc *exchange) misled(from int, w *waiting) {
 	xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, w.Len()+w.wanted)
 	xc.counts.Misled++
-	xc.refuseHints(from, w)
+	xc.refuseHints(from)
 }
 
 // refuseHints tells a segment's sender to use whole names for a while.
-func (xc *exchange) refuseHints(from int, w *waiting) {
-	xc.inbox.unclear[w.Lane] = max(xc.inbox.unclear[w.Lane], w.Height)
-	xc.Env.Send(from, peer.Lane, []byte{tagUnclear})
-}
-
-// sendRequest asks for segments. A peer of the last release answers with short names, unless it has just been told not to.
-func (xc *exchange) sendRequest(q lane.Request) {
-	if q.From <= xc.inbox.unclear[q.Lane] {
-		xc.Env.Send(q.Peer, peer.Lane, []byte{tagUnclear})
-	}
-	xc.counts.Requested++
-	xc.Env.Send(q.Peer, peer.Lane, encodeRequest(q, xc.inbox.senders[q.Peer].answered))
-}
+func (xc *exchange) refuseHints(from int) { xc.Env.Send(from, peer.Lane, []byte{tagUnclear}) }

@@ -43,8 +43,6 @@ func clashes(t *testing.T) (groups [][]uint64) {
 // duo is operator 0, which has a segment of its own to give, and operator 1, over a link of 5 ms each way.
 type duo struct {
 	holder, asker *bench
-	// hinting makes the holder send every segment with short names until it is told not to, as the last release may.
-	hinting bool
 }
 
 func newDuo(t *testing.T) *duo {
@@ -75,10 +73,6 @@ func (d *duo) carry(from, to *bench) {
 	for i, message := range messages {
 		if addressees[i] != to.Self {
 			continue
-		}
-		if d.hinting = d.hinting && message[0] != tagUnclear; d.hinting && message[0] == TagSegment {
-			open, _ := from.lanes.Open()
-			message = open[0].Pack([]byte{TagSegment}, short)
 		}
 		to.take(from.Self, message)
 	}
@@ -116,32 +110,29 @@ func TestAHolderCanGiveWhatItListsWhateverClashes(t *testing.T) {
 		"two listed, a third elsewhere": {listed: []int{1, 2}, asker: []int{0}},
 	} {
 		for _, count := range []int{1, len(groups)} {
-			for hinting, limit := range map[bool]time.Duration{false: 200 * time.Millisecond, true: 4 * time.Second} {
-				t.Run(fmt.Sprintf("%s, %d groups, hinting %v", name, count, hinting), func(t *testing.T) {
-					pick := func(members []int) (runs []*pool.Run) {
-						for _, group := range groups[:count] {
-							for _, member := range members {
-								if member < len(group) {
-									runs = append(runs, numbered(group[member]))
-								}
+			t.Run(fmt.Sprintf("%s, %d groups", name, count), func(t *testing.T) {
+				pick := func(members []int) (runs []*pool.Run) {
+					for _, group := range groups[:count] {
+						for _, member := range members {
+							if member < len(group) {
+								runs = append(runs, numbered(group[member]))
 							}
 						}
-						return runs
 					}
-					d := newDuo(t)
-					d.hinting = hinting
-					// The long run keeps the segment from being served with its stubs.
-					s := d.publish(slices.Insert(pick(c.listed), 0, madeUp(1<<20)))
-					for b, members := range map[*bench][]int{d.holder: c.holder, d.asker: c.asker} {
-						for _, run := range pick(members) {
-							b.pool.Adopt(run)
-						}
+					return runs
+				}
+				d := newDuo(t)
+				// The long run keeps the segment from being served with its stubs.
+				s := d.publish(slices.Insert(pick(c.listed), 0, madeUp(1<<20)))
+				for b, members := range map[*bench][]int{d.holder: c.holder, d.asker: c.asker} {
+					for _, run := range pick(members) {
+						b.pool.Adopt(run)
 					}
-					if !d.within(limit, func() bool { return len(d.asker.lanes.From(0, s.Height)) > 0 }) {
-						t.Errorf("the segment is not stored after %v", limit)
-					}
-				})
-			}
+				}
+				if limit := 200 * time.Millisecond; !d.within(limit, func() bool { return len(d.asker.lanes.From(0, s.Height)) > 0 }) {
+					t.Errorf("the segment is not stored after %v", limit)
+				}
+			})
 		}
 	}
 }

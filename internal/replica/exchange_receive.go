@@ -110,9 +110,6 @@ func (xc *exchange) accuse(f *lane.Fork) {
 	if xc.lanes.Premature(&f.Low) || xc.lanes.Premature(&f.High) || !xc.lanes.Accuse(f) {
 		return
 	}
-	if f.Low.Marked() || f.High.Marked() {
-		xc.markVersion(marksVersion)
-	}
 	xc.Logger.Warn("an operator signed two versions of its lane", "operator", f.Low.Lane, "height", f.Low.Height)
 	xc.recorder.Fork(f)
 	xc.Env.Send(Everyone, peer.Lane, f.Append([]byte{tagFork}))
@@ -141,6 +138,8 @@ func (xc *exchange) chaseSegments() {
 		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
 			continue
 		}
-		xc.sendRequest(xc.inbox.beforeWaiting(request))
+		request = xc.inbox.beforeWaiting(request)
+		xc.counts.Requested++
+		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
 	}
 }

@@ -157,7 +157,7 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		w.dropAt = 0 // the checkpoint will cover most of them, or the doors bring them
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
 		if xc.charge(from, w.Len()+w.wanted); w.LacksShort() { // it may mean several runs to the sender
-			xc.refuseHints(from, w)
+			xc.refuseHints(from)
 		}
 		return true
 	case !w.bulk && xc.wants.mayState(from, xc.now.Since, w.Lacks()):

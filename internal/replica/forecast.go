@@ -108,15 +108,14 @@ func (f *forecast) logSupplied(drafts []*pool.Run) {
 
 // logAhead logs and holds one of the pool's runs. A body that the log has already is not written again.
 func (c *common) logAhead(run *pool.Run) {
-	if c.recorder.Run(run); c.finalRules.Bundles { // before that, keep may have to mark the folder
-		c.pool.Keep(run)
-	}
+	c.recorder.Run(run)
+	c.pool.Keep(run)
 }
 
 // adopt is pool.Pool.Adopt, and holds a run whose draft was logged.
 func (c *common) adopt(draft *pool.Run) *pool.Run {
 	run := c.pool.Adopt(draft)
-	if run == draft && run.Loc() != 0 && c.finalRules.Bundles { // before that, keep may have to mark the folder
+	if run == draft && run.Loc() != 0 {
 		c.pool.Keep(run)
 	}
 	return run

@@ -13,7 +13,6 @@ import (
 // forecasting returns an operator that has seen every lane list a thousand bundles, and so many that it has not seen.
 func forecasting(t *testing.T, count int) (c *chainBench, items []pool.Item) {
 	c = newBench(t).onChain()
-	c.finalRules.Bundles = true
 	c.forecast.earn(1000, 1)
 	c.forecast.refusedCredit.Store(1 << 20)
 	for range count {

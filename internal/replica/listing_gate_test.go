@@ -326,8 +326,6 @@ func TestOneLanesWordBringsInNothingThatItDoesNotList(t *testing.T) {
 
 func TestBundlesWaitForAFinalBlockThatTakesThem(t *testing.T) {
 	c, client := &chainBench{bench: newBench(t).ready(), names: map[protocol.ID]string{}}, new(refusals)
-	marked := 0
-	c.MarkFolder = func(version int) error { marked = version; return nil }
 	c.advance(time.Millisecond)
 	chain := c.chain("AB")
 	c.read(Frame{Items: chain[:1], Client: client})
@@ -335,8 +333,8 @@ func TestBundlesWaitForAFinalBlockThatTakesThem(t *testing.T) {
 	if c.expectLane(""); c.Status().Bundles || !slices.Equal(*client, refusals{{ID: chain[0].ID, Code: protocol.CodeNotEnabled}}) {
 		t.Errorf("the client is told %v", *client)
 	}
-	if c.lanes.Latest(1) == nil || c.lanes.Frontier(1) < c.now.Clock || marked != bundlesVersion {
-		t.Fatalf("the peer's segment is not stored, or is in a folder of version %d", marked)
+	if c.lanes.Latest(1) == nil || c.lanes.Frontier(1) < c.now.Clock {
+		t.Fatal("the peer's segment is not stored")
 	}
 	c.tip = c.execution.chain.base.Block
 	c.commit()

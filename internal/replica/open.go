@@ -14,7 +14,7 @@ import (
 func Open(config Config) (*Replica, error) {
 	r := &Replica{common: newCommon(config)}
 	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.seat.key, Standing: r.standing, Nonce: r.Nonce,
-		FirstEdition: r.Rules.Newest(), LeasesFrom: r.Rules.LeasesFrom()}, host{r})
+		FirstEdition: r.Rules.Newest()}, host{r})
 	r.listing.open(&r.common, &r.exchange, &r.execution, r.machine)
 	r.exchange.open(&r.common, &r.listing, &r.execution)
 	r.execution.open(&r.common, &r.listing, &r.exchange, r.machine, r.handOver)

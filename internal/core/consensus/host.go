@@ -93,8 +93,6 @@ type Config struct {
 	Key     *protocol.PrivateKey
 	// FirstEdition is that of block 1, unless another block 1 has been certified.
 	FirstEdition protocol.Edition
-	// LeasesFrom is the first edition in which a vote needs leases.
-	LeasesFrom protocol.Edition
 	// Standing is shared with the host, which keeps its time.
 	Standing *standing.Table
 	// Nonce tells answers and leases for this process from those for another, so it must

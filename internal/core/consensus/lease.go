@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"time"
-
-	"tidewater/protocol"
-)
+import "time"
 
 // A process cannot tell that it was paused while another used its key, but its peers can. Each vouches
 // for the last process that claimed a seat, in views that it had yet to reach at that claim. So it
@@ -23,8 +19,6 @@ type tenancy struct {
 // leases is this process's part in them.
 type leases struct {
 	process uint64
-	// From this edition on, every peer grants them.
-	edition protocol.Edition
 	// vouched is what peers were last told of vouchable.
 	vouched   views
 	claimedAt time.Duration
@@ -83,7 +77,7 @@ func (m *Machine) countLeases() {
 
 // leased reports whether this view is this process's to vote in. Only a network's founders vote in view 0.
 func (m *Machine) leased() bool {
-	return m.view.number == 0 || m.view.vouchers.Len() >= 2*m.genesis.F() || m.editionAfter(m.chain.tip().Block, m.view.number) < m.leases.edition
+	return m.view.number == 0 || m.view.vouchers.Len() >= 2*m.genesis.F()
 }
 
 // awaitsLeases reports whether this node lacks only leases for its vote, and too few peers have spoken to tell whether they will come.

@@ -96,15 +96,6 @@ func TestLiarsThatVouchForNobodyStopNoVote(t *testing.T) {
 	w.wantOneRenewal()
 }
 
-func TestAnEditionWithOlderPeersNeedsNoLeases(t *testing.T) {
-	s := newScript(t)
-	s.node.machine.leases.edition++
-	s.vouch(0, 0, 0, 1, 2, 3)
-	s.open(5, origin)
-	s.propose(child(origin, 5, 2))
-	s.want(kindPrepare)
-}
-
 // Operator 0 lies, and the stand-in never reached operator 1.
 func TestAProcessThatWakesSharesNoViewThoughHalfItsPeersVouchForIt(t *testing.T) {
 	s := newScript(t)

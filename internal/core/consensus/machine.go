@@ -123,7 +123,7 @@ func New(config Config, host Host) *Machine {
 		m.nonce = rand.Uint64()
 	}
 	m.firstEdition = config.FirstEdition
-	m.leases = leases{process: m.nonce, edition: config.LeasesFrom}
+	m.leases = leases{process: m.nonce}
 	m.begin(0)
 	m.chain = newChain(m.tick)
 	m.repair.wanted = map[protocol.Hash]bool{}

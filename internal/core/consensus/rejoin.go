@@ -27,9 +27,7 @@ func (m *Machine) requestRenewal() {
 	if m.startup != nil || !m.seated() || m.mayVote() || m.awaitsLeases() || m.catchingUp() {
 		return
 	}
-	if m.askedInVain() {
-		m.signTimeout(m.view.number + 1) // and no further, or only a renewal could give it a vote
-	} else if m.now < m.view.rejoinDue {
+	if m.now < m.view.rejoinDue {
 		return
 	}
 	// Liars may have told only this node that they leave. With f+1 honest ones leaving, all will follow.
@@ -41,25 +39,6 @@ func (m *Machine) requestRenewal() {
 	request := &Rejoin{View: m.view.number}
 	request.Signature = m.committee.Sign(m.key, protocol.PurposeRejoin, request.Message())
 	m.host.Broadcast(request)
-}
-
-// askedInVain reports whether the quorum needs this node, and its peers have yet to take up its request.
-// Those of 5e0f9c8c count on its vote until it times out. They would ration the renewal, and then blame the leader.
-func (m *Machine) askedInVain() bool {
-	if m.finalEdition() >= m.firstEdition { // so no peer is older
-		return false
-	}
-	if m.peers[m.self].asked <= m.view.number || !m.trusted() || m.promises.timedOut > m.view.number ||
-		max(m.renewers(), m.heardLeaving()) > m.genesis.F() {
-		return false
-	}
-	met := 0 // just after a start, nobody has been silent for long
-	for operator := range m.peers {
-		if m.peers[operator].progressAt > 0 {
-			met++
-		}
-	}
-	return met < m.genesis.Quorum() || !m.canOrder()
 }
 
 // heardLeaving counts the operators that want a later view and can still tell the others so.

@@ -98,26 +98,6 @@ func TestASnapshotOfARunningOperatorSignsNoConflict(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
-// Peers of 5e0f9c8c ration a renewal unless timeouts show them that the quorum is short.
-func TestAStartThatTheQuorumNeedsTimesOutBeforeTheLeaderCanBeBlamed(t *testing.T) {
-	for _, needed := range []bool{false, true} {
-		w := running(t, 1, 5)
-		if needed {
-			w.nodes[4].crash()
-		}
-		w.drop = func(_, _ *node, m Message) bool { return m.kind() == kindRejoin }
-		w.nodes[3].crash()
-		w.nodes[3].start()
-		w.nodes[3].machine.firstEdition++ // it is ahead of the network's rules
-		w.run(w.nodes[1].machine.leastAllowance() / 2)
-		if pledge := w.nodes[1].machine.peers[3].pledge; needed != (pledge != nil && pledge.Next == 1) {
-			t.Fatalf("needed: %t, and its timeout: %+v", needed, pledge)
-		}
-		w.drop = nil
-		w.settle(time.Second)
-	}
-}
-
 // lieToStarts has f liars say that they have timed out a whole round ahead. They sign nothing, but their lanes are heard.
 // It returns an honest operator. Nobody gets the answers of the unheard.
 func (w *network) lieToStarts(unheard ...int) (starter *node) {
@@ -198,18 +178,14 @@ func (w *network) takeRenewal() {
 
 func TestALiarThatTakesTheRenewalFirstCostsAStartOneLeader(t *testing.T) {
 	for _, kinds := range [][]kind{everyVote, onlyCommits} {
-		for _, olderPeers := range []bool{false, true} {
-			w := running(t, 1, 5)
-			starter := w.withhold(append(slices.Clip(kinds), kindProgress)) // so the start takes the liar for dead
-			starter.crash()
-			w.takeRenewal()
-			w.run(200 * ms)
-			if starter.start(); olderPeers {
-				starter.machine.firstEdition++
-			}
-			w.settle(1500 * ms)
-			w.wantViewChanges(2)
-		}
+		w := running(t, 1, 5)
+		starter := w.withhold(append(slices.Clip(kinds), kindProgress)) // so the start takes the liar for dead
+		starter.crash()
+		w.takeRenewal()
+		w.run(200 * ms)
+		starter.start()
+		w.settle(1500 * ms)
+		w.wantViewChanges(2)
 	}
 }
 

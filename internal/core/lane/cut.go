@@ -150,7 +150,7 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 	}
 	witnesses, _ := witnessesOf(cut)
 	for lane := range cut {
-		if _, owed := l.owed(cut, lane, witnesses, l.voteSpares, l.chains[lane].forkedTo); owed {
+		if _, owed := l.owed(cut, lane, witnesses, l.g.F(), l.chains[lane].forkedTo); owed {
 			// Not Invalid: the leader's evidence of a fork may be on its way.
 			return consensus.Wait
 		}

@@ -13,10 +13,6 @@ import (
 // A lying leader chooses the n-f witnesses. Even if f of them lie and f more are behind, for whatever
 // reason, f+1 are left to speak for the lanes that it would hide. See journal/what-a-cut-owes.md.
 
-// DemandAllDebts says that every leader meets those debts. Until then, a vote needs only
-// what 2f+1 witnesses acknowledge, or it would depose the last release's healthy leaders.
-func (l *Lanes) DemandAllDebts() { l.voteSpares = l.g.F() }
-
 // witnessesOf returns the lanes of a cut's witnesses, apart from those whose acks this node has pruned, which it counts.
 func witnessesOf(cut []stretch) (lanes []int, pruned int) {
 	lanes, watermark := make([]int, 0, len(cut)), watermarkOf(tipsOf(cut))

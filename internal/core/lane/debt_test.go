@@ -32,19 +32,6 @@ func TestALiarAndALaggardCannotHideALane(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesCutsAreValidUntilTheRulesChange(t *testing.T) {
-	for holders, valid := range map[int]bool{2: true, 3: false} {
-		w := newWorld(t)
-		w.lanes.voteSpares = New(w.g, 0, nil, nil).voteSpares
-		first := w.round(nothing, all...)
-		w.pass(20 * time.Millisecond)
-		cut := slices.Concat(tips(w.say(heights(first), all[:holders]...)), tips(w.say(nothing, all[holders:4]...)), genesis[4:])
-		if got := w.lanes.Check(genesis, cut, 3); (got == consensus.Valid) != valid {
-			t.Errorf("a cut without what %d tips acknowledge is judged %v", holders, got)
-		}
-	}
-}
-
 func TestALaneThatOnlyOneHonestOperatorHoldsDelaysNoBlock(t *testing.T) {
 	w := newWorld(t)
 	first := w.round(nothing, 0, 1, 2, 3)

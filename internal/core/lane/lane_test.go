@@ -39,7 +39,6 @@ func newWorld(t testing.TB) *world {
 		w.writers = append(w.writers, NewWriter(w.g, i, key(i)))
 	}
 	w.lanes = New(w.g, 0, w.pool, standing.New(5))
-	w.lanes.DemandAllDebts()
 	w.pass(0)
 	return w
 }

@@ -44,7 +44,6 @@ type Lanes struct {
 
 	synced     uint64 // the height of the own lane that is durable
 	takesMarks bool
-	voteSpares int // how many witnesses may acknowledge more than a valid cut takes
 
 	now       Time
 	watermark protocol.Stamp // of the last final block
@@ -53,7 +52,7 @@ type Lanes struct {
 
 // New returns empty lanes. They keep their runs in p, and set s's clock.
 func New(g *protocol.Genesis, self int, p *pool.Pool, s *standing.Table) *Lanes {
-	l := &Lanes{g: g, self: self, pool: p, standing: s, chains: make([]chain, g.N()), voteSpares: 2 * g.F()}
+	l := &Lanes{g: g, self: self, pool: p, standing: s, chains: make([]chain, g.N())}
 	for i := range l.chains {
 		l.chains[i].budget = budget{maxBudget, maxBudget}
 	}

@@ -6,7 +6,6 @@ package rules
 
 import (
 	"fmt"
-	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/protocol"
@@ -31,20 +30,19 @@ type Rules struct {
 	LongSteps bool
 	// Marks lets segments have lane.Marks, and has the ledger heed them. It needs Bundles and SettledTime.
 	Marks bool
-	// AllDebts has voters demand that a cut takes what f+1 of its tips acknowledge, and not only what 2f+1 do.
-	AllDebts bool
 	// CapsFloor keeps the order's valve from hiding any lead of over 100 ms.
 	CapsFloor bool
 	// PatientEdges has the order wait past its deadline for an edge, in proportion to its strength.
 	PatientEdges bool
 	// CapsTick keeps the tick within LongestTick.
 	CapsTick bool
-	// Leases lets a process vote only in views in which its peers vouch for it.
-	Leases bool
+	// Admits lets operators take calls from clients. Editions without it have known faults, and
+	// serve only to open, finish and audit stored history.
+	Admits bool
 	// OneHorizon sets the ledger's Crossover, so that format 1 lives and dies by the horizon too. It needs Bundles.
 	OneHorizon bool
 
-	// DataVersion is the least version of a data folder that holds a block which names the edition.
+	// DataVersion is the least version of a data folder that holds a block which names the edition, or zero.
 	DataVersion int
 }
 
@@ -77,11 +75,11 @@ var Known = Book{
 	{Bars: true},
 	{Bars: true, WeighsSites: true},
 	{Bars: true, WeighsSites: true, ByID: true},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true, DataVersion: 6},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, CapsFloor: true, CapsTick: true, Admits: true, DataVersion: 6},
 	{
-		Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, AllDebts: true, CapsFloor: true, CapsTick: true, Leases: true,
+		Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, CapsFloor: true, CapsTick: true, Admits: true,
 		PatientEdges: true,
 		OneHorizon:   true,
 		DataVersion:  7,
@@ -98,12 +96,9 @@ func (k Book) rows() Book {
 // Newest returns the edition on which a new network starts.
 func (k Book) Newest() protocol.Edition { return protocol.Edition(len(k.rows())) }
 
-// LeasesFrom returns the first edition with Leases, or one beyond the book.
-func (k Book) LeasesFrom() protocol.Edition {
-	if row := slices.IndexFunc(k.rows(), func(r Rules) bool { return r.Leases }); row >= 0 {
-		return protocol.Edition(row + 1)
-	}
-	return k.Newest() + 1
+// Admits reports whether a network whose blocks name an edition takes calls. Editions beyond the book do.
+func (k Book) Admits(named protocol.Edition) bool {
+	return k.rows()[min(Reached(named), k.Newest())-1].Admits
 }
 
 // Newer reports whether the book has an edition after this one.

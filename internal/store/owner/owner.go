@@ -23,16 +23,10 @@ import (
 var Version = 7
 
 // leastVersion is that of what this release writes in any case.
-const leastVersion = 4
-
-// VolumesVersion is the first whose releases all read volumes.
-const VolumesVersion = 5
+const leastVersion = 5
 
 // copyFile stands in for an owner file that is unreadable or damaged. Every later release must keep it in step.
 const copyFile = wal.OwnerFile + ".copy"
-
-// uncopiedVersion is the highest that a release may have marked without keeping the copy in step.
-const uncopiedVersion = 5
 
 // Every version of the file must begin with these lines.
 const header = "version %d\nnetwork %s\noperator %d\n"
@@ -90,7 +84,6 @@ func readFolder(fsys disk.FS, dir string) (c claim, fromCopy bool, err error) {
 		return c, false, nil
 	}
 	if c, _ = readFile(fsys, filepath.Join(dir, copyFile)); c.version > 0 {
-		c.version = max(c.version, uncopiedVersion)
 		return c, true, nil
 	}
 	if err != nil {

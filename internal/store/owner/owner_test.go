@@ -74,7 +74,7 @@ func TestTheCopyStandsInOnlyForTheSameOwnerAndRelease(t *testing.T) {
 			err := o.Claim(fsys, "data")
 			memory.Crash()
 			mended, _ := readFile(memory, "data/owner")
-			if c.refusal == "" && (err != nil || mended != o.claim(max(c.version, uncopiedVersion))) ||
+			if c.refusal == "" && (err != nil || mended != o.claim(c.version)) ||
 				c.refusal != "" && (err == nil || !strings.Contains(err.Error(), c.refusal) || mended.version > 0) {
 				t.Errorf("with the file %q and %+v, it writes %v: %v", text, c, mended, err)
 			}

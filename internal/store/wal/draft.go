@@ -114,11 +114,6 @@ func (d *Draft) shelve() error {
 	if err := cmp.Or(d.file.Sync(), d.file.CheckName(), l.Err()); err != nil {
 		return err
 	}
-	if l.beforeVolume != nil {
-		if err := l.beforeVolume(); err != nil {
-			return err
-		}
-	}
 	if err := l.fsys.Rename(name+draftSuffix, name); err != nil {
 		return err
 	}

@@ -21,8 +21,6 @@ const (
 
 // Log is an open log.
 type Log struct {
-	beforeVolume func() error // or nil
-
 	fsys      disk.FS
 	dir       string
 	fileBytes Loc

@@ -27,7 +27,6 @@ func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{fsys: disk.PastBadSectors(fsys, dir), dir: dir, lock: lock}
-	l.beforeVolume = options.BeforeVolume
 	l.fileBytes = Loc(max(cmp.Or(options.FileBytes, DefaultFileBytes), minimumFileSize))
 	l.readers.byBase = map[Loc]*handle{}
 	l.readers.open = l.openFile

@@ -96,8 +96,6 @@ const OwnerFile = "owner"
 type Options struct {
 	// FileBytes is the size at which a new file starts, and so the unit of pruning.
 	FileBytes int64
-	// BeforeVolume, if set, must succeed before each volume gets its lasting name.
-	BeforeVolume func() error
 }
 
 var (
