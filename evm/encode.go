@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"tidewater/evm/contracts"
+	"tidewater/internal/config"
 )
 
 type encodeCommand struct {
@@ -15,7 +16,7 @@ type encodeCommand struct {
 func (c *encodeCommand) Run() error {
 	var all []contracts.Invocation
 	for _, path := range c.Files {
-		text, err := os.ReadFile(path)
+		text, err := config.ReadTextUpTo(path, maxFileBytes)
 		if err != nil {
 			return err
 		}

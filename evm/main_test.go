@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"math/big"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,9 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/evm/gateway"
 	"tidewater/evm/rollup"
-	"tidewater/protocol"
 )
 
 var firstPort = flag.Int("first-port", 0, "the first of the operators' ports, or 0 for any free ones")
@@ -93,12 +89,6 @@ func startLocalnet(t testing.TB, dir string) process {
 	return start(t, "localnet", "--dir", dir, "--port", strconv.Itoa(*firstPort))
 }
 
-func emptyGateway(t *testing.T, now protocol.Stamp) *gateway.Gateway {
-	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 1}, protocol.Hash{}))
-	t.Cleanup(func() { chain.Close() })
-	return must(gateway.New(t.Context(), gateway.Config{Chain: chain, Queue: chain.Queue(), Clock: func() protocol.Stamp { return now }}))
-}
-
 func transfer(key *ecdsa.PrivateKey, nonce int, to common.Address) *types.Transaction {
 	return types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(1337)),
 		&types.DynamicFeeTx{Nonce: uint64(nonce), To: &to, Value: common.Big1, Gas: 21000, GasFeeCap: big.NewInt(1e6)})
@@ -152,17 +142,6 @@ func TestTwoExecutorsReachTheSameHashesThroughAKill(t *testing.T) {
 	}
 	if balance := must(second.BalanceAt(t.Context(), payee, nil)); balance.Int64() != rounds*each+1 {
 		t.Fatalf("the payee has %v", balance)
-	}
-}
-
-func TestNoWalletIsAnsweredUntilTheExecutorHasCaughtUp(t *testing.T) {
-	n := &node{Gateway: emptyGateway(t, 0), rpc: http.NotFoundHandler(), target: 2}
-	for cursor, want := range []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusNotFound} {
-		answer := httptest.NewRecorder()
-		n.Saved(uint64(cursor), nil)
-		if n.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", nil)); answer.Code != want {
-			t.Errorf("at position %d of 2 the status is %d", cursor, answer.Code)
-		}
 	}
 }
 

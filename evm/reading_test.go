@@ -3,28 +3,13 @@ package main
 import (
 	"fmt"
 	"math/big"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-
-	"tidewater/protocol"
 )
-
-func TestAnOldCertificateMakesNoGatewayReady(t *testing.T) {
-	n := &node{Gateway: emptyGateway(t, 60*protocol.Second), target: 2, rpc: http.NotFoundHandler()}
-	if n.Saved(2, nil); n.ready.Load() {
-		t.Error("it is ready with a chain that is a minute old")
-	}
-	answer := httptest.NewRecorder()
-	if n.ServeHTTP(answer, nil); answer.Code != http.StatusNotFound {
-		t.Errorf("it does not serve the blocks that it has: %s", answer.Body)
-	}
-}
 
 func TestAnIndexerAndAWalletGetWhatTheyNeed(t *testing.T) {
 	p, key, ctx := startLocalnet(t, t.TempDir()), must(crypto.HexToECDSA(testKeys[0][2:])), t.Context()

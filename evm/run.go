@@ -2,12 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +26,12 @@ import (
 // requestTimeout bounds reading a request, and writing its answer.
 const requestTimeout = 30 * time.Second
 
+// maxFileBytes bounds a rollup file, and a file to encode.
+const maxFileBytes = 1 << 30
+
+// stopGrace is how long a signal leaves an executor to close its folder, which needs no closing to be sound.
+const stopGrace = 3 * time.Second
+
 // ownFiles are for the store and the links to operators. An executor that cannot open a file stops.
 const ownFiles = 768
 
@@ -38,23 +44,44 @@ type runCommand struct {
 	TrustedProxies string `placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 }
 
-func load[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
-	text, err := os.ReadFile(path)
+// readRollup leaves a slip to rollup.Open, which knows whether a chain has run on it.
+func readRollup(path string) (rollup.Config, error) {
+	text, err := settings.ReadTextUpTo(path, maxFileBytes)
 	if err != nil {
-		return value, err
+		return rollup.Config{}, err
 	}
-	if value, err = parse(text); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
+	config, err := rollup.ParseConfig(text)
+	if err != nil && !errors.Is(err, rollup.ErrSlip) {
+		return config, fmt.Errorf("%s: %w", path, err)
 	}
-	return value, nil
+	return config, nil
 }
 
-func (c *runCommand) Run(ctx context.Context) error {
-	genesis, err := load(c.Genesis, protocol.ParseGenesis)
+func (c *runCommand) Run(ctx context.Context) error { return untilStopped(ctx, c.serve) }
+
+// untilStopped leaves work behind if that outlasts ctx by stopGrace, as it would on a disk that hangs.
+func untilStopped(ctx context.Context, work func(context.Context) error) error {
+	done := make(chan error, 1)
+	go func() { done <- work(ctx) }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(stopGrace):
+		return ctx.Err()
+	}
+}
+
+func (c *runCommand) serve(ctx context.Context) error {
+	genesis, err := settings.ReadGenesis(c.Genesis)
 	if err != nil {
 		return err
 	}
-	config, err := load(c.Rollup, rollup.ParseConfig)
+	config, err := readRollup(c.Rollup)
 	if err != nil {
 		return err
 	}
@@ -96,7 +123,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return network.Now()
 	}
 	checked := func() bool { _, known := own.Now(); return known }
-	node := &node{target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
+	node := &node{chain: chain, target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
 	node.Gateway, err = gateway.New(ctx, gateway.Config{
 		Chain: chain, Queue: chain.Queue(), Secret: secret, Clock: now, Checked: checked, MaxPayload: genesis.Params.MaxPayload,
 		NewStream: func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) },
@@ -104,11 +131,12 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if node.rpc, err = node.Handler(); err != nil {
+	rpc, err := node.Handler()
+	if err != nil {
 		return err
 	}
 
-	server := &http.Server{Handler: node, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
+	server := &http.Server{Handler: node.routes(rpc), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
 	group, ctx := errgroup.WithContext(ctx)
 	wallets := socket.New(socket.Config{TrustedProxies: proxies, OwnFiles: ownFiles, Log: slog.Default()})
 	group.Go(func() error { return wallets.Serve(ctx, listener, server) })
@@ -133,33 +161,4 @@ func awaitSize(ctx context.Context, network *client.Client, size uint64) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// node serves the gateway, but refuses wallets until the executor has caught up
-// with the feed as it was at the start.
-// One operator gave that target, and may be behind, so the node says that it is ready only once it is current too.
-type node struct {
-	*gateway.Gateway
-	rpc    http.Handler
-	target uint64
-	banner string
-
-	serving, ready atomic.Bool
-}
-
-func (n *node) Saved(cursor uint64, outcomes []rollup.Outcome) {
-	n.Gateway.Saved(cursor, outcomes)
-	n.serving.Store(cursor >= n.target)
-	if !n.ready.Load() && n.serving.Load() && n.Behind() == nil {
-		n.ready.Store(true)
-		fmt.Println(n.banner)
-	}
-}
-
-func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !n.serving.Load() {
-		http.Error(w, "the executor is catching up", http.StatusServiceUnavailable)
-		return
-	}
-	n.rpc.ServeHTTP(w, r)
 }

@@ -185,6 +185,9 @@ func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
 	if err != nil {
 		return fmt.Errorf("not sent: %w", err)
 	}
+	if !tx.Protected() && !g.chain.TakesKeyless() {
+		return errors.New("only replay-protected (EIP-155) transactions are allowed until the chain reaches its rollup file's keylessFrom")
+	}
 	if tx.GasFeeCapIntCmp(head.BaseFee) < 0 {
 		return fmt.Errorf("%w: maxFeePerGas %v, baseFee %v", core.ErrFeeCapTooLow, tx.GasFeeCap(), head.BaseFee)
 	}

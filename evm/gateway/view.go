@@ -45,12 +45,15 @@ func (v view) announce() {
 	}
 }
 
+// Lag returns the age of the newest thing that the chain has executed or heard from the network.
+func (v view) Lag() time.Duration { return (v.clock() - v.chain.Time()).Duration() }
+
 // Behind returns an error unless the chain is current.
 func (v view) Behind() error {
 	if v.checked != nil && !v.checked() {
 		return fmt.Errorf("too few operators have signed their clocks to rule out that %w", errBehind)
 	}
-	if (v.clock() - v.chain.Time()).Duration() > MaxLag {
+	if v.Lag() > MaxLag {
 		return errBehind
 	}
 	return nil

@@ -30,8 +30,8 @@ type Chain struct {
 	cursor  atomic.Uint64
 	time    atomic.Int64
 
-	from      uint64    // the Config's
-	rationing rationing // as last written, for the next executor
+	from, keylessFrom uint64    // the Config's
+	rationing         rationing // as last written, for the next executor
 }
 
 // Close closes the database. All later reads fail.
@@ -48,6 +48,9 @@ func (c *Chain) CurrentHeader() *types.Header { return c.headers.CurrentHeader()
 
 // Cursor returns the first position that is neither in a block nor skipped.
 func (c *Chain) Cursor() uint64 { return c.cursor.Load() }
+
+// TakesKeyless reports whether the chain has reached its KeylessFrom.
+func (c *Chain) TakesKeyless() bool { return c.Cursor() >= c.keylessFrom }
 
 // Time returns an agreed time at which no executor had a later block. It is zero until Follow has read something.
 func (c *Chain) Time() protocol.Stamp { return protocol.Stamp(c.time.Load()) }

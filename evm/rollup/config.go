@@ -5,6 +5,7 @@
 //
 // A payload is a signed Ethereum transaction, from any Tidewater account. The rollup ignores everything but
 // transactions of types 0, 1, 2 and 4 that have its chain's ID and at most [MaxTxSize] bytes.
+// From the Config's KeylessFrom on, it also takes keyless deployments: those that name no chain, have nonce 0 and create a contract.
 // It ignores the deposit type 0x7e because that is unsigned, and anyone can write to the feed.
 //
 // A transaction that exceeds the network's max_payload goes in parts, which [Payloads] makes. A part is the byte 0x80,
@@ -40,11 +41,7 @@
 package rollup
 
 import (
-	"bytes"
 	"encoding/binary"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -59,7 +56,7 @@ import (
 // new block follows a full block at once.
 const GasLimit = 100_000_000
 
-// Config defines a rollup. All of it but the ration's positions counts in the hash of block 0.
+// Config defines a rollup. All of it but the optional positions counts in the hash of block 0.
 type Config struct {
 	// ChainID tells apart the rollups that share a network.
 	ChainID uint64 `json:"chainId"`
@@ -72,28 +69,15 @@ type Config struct {
 	// RationOnlyFrom, if not nil, says that nothing before it is rationed, and all from it on. It is for an executor
 	// that cannot follow the edition, and must be a position that an executor's error or log gave.
 	RationOnlyFrom *uint64 `json:"rationOnlyFrom,omitempty"`
+	// KeylessFrom, if not nil, is the position from which keyless deployments are executed. It may be adopted like RationFrom.
+	KeylessFrom *uint64 `json:"keylessFrom,omitempty"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`
 	FeeRecipient common.Address     `json:"feeRecipient"`
 	Alloc        types.GenesisAlloc `json:"alloc"`
-}
 
-// ParseConfig reads a Config from JSON.
-func ParseConfig(text []byte) (config Config, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&config); err != nil {
-		return config, err
-	}
-	if config.ChainID == 0 || config.BaseFee == 0 {
-		return config, errors.New("chainId and baseFee must be above 0")
-	}
-	for address, account := range config.Alloc {
-		if account.Balance.Sign() < 0 {
-			return config, fmt.Errorf("the balance of %v is negative", address)
-		}
-	}
-	return config, nil
+	digest [32]byte // of its file
+	slip   error    // in its file
 }
 
 // position returns the first executed position from a named one on, or never.

@@ -106,7 +106,7 @@ func (f *frail) cutPower(random *rand.Rand) (err error) {
 }
 
 func (f *frail) open() (*Chain, error) {
-	return folder{"chain", f.files, func(bool) (ethdb.KeyValueStore, error) { return f, nil }}.open(config, protocol.Hash{})
+	return folder{"chain", f.files, func(bool, func(error)) (ethdb.KeyValueStore, error) { return f, nil }}.open(config, protocol.Hash{})
 }
 
 // run executes the rest of a feed, and returns the last block that was shown, if any.

@@ -85,7 +85,7 @@ func (c *Chain) execute(ctx context.Context, feed source, observer Observer) err
 	from := c.Cursor()
 	group.Go(func() error {
 		defer close(steps)
-		d := &decoder{signer: c.Signer, observer: observer, seams: feed.seams}
+		d := c.newDecoder(observer, feed.seams)
 		return feed.follow(ctx, from, func(page entries) error {
 			items := d.decode(page)
 			return put(ctx, steps, func() error { return e.apply(items) })
@@ -138,6 +138,19 @@ type decoder struct {
 	observer Observer
 	seams    func() seams
 	parts    joiner
+	// keylessFrom is the first position at which a transaction needs no chain's ID.
+	keylessFrom uint64
+}
+
+func (c *Chain) newDecoder(observer Observer, seams func() seams) *decoder {
+	return &decoder{signer: c.Signer, observer: observer, seams: seams, keylessFrom: c.keylessFrom}
+}
+
+func (d *decoder) takes(tx *types.Transaction, position uint64) bool {
+	if !tx.Protected() {
+		return position >= d.keylessFrom
+	}
+	return tx.ChainId().Cmp(d.signer.ChainID()) == 0
 }
 
 func (d *decoder) decode(page entries) (items []item) {
@@ -145,7 +158,7 @@ func (d *decoder) decode(page entries) (items []item) {
 	for entry, call := range page {
 		it := item{entry: entry, account: call.Account}
 		_, it.termStart = known.termOf(entry.Position)
-		if tx, err := Decode(d.parts.add(entry, call)); err == nil && tx.ChainId().Cmp(d.signer.ChainID()) == 0 {
+		if tx, err := Decode(d.parts.add(entry, call)); err == nil && d.takes(tx, entry.Position) {
 			tx = cmp.Or(d.observer.Known(tx.Hash()), tx)
 			it.tx, it.check = tx, sync.OnceValue(func() error {
 				_, err := types.Sender(d.signer, tx)

@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethdb"
-	ethpebble "github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/triedb"
 	"github.com/ethereum/go-ethereum/triedb/hashdb"
 
@@ -28,6 +27,7 @@ import (
 
 const (
 	cacheMiB  = 256 // for the database, and as much for nodes of the state
+	memTables = 8   // share as much again, so that writes wait only when all are full
 	openFiles = 512
 	// checkedBlocks is how many of the latest blocks a start looks for. A damaged manifest loses the blocks
 	// just before those in Pebble's logs. The logs hold about twice the cache, and a block takes over 1 KiB.
@@ -38,13 +38,13 @@ const (
 type folder struct {
 	dir      string
 	files    disk.FS
-	database func(readOnly bool) (ethdb.KeyValueStore, error)
+	database func(readOnly bool, failed func(error)) (ethdb.KeyValueStore, error)
 }
 
 // Open opens or creates the chain in dir. It refuses a damaged one, and leaves that as it is.
 func Open(dir string, config Config, network protocol.Hash) (*Chain, error) {
-	chain, err := folder{dir, disk.OS{}, func(readOnly bool) (ethdb.KeyValueStore, error) {
-		return ethpebble.New(dir, cacheMiB, openFiles, "", readOnly)
+	chain, err := folder{dir, disk.OS{}, func(readOnly bool, failed func(error)) (ethdb.KeyValueStore, error) {
+		return openDatabase(dir, databaseOptions(readOnly), failed)
 	}}.open(config, network)
 	if errors.Is(err, syscall.EAGAIN) {
 		err = disk.ErrLocked
@@ -68,6 +68,9 @@ func (f folder) open(config Config, network protocol.Hash) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
+	if fresh && config.slip != nil {
+		return nil, config.slip
+	}
 	c, err := f.connect(genesis, false)
 	if err != nil {
 		return nil, err
@@ -78,11 +81,15 @@ func (f folder) open(config Config, network protocol.Hash) (*Chain, error) {
 	if err == nil {
 		err = c.load(genesis, config, shown)
 	}
+	if err == nil {
+		err = c.recordFile(config)
+	}
 	if err == nil { // a kill may have left blocks that were never synced
 		err = c.sync(c.CurrentHeader())
 	}
 	if err != nil {
-		return nil, errors.Join(err, c.Close())
+		_ = c.Close() // it would only repeat the cause
+		return nil, err
 	}
 	return c, nil
 }
@@ -108,12 +115,11 @@ func (f folder) inspect(genesis *core.Genesis, config Config, shown *mark) (fres
 }
 
 // connect opens the database. The Chain needs load before it is used.
-func (f folder) connect(genesis *core.Genesis, readOnly bool) (*Chain, error) {
-	database, err := f.database(readOnly)
-	if err != nil {
+func (f folder) connect(genesis *core.Genesis, readOnly bool) (_ *Chain, err error) {
+	c := &Chain{Signer: types.LatestSigner(genesis.Config), folder: f, store: newStore()}
+	if c.store.KeyValueStore, err = f.database(readOnly, func(err error) { _ = c.store.check(err) }); err != nil {
 		return nil, err
 	}
-	c := &Chain{Signer: types.LatestSigner(genesis.Config), folder: f, store: newStore(database)}
 	c.db = rawdb.NewDatabase(c.store)
 	tries := triedb.NewDatabase(c.db, &triedb.Config{HashDB: &hashdb.Config{CleanCacheSize: cacheMiB << 20}})
 	c.states = state.NewDatabase(tries, state.NewCodeDB(c.db))
@@ -128,7 +134,7 @@ func (c *Chain) load(genesis *core.Genesis, config Config, shown *mark) (err err
 		return err
 	}
 	if want := genesis.ToBlock().Hash(); first != want {
-		return fmt.Errorf("it does not hold this rollup of this network: its block 0 is %v, and not %v", first, want)
+		return errors.Join(fmt.Errorf("it does not hold this rollup of this network: its block 0 is %v, and not %v", first, want), config.slip)
 	}
 	if c.headers, err = core.NewHeaderChain(c.db, genesis.Config, beacon.New(ethash.NewFaker()), func() bool { return false }); err != nil {
 		return err
@@ -154,7 +160,10 @@ func (c *Chain) load(genesis *core.Genesis, config Config, shown *mark) (err err
 		return fmt.Errorf("its position, %d, is before its last block: %w", cursor, errDamaged)
 	}
 	c.cursor.Store(cursor)
-	c.from = config.From
+	c.from, c.keylessFrom = config.From, config.position(config.KeylessFrom)
+	if err := c.checkFile(config); err != nil {
+		return err
+	}
 	if _, err = c.state(head); err == nil {
 		c.rationing, err = c.loadRationing(config)
 	}

@@ -20,7 +20,7 @@ const (
 	partHeader = 3
 )
 
-// Decode reads a transaction of a kind that the rollup executes. It does not check the signature.
+// Decode reads a transaction of a kind that the rollup executes. It checks neither the signature nor the chain.
 func Decode(raw []byte) (*types.Transaction, error) {
 	if len(raw) > MaxTxSize {
 		return nil, fmt.Errorf("the transaction has %d bytes, and the limit is %d", len(raw), MaxTxSize)
@@ -34,7 +34,7 @@ func Decode(raw []byte) (*types.Transaction, error) {
 	default:
 		return nil, fmt.Errorf("%w: %d", types.ErrTxTypeNotSupported, tx.Type())
 	}
-	if !tx.Protected() {
+	if !tx.Protected() && (tx.To() != nil || tx.Nonce() > 0) {
 		return nil, errors.New("only replay-protected (EIP-155) transactions are allowed")
 	}
 	return tx, nil

@@ -28,7 +28,7 @@ func (c *Chain) recount(ctx context.Context, feed source, observer Observer, lac
 	if err := e.rewind(lack.from); err != nil {
 		return err
 	}
-	d := &decoder{signer: c.Signer, observer: observer, seams: feed.seams}
+	d := c.newDecoder(observer, feed.seams)
 	err := feed.follow(ctx, e.cursor, func(page entries) error {
 		items := slices.DeleteFunc(d.decode(page), func(it item) bool { return it.entry.Position >= c.Cursor() })
 		if err := e.apply(items); err != nil || e.next < c.Cursor() {

@@ -62,7 +62,7 @@ func open(t *testing.T, dir string) *reader {
 func readerOf(t *testing.T, chain *Chain) *reader {
 	r := &reader{t: t}
 	r.executor = newExecutor(chain, func(uint64) (bool, error) { return false, nil }, func(p progress) error { return chain.show(p, r) })
-	r.decoder = decoder{signer: chain.Signer, observer: r, seams: func() seams { return nil }}
+	r.decoder = *chain.newDecoder(r, func() seams { return nil })
 	return r
 }
 

@@ -22,7 +22,7 @@ type progress struct {
 }
 
 // putValue stores a value of fixed size.
-func putValue(batch ethdb.Batch, key []byte, value any) error {
+func putValue(batch ethdb.KeyValueWriter, key []byte, value any) error {
 	encoded, err := binary.Append(nil, binary.BigEndian, value)
 	if err != nil {
 		return err

@@ -20,9 +20,9 @@ type store struct {
 	fail  context.CancelCauseFunc
 }
 
-func newStore(database ethdb.KeyValueStore) *store {
+func newStore() *store {
 	sound, fail := context.WithCancelCause(context.Background())
-	return &store{database, sound, fail}
+	return &store{sound: sound, fail: fail}
 }
 
 // err returns the first failure, or nil.

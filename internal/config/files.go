@@ -31,9 +31,10 @@ const (
 
 // ReadText returns a small text file as UTF-8, without any byte order mark. The
 // path "-" is standard input.
-func ReadText(path string) ([]byte, error) { return readText(path, maxText) }
+func ReadText(path string) ([]byte, error) { return ReadTextUpTo(path, maxText) }
 
-func readText(path string, limit int) ([]byte, error) {
+// ReadTextUpTo is ReadText for a file that may be larger.
+func ReadTextUpTo(path string, limit int) ([]byte, error) {
 	file := os.Stdin
 	if path != "-" {
 		var err error
@@ -71,7 +72,7 @@ func WriteNew(path string, data []byte, mode os.FileMode) error {
 
 // ReadGenesis reads and validates a genesis file.
 func ReadGenesis(path string) (*protocol.Genesis, error) {
-	text, err := readText(path, maxGenesis)
+	text, err := ReadTextUpTo(path, maxGenesis)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("there is no genesis file at %s; name one with --genesis or TIDEWATER_GENESIS", path)
 	}
