@@ -213,7 +213,7 @@ paths:
       description: wire-format.md describes its frames.
       parameters:
         - {name: blocks, in: query, description: With 1 no page joins several blocks under one certificate., schema: {$ref: "#/components/schemas/Count"}}
-        - {name: ordered, in: query, description: With 1 a refusal keeps the later transactions of its account waiting., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: ordered, in: query, deprecated: true, description: Ignored. Clients of release 0.6.0 send it., schema: {$ref: "#/components/schemas/Count"}}
         - {name: settled, in: query, description: With 1 a reader of the feed also gets the certificates of blocks that add nothing., schema: {$ref: "#/components/schemas/Count"}}
         - {name: never, in: query, description: With 1 a signed statement of never replaces the refusal expired., schema: {$ref: "#/components/schemas/Count"}}
         - {name: quiet, in: query, description: With 1 the node sends no Heads while the stream is idle., schema: {$ref: "#/components/schemas/Count"}}

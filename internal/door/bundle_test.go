@@ -58,7 +58,7 @@ func altered(b protocol.Bundle, at int) protocol.Bundle {
 
 func TestBundlesAndTransactionsShareOneWayIn(t *testing.T) {
 	r := newRig(t, nil)
-	w, tx := r.dialOrdered(), r.Sign(1, 8)
+	w, tx := r.dial(1), r.Sign(1, 8)
 	first := r.bundle(2, 1, nil)
 	second := r.bundle(3, protocol.MaxBundleCalls, first)
 	w.say(&protocol.SubmitBundle{Bundle: first})

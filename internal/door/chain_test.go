@@ -102,7 +102,7 @@ func TestAChainAtItsUsualRateNeverWaitsInAFlood(t *testing.T) {
 	}
 }
 
-// The others admit all, and each relay takes as long as ten bundles do.
+// The others admit all.
 func TestTrapOneRefusalDoesNotLeaveAChainToBeFetchedForEver(t *testing.T) {
 	s := newShedder(t, calm)
 	w, last := s.maker()
@@ -113,9 +113,6 @@ func TestTrapOneRefusalDoesNotLeaveAChainToBeFetchedForEver(t *testing.T) {
 	for number := 1; number < 100; number++ {
 		bundles = append(bundles, s.sign(1, 1, bundles[number-1]))
 		w.send(bundles[number])
-		if number >= 5 {
-			s.desk.Relayed(idOf(bundles[number-5]))
-		}
 		s.pass(admit.Interval)
 	}
 	admitted, held := s.taken()
@@ -170,7 +167,7 @@ func TestABundleThatLosesItsLotIsRefusedOnceAndLeavesNothing(t *testing.T) {
 		backend.Backend, c.Backend, c.Go = c.Backend, backend, func(func()) { reads++ }
 	})
 	r.wait(5 * time.Second)
-	w, lost := r.dialOrdered(), 0
+	w, lost := r.dial(1), 0
 	for nonce := uint64(1); lost < 10; nonce += 251 {
 		if b := r.bundle(nonce, 50, nil); lotOf(b) > 0.6 {
 			w.send(altered(b, -1)) // no check would pass it

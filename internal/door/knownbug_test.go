@@ -20,7 +20,6 @@ func TestAChainThatOnlyThisDoorRefusesIsNotFetchedForLong(t *testing.T) {
 	w, last := s.dial(1), s.rootWith(0.5, 1)
 	for range 100 {
 		w.send(last)
-		s.desk.Relayed(idOf(last))
 		s.pass(admit.Interval)
 		last = s.sign(1, 1, last)
 	}

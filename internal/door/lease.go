@@ -128,7 +128,7 @@ func (l *lease) note(batch *deskapi.Batch) (lost []lostFrame) {
 			ids, others = others[:event.Count], others[event.Count:]
 		}
 		switch {
-		case event.Kind != deskapi.Submit && event.Kind != deskapi.Decline, event.Flags&deskapi.Answered != 0:
+		case event.Kind != deskapi.Submit && event.Kind != deskapi.Decline:
 		case u.read < l.lost || l.lapsed.Load():
 			lost, l.refused = append(lost, lostFrame{u.stream, slices.Clone(ids)}), true
 		default:

@@ -137,29 +137,6 @@ func TestADoorThatWasPausedRefusesOnlyWhatTheLaneHasPassed(t *testing.T) {
 	}
 }
 
-// The desk hears all, and only the door knows of the lapse.
-func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
-	l := newCutLink(t)
-	w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 2, 8)
-	w.SetOptions(deskapi.Ordered)
-	l.downCut = true
-	l.pass(deskapi.MaxHold)
-	w.submit(txs[0])
-	l.downCut = false
-	l.pass(deskapi.MaxTrail)
-	w.submit(txs[1])
-	l.pass(2 * protocol.Heartbeat)
-	w.expectBehind("after the lapse", 1)
-	if w.refused(protocol.CodeBusy) > 0 {
-		t.Error("the desk refused it again")
-	}
-	l.expectAdmitted()
-
-	w.submit(txs[0])
-	l.pass(deskapi.MaxTrail)
-	l.expectAdmitted(txs...)
-}
-
 func TestADoorThatStoodStillEndsOnlyStreamsWithALongBacklogFromThen(t *testing.T) {
 	const long, short = deskapi.MaxTrail + time.Millisecond, deskapi.MaxTrail
 	for name, c := range map[string]struct {

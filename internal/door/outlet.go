@@ -296,7 +296,6 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	}
 	switch {
 	case len(l.frame) == 0:
-	case protocol.FrameKind(l.frame[0]) == protocol.KindHeld && !s.told.quiet: // its client may not skip what it does not know
 	case protocol.FrameKind(l.frame[0]) == protocol.KindRefusals:
 		o.refuse(s, l.frame)
 	case protocol.FrameKind(l.frame[0]) == protocol.KindNever && o.slow && o.hold(s, l.frame):

@@ -12,10 +12,13 @@ import (
 // adviceParameter asks for Advice frames, which every stream gets.
 const adviceParameter = "advice"
 
+// orderedParameter is ignored. Clients of release 0.6.0 send it.
+const orderedParameter = "ordered"
+
 // parameters lists, by path, the query parameters of every call that has any.
 var parameters = map[string][]string{
 	protocol.ClockPath:  {"nonce", "hops"},
-	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter},
+	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter, orderedParameter},
 	transactionsPath:    {"wait", "timeout_ms", "forward"},
 	bundlesPath:         {"wait", "timeout_ms", "forward"},
 	"/v1/feed":          {"from", "limit"},
@@ -42,7 +45,6 @@ func checkQuery(r *http.Request) error {
 // streamFlags has the flag that each parameter of a stream puts on all its frames.
 var streamFlags = map[string]deskapi.Flags{
 	protocol.BlocksParameter:  deskapi.ByBlock,
-	protocol.OrderedParameter: deskapi.Ordered,
 	protocol.NeverParameter:   deskapi.Never,
 	protocol.SettledParameter: deskapi.Settled,
 }

@@ -32,7 +32,7 @@ func TestAnUncheckedFrameIsRefusedWholeAndNothingOfItIsLookedUp(t *testing.T) {
 	})
 	r.wait(5 * time.Second)
 	frame := append(r.caught(1), r.SignUntil(1, 8, r.clock()-protocol.Second), r.SignUntil(2, 8, r.clock()-60*protocol.Second), r.Sign(1000, 8))
-	w := r.dialOrdered()
+	w := r.dial(1)
 	backend.asked = 0
 	w.ask(frame...)
 	r.wait(2 * time.Second)
@@ -69,25 +69,8 @@ func TestManyRefusalsDoNotWaitForTheHeartbeat(t *testing.T) {
 	}
 }
 
-// Each relay takes as long as ten frames do. An operator that refused what is out of turn would never catch up.
-func TestTrapOneRefusalDoesNotLeaveAStreamToBeFetchedForEver(t *testing.T) {
-	r := newRig(t, nil)
-	w := r.dialOrdered()
-	calls := []protocol.Tx{r.call(0)}
-	w.submitInVain(calls[0])
-	for number := 1; number < 100; number++ {
-		calls = append(calls, r.call(uint64(number)))
-		w.submit(calls[number])
-		if number >= 10 {
-			r.desk.Relayed(r.ID(calls[number-10]))
-		}
-		r.wait(50 * time.Millisecond)
-	}
-	r.expectAdmitted(calls[1:]...)
-}
-
-// BenchmarkRefusal times frames of an ordered stream that asks for receipts, from the socket to the backend, when half
-// are refused. A refusal includes its answer and its Release. An admission leaves out the lane, the order and the receipt.
+// BenchmarkRefusal times frames of a stream that asks for receipts, from the socket to the backend, when half
+// are refused. A refusal includes its answer. An admission leaves out the lane, the order and the receipt.
 func BenchmarkRefusal(b *testing.B) {
 	const round = 2048
 	for _, size := range []int{1, 16, 256} {
@@ -95,15 +78,14 @@ func BenchmarkRefusal(b *testing.B) {
 			r := newRig(b, halving)
 			r.discard = true
 			r.wait(5 * time.Second)
-			w := r.dialOrdered()
+			w := r.dial(1)
 			var admissions, refusals timed
 			for i := 0; b.Loop(); i++ {
-				admitted, refused, releases := r.sort(size, round, func(at int) protocol.Tx {
+				admitted, refused := r.sort(size, round, func(at int) protocol.Tx {
 					return r.SignUntil(uint64(251*(i*round+at)+1+at%250), 72, r.clock()+10*protocol.Second)
 				})
 				admissions.read(w, admitted, size*len(admitted))
 				refusals.read(w, refused, size*len(refused))
-				refusals.read(w, [][]byte{releases.AppendFrame(nil)}, 0)
 				r.wait(50 * time.Millisecond)
 			}
 			b.ReportMetric(0, "ns/op")
@@ -116,7 +98,7 @@ func BenchmarkRefusal(b *testing.B) {
 
 // sort makes frames of count transactions in all, and sorts them by their lots under halving.
 // It leaves out those near the level, since a door checks a twentieth more than is admitted.
-func (r *rig) sort(size, count int, sign func(at int) protocol.Tx) (admitted, refused [][]byte, release protocol.Release) {
+func (r *rig) sort(size, count int, sign func(at int) protocol.Tx) (admitted, refused [][]byte) {
 	for at := 0; at < count; at += size {
 		submit := protocol.Submit{Receipts: true}
 		for i := range size {
@@ -127,11 +109,10 @@ func (r *rig) sort(size, count int, sign func(at int) protocol.Tx) (admitted, re
 		case lot < 0.4:
 			admitted = append(admitted, frame)
 		case lot > 0.6:
-			packed, _ := protocol.PeekSubmit(frame)
-			refused, release.IDs = append(refused, frame), append(release.IDs, packed.IDs(r.Genesis.Network())...)
+			refused = append(refused, frame)
 		}
 	}
-	return admitted, refused, release
+	return admitted, refused
 }
 
 type timed struct {

@@ -3,9 +3,7 @@ package door_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
-	"time"
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
@@ -67,38 +65,6 @@ func TestNoSignatureIsCheckedInVain(t *testing.T) {
 	var seen error
 	if inVain := len(r.admitted()) + w.refused(protocol.CodeBusy) - 1000; inVain > 0 {
 		seen = fmt.Errorf("%d of 1,000 were checked and then refused", inVain)
-	}
-	knownbug.Always(t, seen)
-}
-
-func TestAWaitForATurnAndTheFeedsLagStayUnderThreeSeconds(t *testing.T) {
-	r := newRig(t, nil)
-	w := r.dialOrdered()
-	r.lag = 1500 * time.Millisecond
-	w.submitInVain(r.call(1))
-	w.submit(r.call(2))
-	r.wait(1200 * time.Millisecond)
-	r.take()
-	var seen error
-	if r.expectAdmitted(); w.refused(protocol.CodeBusy) != 1 {
-		seen = errors.New("the second call still waits")
-	}
-	knownbug.Always(t, seen)
-}
-
-func TestAStreamThatReleasesNothingGoesOnOnceItsRefusedCallHasExpired(t *testing.T) {
-	r := newRig(t, nil)
-	w := r.dialOrdered()
-	w.submitInVain(r.SignUntil(0, 8, r.clock()+5*protocol.Second))
-	for number := range uint64(32) {
-		w.submit(r.SignUntil(251*(1+number), 8, r.clock()+20*protocol.Second))
-		r.wait(protocol.Heartbeat)
-		r.admitted()
-	}
-	w.submit(r.SignUntil(251*33, 8, r.clock()+20*protocol.Second))
-	var seen error
-	if r.run(); !slices.Equal(r.admitted(), []bool{true}) {
-		seen = errors.New("after 8 s its calls are still held")
 	}
 	knownbug.Always(t, seen)
 }

@@ -67,7 +67,7 @@ func newRigOn(network *sequencer, t testing.TB, configure func(*door.Config, *de
 
 func (r *rig) clock() protocol.Stamp { return r.began + protocol.SpanOf(r.now) }
 func (r *rig) State() desk.State {
-	return desk.State{Clock: r.clock(), Behind: r.behind, Lag: r.lag, ArchiveLag: r.archiveLag, Bundles: !r.beforeSeam, RelayLag: protocol.SpanOf(r.lag + protocol.Heartbeat)}
+	return desk.State{Clock: r.clock(), Behind: r.behind, Lag: r.lag, ArchiveLag: r.archiveLag, Bundles: !r.beforeSeam}
 }
 
 func (r *rig) Positions(ids []protocol.ID, positions []uint64) {

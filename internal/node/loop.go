@@ -67,7 +67,6 @@ func (n *node) runReplica(ctx context.Context) {
 			events = append(events, n.replica.Tick)
 		}
 		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
-		n.desk.SetRoom(n.replica.RoomLeft())
 		n.door.Pulse()
 		now.Clock = n.desk.Take(n.clock.Now)
 		now.Trail = n.clock.Now() - now.Clock

@@ -71,8 +71,6 @@ type listingForExecution interface {
 	// reviewHeld rechecks the held bundles. Call it when IDs may have become
 	// decided without a call of noteDecided since the last rewind.
 	reviewHeld()
-	// awaitRelays takes the last of the blocks that have just been published.
-	awaitRelays(*consensus.Block)
 	// beginSweep takes what is pending at a published checkpoint and not in the own lane, in the order to list it in.
 	notePublished(*ledger.Ordered)
 	withdrawBodiless([]ownReport, *ledger.Frozen)
@@ -157,8 +155,7 @@ type ownStatus struct {
 	noRoom    bool // lonely IDs leave room only for the sweep
 	bundles   bool // a final block's rules take them
 
-	relayedUntil protocol.Stamp
-	window       backlog.State
+	window backlog.State
 }
 
 // The limits on which two parts must agree.

@@ -67,7 +67,6 @@ func (ex *execution) publish(steps []*step) {
 	ex.chain.publish(steps)
 	ex.listing.noteRoom(last.block, last.ordered.Room)
 	ex.listing.notePublished(last.ordered)
-	ex.listing.awaitRelays(last.block)
 	for _, s := range steps {
 		if s.sealed.Checkpoint != nil {
 			ex.rebase(s.sealed.Checkpoint, s.certificate, s.ordered.Pending.Txs())

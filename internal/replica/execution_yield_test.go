@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -53,10 +52,10 @@ func TestAnOperatorThatTrailsPutsOffTheRelaysThatItHadQueued(t *testing.T) {
 	}
 	b.trail()
 	b.execution.chain.ordering = 1
-	b.listing.awaitRelays(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Frontier: 1}}, b.Genesis.N())})
+	b.listing.relay.published = b.now.Clock
 	b.pass(time.Second)
-	if b.listing.noteRelayed(); b.counts.Relayed > 0 || b.listing.relayed.until > 0 {
-		t.Error("it relayed while it trailed, or claims to have")
+	if b.counts.Relayed > 0 {
+		t.Error("it relayed while it trailed")
 	}
 	b.execution.chain.published = 1
 	if b.pass(time.Second); b.counts.Relayed != 1 {

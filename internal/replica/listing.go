@@ -22,14 +22,12 @@ type listing struct {
 	forms  forms
 
 	gate          gate
-	turns         turns
 	awaited       awaited
 	confirmations []confirmation
 
-	relay   relay
-	relayed relayed
-	sweep   sweep
-	checks  checks
+	relay  relay
+	sweep  sweep
+	checks checks
 
 	junk    junk
 	entries entries
@@ -44,7 +42,7 @@ func (ls *listing) open(c *common, exchange exchangeForListing, execution execut
 
 func (ls *listing) status() ownStatus {
 	return ownStatus{rejoined: ls.own.rejoined, stale: ls.own.stale, displaced: ls.rival.waiting,
-		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), relayedUntil: ls.relayed.until, bundles: ls.gate.enabled, window: ls.window.State()}
+		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), bundles: ls.gate.enabled, window: ls.window.State()}
 }
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -17,20 +16,12 @@ type Frame struct {
 	// Confirm, on a frame of one transaction, asks for Client.Confirm.
 	Confirm bool
 	// Items have their bodies, which are kept, must not change, and share no memory. A bundle is a frame by
-	// itself, and is well signed even if it is refused. Waiting, Accounts and Recalled do not apply to it.
+	// itself, and is well signed even if it is refused.
 	Items []pool.Item
 	// Refused marks the transactions that are only held, in case a peer lists them. It may
 	// be nil. All the others are well signed, and if Checked is set then so are these.
 	Refused []bool
 	Checked bool
-	// Waiting, unless nil, marks those of the refused that only wait for their turn, and will come again.
-	Waiting []bool
-	// Withdrawn is set with Waiting, and becomes true if they will not.
-	Withdrawn *atomic.Bool
-	// Accounts has a bit for each account in an ordered stream's frame. Accounts may share a bit.
-	Accounts uint64
-	// Recalled, unless nil, becomes true if the frame must not be listed after all.
-	Recalled *atomic.Bool
 	// Client may be nil.
 	Client Client
 }
@@ -50,16 +41,12 @@ type Arrival struct {
 	// Late says that the lane has passed the time at which it was read, so it must not be listed.
 	Late bool
 
-	run       *pool.Run // a draft
-	after     pool.Key  // of a bundle's predecessor, or zero
-	forward   bool
-	confirm   bool
-	refused   []bool
-	waiting   []bool
-	withdrawn *atomic.Bool
-	accounts  uint64
-	recalled  *atomic.Bool
-	client    Client
+	run     *pool.Run // a draft
+	after   pool.Key  // of a bundle's predecessor, or zero
+	forward bool
+	confirm bool
+	refused []bool
+	client  Client
 }
 
 // Len returns the number of its transactions.
@@ -74,14 +61,11 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 		f := &frames[i]
 		for from := 0; from < len(f.Items); from += pool.MaxRun {
 			to := min(from+pool.MaxRun, len(f.Items))
-			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, accounts: f.Accounts, confirm: f.Confirm, recalled: f.Recalled, client: f.Client}
+			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, confirm: f.Confirm, client: f.Client}
 			if a.run.IsBundle() {
-				a.recalled = nil
 				if after, linked := a.run.Txs[0].After(); linked {
 					a.after = pool.KeyOf(protocol.Ref(after))
 				}
-			} else if f.Waiting != nil {
-				a.waiting, a.withdrawn = f.Waiting[from:to], f.Withdrawn
 			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
 				a.refused = f.Refused[from:to]
@@ -119,11 +103,7 @@ func (ls *listing) arrive(arrivals []Arrival) {
 
 func (ls *listing) admit(a *Arrival) {
 	source, run := a.run.Source, ls.pool.Adopt(a.run)
-	ordered := a.recalled != nil
-	if ordered {
-		ls.turns.note(a, source, run, ls.now.Since)
-	}
-	if run.Source == nil || ordered && !run.Listed() {
+	if run.Source == nil {
 		run.Source = source
 	}
 	ls.place(a, run, source)
@@ -135,7 +115,7 @@ func (ls *listing) admit(a *Arrival) {
 // place lists what is admitted of a frame, or holds it until its turn, or turns it away.
 // A held bundle is neither logged nor awaited before its turn, so the gate's limit covers all that it costs.
 func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
-	// A call can die while it waits at the desk. It is awaited all the same. One that may yet be ordered keeps its turn.
+	// A call that the feed has passed since it was admitted is awaited all the same.
 	skip := func(i int) bool { return !a.admitted(i) || ls.prospectOf(run.Txs[i], run, a.Stamp) == missed }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
 	case !ls.awaited.fits(a):
@@ -145,7 +125,7 @@ func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 		ls.turnAway(a, run, protocol.CodeNotEnabled)
 	case !ls.affordsRun(run, skip) || few && ls.breaking():
 		ls.turnAway(a, run, protocol.CodeBusy)
-	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
+	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source):
 		ls.turnAway(a, run, protocol.CodeBehind)
 	case a.admitted(0) && ls.outOfTurn(run):
 		kept := *a
@@ -189,7 +169,6 @@ func (ls *listing) turnAway(a *Arrival, run *pool.Run, code protocol.Code) {
 				a.refused = make([]bool, len(run.Txs))
 			}
 			a.refused[i] = true
-			ls.turns.end(tx)
 		}
 	}
 	if len(refusals) > 0 && a.client != nil {

@@ -43,7 +43,6 @@ type doubts struct {
 	txs      int
 	accounts map[protocol.PublicKey]bool // that have a transaction held back
 	due      bool                        // a review is
-	reviewed protocol.Stamp              // the final time at the last one
 }
 
 type doubt struct {
@@ -122,5 +121,4 @@ func (ls *listing) reviewDoubts() {
 			q.add(d)
 		}
 	}
-	q.reviewed = ls.execution.result().Time
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"tidewater/internal/core/pool"
@@ -91,18 +90,7 @@ func TestADeadCallIsNotListedWithTheRestOfItsFrame(t *testing.T) {
 	}
 }
 
-func TestACallThatExpiredAtTheDeskIsNotListedAheadOfTheNext(t *testing.T) {
-	l, source := newLapse(t), new(pool.Source)
-	for _, item := range []pool.Item{l.old, l.second, l.third} {
-		l.read(Frame{Source: source, Items: []pool.Item{item}, Refused: []bool{true}, Checked: true,
-			Waiting: []bool{true}, Accounts: 1, Recalled: new(atomic.Bool)})
-	}
-	l.hear(1, pool.Bodies, pool.Draft(l.third))
-	l.wantListed("on a peer's word for the last", l.second, l.third)
-}
-
-// The desk admitted the frame in time, and it waited for its turn.
-func TestACallThatExpiredAtTheDeskKeepsItsTurnUnlessItIsDead(t *testing.T) {
+func TestACallThatExpiredSinceItsAdmissionIsListedUnlessItIsDead(t *testing.T) {
 	for _, fate := range []string{"undecided", "dead", "pending"} {
 		l := newLapse(t)
 		items := []pool.Item{l.old, l.second}
@@ -115,7 +103,7 @@ func TestACallThatExpiredAtTheDeskKeepsItsTurnUnlessItIsDead(t *testing.T) {
 		case "pending":
 			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
 		}
-		l.read(Frame{Stamp: l.now.Clock, Items: items, Accounts: 1, Recalled: new(atomic.Bool)})
+		l.read(Frame{Stamp: l.now.Clock, Items: items})
 		l.wantListed("if it is "+fate, want...)
 	}
 }

@@ -70,14 +70,6 @@ func (ls *listing) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.
 	return pool.Short
 }
 
-// formAhead returns the form of a run that goes ahead of one in the given form. Only that one has been paid for.
-func (ls *listing) formAhead(run *pool.Run, form pool.Form) pool.Form {
-	if form <= pool.Named {
-		return form
-	}
-	return ls.refsWithin(&ls.forms.refs, run)
-}
-
 // mayPush reports whether the slowest link has room for a run's bodies, after those that went with earlier segments.
 func (ls *listing) mayPush(run *pool.Run) bool {
 	f := &ls.forms

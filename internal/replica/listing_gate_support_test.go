@@ -15,10 +15,9 @@ import (
 // chainBench is a bench whose blocks go through the real ledger, under rules that take bundles.
 type chainBench struct {
 	*bench
-	nonce   uint64
-	tip     *consensus.Block
-	names   map[protocol.ID]string
-	relayed []protocol.ID
+	nonce uint64
+	tip   *consensus.Block
+	names map[protocol.ID]string
 }
 
 // onChain makes a first block final.
@@ -30,7 +29,6 @@ func (b *bench) onChain() *chainBench {
 }
 
 func (c *chainBench) watch() {
-	c.Relayed = func(id protocol.ID) { c.relayed = append(c.relayed, id) }
 	c.Published = func(o *ledger.Ordered) {
 		for _, skip := range o.Skipped {
 			if skip.Lane == c.Self {

@@ -282,8 +282,8 @@ func TestOneRefusedBundleCostsNoFetch(t *testing.T) {
 	c.expectLane("ABC")
 	c.send(chain[3])
 	c.pass(relayRetry)
-	if c.expectLane("ABCD"); c.counts.Wanted != 0 || !slices.Equal(c.relayed, []protocol.ID{chain[0].ID}) {
-		t.Errorf("%d runs were asked for, and the desk heard of %d", c.counts.Wanted, len(c.relayed))
+	if c.expectLane("ABCD"); c.counts.Wanted != 0 || c.counts.Relayed != 1 {
+		t.Errorf("%d runs were asked for, and %d relayed", c.counts.Wanted, c.counts.Relayed)
 	}
 }
 
@@ -305,8 +305,8 @@ func TestARelayOrASweepFirstBringsInThePredecessors(t *testing.T) {
 			c.refuse(chain[1], chain[0])
 			c.send(chain[3])
 			relay(c, chain[2])
-			if c.expectLane("ABCD"); len(c.relayed) != 3 {
-				t.Errorf("the desk heard of %d", len(c.relayed))
+			if c.expectLane("ABCD"); c.counts.Relayed != 3 {
+				t.Errorf("%d were relayed", c.counts.Relayed)
 			}
 		})
 	}

@@ -110,11 +110,6 @@ func (q *lines) forget() {
 	*q = lines{}
 }
 
-// reaches reports whether the line begins with a stamp of at most frontier.
-func (l *line) reaches(frontier protocol.Stamp) bool {
-	return l.length > 0 && l.parts[0].entries[0].Stamp <= frontier
-}
-
 func (l *line) push(part sightings) { l.insertAt(len(l.parts), part) }
 
 // insert goes by stamps, since segments may be stored out of order.

@@ -10,6 +10,7 @@ import (
 
 // notePublished renews the own lane's marks, once a final block is executed.
 func (ls *listing) notePublished(o *ledger.Ordered) {
+	ls.relay.published = ls.now.Clock
 	if o.Rules.Marks {
 		ls.own.writer.Mark(lane.Marks{Lost: ls.own.lost, Seen: o.Watermark}, ls.now.trueClock())
 	}

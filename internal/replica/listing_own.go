@@ -62,17 +62,16 @@ func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, ski
 	if ls.noteDeath(run); ls.outOfTurn(run) {
 		return 0
 	}
-	return ls.listBehind(&ls.turns, run, stamp, form, skip)
+	return ls.listInTurn(run, stamp, form, skip)
 }
 
-// listBehind is list for a run that is in turn. Each transaction goes behind those that wait ahead of it.
+// listInTurn is list for a run that is in turn.
 //
 // Every operator knows the run by one name, so it is listed whole even with a
 // few repeats, which do not count. Otherwise each transaction is listed alone.
-func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
+func (ls *listing) listInTurn(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	var room [32]*pool.Tx
-	fresh, count, skipped, reserve := room[:0], 0, false, ls.reserve()
-	lives := func(tx *pool.Tx, in *pool.Run) bool { return ls.prospectOf(tx, in, stamp) == alive }
+	fresh, skipped := room[:0], false
 	for i, tx := range run.Txs {
 		switch {
 		case tx.Listed || tx.Done:
@@ -80,11 +79,6 @@ func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stam
 			skipped = true
 		default:
 			tx.Listed = true // at once, since the run may have it again
-			for _, ahead := range waiting.ahead(tx, ls.own.room-reserve-len(fresh), lives) {
-				ls.enterPart(run, fresh, stamp, form)
-				ls.enterPart(ls.pool.Revive(ahead.run), ahead.txs, stamp, ls.formAhead(ahead.run, form))
-				fresh, count = fresh[:0], count+len(fresh)+len(ahead.txs)
-			}
 			fresh = append(fresh, tx)
 		}
 	}
@@ -94,8 +88,8 @@ func (ls *listing) listBehind(waiting *turns, run *pool.Run, stamp protocol.Stam
 		ls.enterPart(run, fresh, stamp, form)
 	}
 	run.SetListed(!skipped)
-	ls.counts.Listed += uint64(count + len(fresh))
-	return count + len(fresh)
+	ls.counts.Listed += uint64(len(fresh))
+	return len(fresh)
 }
 
 // enterPart enters some of a run's transactions.

@@ -275,17 +275,7 @@ func (ls *listing) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, ski
 	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && ls.mayRelay(tx, few) }) {
 		form = ls.refsWithin(&ls.forms.refs, run)
 	}
-	ls.countRelayed(run, ls.list(run, stamp, form, skip))
-}
-
-// countRelayed counts the units of a run that have just been listed on a peer's word, and tells the desk.
-func (ls *listing) countRelayed(run *pool.Run, units int) {
-	ls.counts.Relayed += uint64(units)
-	for _, tx := range run.Txs {
-		if tx.Listed && ls.Relayed != nil {
-			ls.Relayed(tx.ID)
-		}
-	}
+	ls.counts.Relayed += uint64(ls.list(run, stamp, form, skip))
 }
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.

@@ -70,7 +70,7 @@ func (ls *listing) restartLane(omit func(protocol.ID) bool) {
 // chain found it in turn. A ledger that has just started may not know why, and so is not asked again.
 func (ls *listing) relist(e lane.Entry, skip func(int) bool) {
 	ls.noteDeath(e.Run)
-	ls.listBehind(new(turns), e.Run, e.Stamp, pool.Named, skip)
+	ls.listInTurn(e.Run, e.Stamp, pool.Named, skip)
 }
 
 func markListed(run *pool.Run, listed bool) {

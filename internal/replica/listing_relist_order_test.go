@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,20 +44,5 @@ func TestCrashesInRestartsOfTheLaneLoseNothingThatTheWatermarkHasPassed(t *testi
 			c.restart(false)
 			c.expectLane(want)
 		}
-	}
-}
-
-func TestARestartOfTheLaneGivesAWaitingCallNoOldPlace(t *testing.T) {
-	b := newBench(t).ready()
-	b.advance(100 * time.Millisecond)
-	first, waiting := b.unsigned(0, 1, 0), b.unsigned(1, 1, 0)
-	b.read(first)
-	b.listing.sealLane()
-	b.advance(100 * time.Millisecond)
-	b.read(Frame{Stamp: b.now.Clock, Items: slices.Concat(waiting.Items, first.Items), Refused: []bool{true, true}, Waiting: []bool{true, true},
-		Accounts: 1, Withdrawn: new(atomic.Bool), Recalled: new(atomic.Bool)})
-	b.listing.restartLane(b.execution.dead())
-	if chain := b.listing.own.writer.Chain(nil); len(chain) != 1 || chain[0].Run.Txs[0].ID != first.Items[0].ID {
-		t.Errorf("the new chain has %d entries, and the old one had only the first call", len(chain))
 	}
 }

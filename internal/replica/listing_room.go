@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 )
@@ -22,14 +20,6 @@ func (ls *listing) fullRoom() int { return ledger.MaxRoom(ls.Genesis) - 2*ls.res
 // room. The next final blocks give it back.
 func (ls *listing) backlogged() bool {
 	return ls.own.room < 2*ls.reserve() && ls.own.granted >= 2*ls.reserve()
-}
-
-// roomLeft is Replica.RoomLeft. It keeps a second reserve, for relays and new frames.
-func (ls *listing) roomLeft() int {
-	if ls.own.granted < 2*ls.reserve() {
-		return math.MaxInt // lonely IDs have taken it, and no frame should wait for those
-	}
-	return min(ls.own.room-2*ls.reserve(), int(ls.window.State().Room()))
 }
 
 // noteRoom takes the room that a final block left, less what the lane has listed since.

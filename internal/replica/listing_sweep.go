@@ -70,7 +70,7 @@ func (ls *listing) moveSweep() {
 			continue
 		case len(kept) == 0 && ls.own.room > 0 && (!s.lonely || ls.window.HasRoom()) && ls.mayList() && ls.affordsEntry(1, s.lonely):
 			if run := ls.pool.Single(tx); ls.makeWay(run, ls.now.Clock, s.share) {
-				ls.countRelayed(run, ls.list(run, ls.now.Clock, pool.Stubs, func(int) bool { return false }))
+				ls.counts.Relayed += uint64(ls.list(run, ls.now.Clock, pool.Stubs, func(int) bool { return false }))
 			}
 			continue
 		}

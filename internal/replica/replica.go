@@ -104,8 +104,6 @@ type Config struct {
 	Nonce uint64
 	// Observe, if set, is told of each block as it is published. It must be quick.
 	Observe func(Trace)
-	// Relayed, if set, is told of each unit that the own lane lists on a peer's word. It must be quick.
-	Relayed func(protocol.ID)
 	// Published, if set, is told what the ledger made of each block, as that is published. It may only read.
 	Published func(*ledger.Ordered)
 	// MarkFolder, if set, durably raises the data folder's version.
@@ -184,13 +182,11 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 // Tick is the Event of time passing: see NextTick.
 func (r *Replica) Tick() {
 	r.pool.Tick(r.now.Since)
-	r.listing.forgetOldTurns()
 	r.execution.letGo()
 	r.lanes.Tick()
 	r.exchange.chaseWaiting()
 	r.listing.tickWindow(r.Backlog() > 0, r.bare())
 	r.listing.chaseRelays()
-	r.listing.noteRelayed()
 	r.exchange.ask()
 	r.exchange.supplyAll()
 	if !r.noteClogged() {
@@ -254,9 +250,6 @@ func (r *Replica) Draft(frames []Frame) []Arrival { return r.listing.draft(frame
 // Room returns how many entries may wait to be final before clients are refused, if
 // none is lonely. It is safe from any goroutine.
 func (r *Replica) Room() int { return r.listing.fullRoom() }
-
-// RoomLeft returns how many transactions the lane can take now, of those that have waited at the desk.
-func (r *Replica) RoomLeft() int { return r.listing.roomLeft() }
 
 // Catchup is what fills the archive's holes. Any goroutine may use it.
 func (r *Replica) Catchup() *catchup.Service { return r.execution.catchup() }

@@ -57,8 +57,6 @@ type Status struct {
 	Window backlog.State
 	// Held is the number of units in memory, and Load what they weigh: see pool.Pool.Load.
 	Held, Load int
-	// RelayedUntil is a time such that whatever expires before it is in the own lane, or cannot be ordered any more.
-	RelayedUntil protocol.Stamp
 	// Frontiers says how far each lane is held, and Forked which have forked.
 	Frontiers []protocol.Stamp
 	Forked    []int
@@ -70,7 +68,7 @@ func (r *Replica) Status() Status {
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(), Crossover: r.execution.storedCrossover(),
 		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
-	s.RelayedUntil, s.Bundles, s.Horizon = own.relayedUntil, own.bundles, r.execution.storedHorizon()
+	s.Bundles, s.Horizon = own.bundles, r.execution.storedHorizon()
 	s.Notary, s.Window = r.notary(), own.window
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {

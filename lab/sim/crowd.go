@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/door/deskapi"
 	"tidewater/internal/set"
 	"tidewater/lab/scene"
 	"tidewater/protocol"
@@ -25,7 +24,7 @@ const (
 	usualWait     = 1500 * time.Millisecond
 )
 
-// crowd is traders on ordered streams. They have no window and heed no advice, but release their refusals.
+// crowd is traders that have no window and heed no advice.
 // With bundles, every second one is on a real Stream instead, and the others sign short chains.
 type crowd struct {
 	*world
@@ -53,7 +52,6 @@ type order struct {
 	sent     time.Duration
 	wait     time.Duration // for its position, if it got one while it was open
 	refusers set.Set
-	ended    bool
 }
 
 func (w *world) openCrowd() {
@@ -132,22 +130,14 @@ func (t *trader) line(operator int) *wire {
 	}
 	if line == nil || line.process != p || line.closed {
 		line = p.dial(0)
-		line.stream.SetOptions(deskapi.Ordered)
 		line.hear = func(refusal protocol.Refusal) {
 			if o := t.byID[refusal.ID]; o != nil {
-				t.after(t.lags[operator], func() { t.refused(o, operator) })
+				t.after(t.lags[operator], func() { o.refusers.Add(operator) })
 			}
 		}
 		t.lines[operator] = line
 	}
 	return line
-}
-
-func (t *trader) refused(o *order, operator int) {
-	o.refusers.Add(operator)
-	if o.ended {
-		t.release(o, operator)
-	}
 }
 
 // settle ends the orders that have a position, or that all have refused but those that are down.
@@ -171,27 +161,8 @@ func (t *trader) settle() {
 			done = done.Or(faulty)
 		}
 		givenUp := t.impatient && t.now > o.sent+second && o.refusers.Len() >= t.Operators-t.genesis.F()
-		o.ended = placed || givenUp || done.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
-		if o.ended {
-			for operator := range o.refusers.All() {
-				t.release(o, operator)
-			}
-		}
-		return o.ended
+		return placed || givenUp || done.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
 	})
-}
-
-func (t *trader) release(o *order, operator int) {
-	if t.bundledCrowd() {
-		return
-	}
-	var frame protocol.Release
-	for _, item := range o.items {
-		frame.IDs = append(frame.IDs, item.ID)
-	}
-	if line := t.lines[operator]; line != nil {
-		line.after(t.lags[operator], func() { line.put(&frame) })
-	}
 }
 
 // served returns how many frames were sent between two times, and how many of those were ordered within a limit.

@@ -130,8 +130,7 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 func (p *process) shed(f *desk.Frame) {
 	refused := make([]bool, len(f.Items))
 	for i, item := range f.Items {
-		// Like a replica, it takes no later part of an ordered stream's frame.
-		if refused[i] = !f.Admitted(i); !refused[i] && (f.Recalled != nil || p.oneIn(2)) {
+		if refused[i] = !f.Admitted(i); !refused[i] && p.oneIn(2) {
 			refused[i] = true
 			f.Client.Refuse([]protocol.Refusal{{ID: item.ID, Code: protocol.CodeBusy}})
 		}
@@ -173,13 +172,10 @@ func (p *process) sent(f *desk.Frame) read {
 		}
 		w.queued[id] = !f.Admitted(0)
 	}
-	number := w.drafted + 1
-	// The door may have refused earlier frames whole, and parts of this one. One that has waited for its turn comes twice.
-	if f.Recalled == nil {
-		number += slices.IndexFunc(w.frames[w.drafted:], func(frame []pool.Item) bool {
-			return slices.ContainsFunc(frame, func(item pool.Item) bool { return item.Ref == f.Items[0].Ref })
-		})
-	}
+	// The door may have refused earlier frames whole, and parts of this one.
+	number := w.drafted + 1 + slices.IndexFunc(w.frames[w.drafted:], func(frame []pool.Item) bool {
+		return slices.ContainsFunc(frame, func(item pool.Item) bool { return item.Ref == f.Items[0].Ref })
+	})
 	if number == w.drafted {
 		p.violate(RuleStamps, "the door of %v hands a connection's frames over out of order", p.machine)
 	}

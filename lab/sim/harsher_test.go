@@ -14,18 +14,14 @@ func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
 	const from, to = 5 * second, 13 * second
 	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from})
 	s.Slowness, s.MaxExpiry = crowdSlowness, 12*second
-	var seen error
-	for ; seen == nil && s.Seed < *storySeed+16; s.Seed++ {
-		w := newWorld(s, nil)
-		w.dearWork = true
-		if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
-			t.Fatal(outcome.Violation)
-		}
-		if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
-			seen = fmt.Errorf("seed %d: it carried %d a second, and %d before the surge", s.Seed, ordered*callsEach/6, usualRate)
-		}
+	w := newWorld(s, nil)
+	w.dearWork = true
+	if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
 	}
-	knownbug.Always(t, seen)
+	if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
+		t.Errorf("it carried %d a second, and %d before the surge", ordered*callsEach/6, usualRate)
+	}
 }
 
 // One of five is deaf and one lies, and the other three list the call 0.2 s after its expiry.

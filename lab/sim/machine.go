@@ -132,7 +132,6 @@ func (p *process) open() (err error) {
 		}
 	}
 	config.RoundTrip = p.clock.RoundTrip
-	config.Relayed = func(id protocol.ID) { p.desk.Relayed(id) }
 	p.replica, err = replica.Open(config)
 	return err
 }

@@ -120,7 +120,6 @@ func (p *process) post(event replica.Event) {
 
 func (p *process) pass() {
 	p.noteCommittee()
-	p.desk.SetRoom(p.replica.RoomLeft())
 	p.handed = nil
 	horizon := p.take()
 	events, arrivals := p.events, p.intake.Arrivals

@@ -82,7 +82,7 @@ func (s *streamer) dial(operator int) {
 			}
 		})
 	})
-	opened.stream.SetOptions(deskapi.Ordered | deskapi.Never)
+	opened.stream.SetOptions(deskapi.Never)
 	l.wire, l.dialled = opened, s.clock().Add(-l.lag)
 }
 

@@ -32,7 +32,6 @@ type Tx struct {
 	Listed  bool   // this operator's lane has it
 	Done    bool   // the ledger has output it, or never will
 	Reached Stage  // in final blocks
-	Turn    Turn   // of the frame in which it waits at the desk
 	// Record is the address in the log of the record that holds Body, where a scan can
 	// start, and Loc that of Body itself. Both are zero until it is logged.
 	Record, Loc logaddr.Loc

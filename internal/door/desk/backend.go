@@ -1,13 +1,11 @@
 package desk
 
 import (
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/door/inorder"
 	"tidewater/protocol"
 )
 
@@ -24,7 +22,7 @@ type Backend interface {
 	// positions that are not final yet: the desk checks against the archive.
 	Positions(ids []protocol.ID, positions []uint64)
 	// Draft takes the judged frames of one batch, which are only lent. It may keep
-	// the bodies, Refused and Waiting, and must not change them. A backend that has no lane deals with
+	// the bodies and Refused, and must not change them. A backend that has no lane deals with
 	// the frames at once, and returns nil.
 	Draft(frames []Frame) Draft
 }
@@ -64,9 +62,6 @@ type State struct {
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp
-	// RelayLag is how long ago a transaction can have expired, and yet be on its way here from
-	// another operator's lane. It is zero at a follower.
-	RelayLag protocol.Stamp
 	// Lingering is nil only if nothing can be pending past its expiry, as in tests.
 	Lingering *Lingering
 	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
@@ -81,9 +76,6 @@ type State struct {
 	Horizon   protocol.Stamp
 	Crossover ledger.Crossover
 }
-
-// lapsed is the expiry below which nothing need wait for a refused transaction.
-func (s State) lapsed() protocol.Stamp { return s.Clock - s.RelayLag }
 
 // lag is how long a client waits for what is final.
 func (s State) lag() time.Duration { return max(s.Lag, s.ArchiveLag) }
@@ -101,16 +93,6 @@ type Frame struct {
 	// Refused, unless nil, marks those that are final or expired, or were refused for load
 	// or because the node is behind. The node may hold them a moment, in case a peer lists them.
 	Refused []bool
-	// Waiting, unless nil, marks those of the refused that only wait for their turn. The frame comes again when they have it.
-	Waiting []bool
-	// Withdrawn is set with Waiting, and becomes true if the wait ends in vain.
-	Withdrawn *atomic.Bool
-	// Accounts has those of all its transactions, if the stream is ordered. It is empty for
-	// another copy of a frame that is refused or waits, since what waits was not sent before that.
-	Accounts inorder.Accounts
-	// Recalled is nil unless the stream is ordered. It becomes true if the frame must not be listed after all:
-	// the backend has refused an earlier one, or its wait has ended in vain.
-	Recalled *atomic.Bool
 }
 
 // Admitted reports whether the frame's i-th transaction was.

@@ -2,7 +2,6 @@ package desk
 
 import (
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/door/inorder"
 	"tidewater/protocol"
 )
 
@@ -32,16 +31,13 @@ func (j *judge) decline(event *deskapi.Event, ids []protocol.ID, position uint64
 	if j.state.Behind != "" {
 		code = protocol.CodeBehind
 	}
-	if event.Flags&deskapi.Answered != 0 {
-		c.mark(ids, inorder.EveryAccount)
-		return
-	}
 	if position < j.head.Size {
 		ids = j.answerFinal(c, event, ids)
 	}
-	j.refuseAll(ids, code)
+	for _, id := range ids {
+		j.refuse(id, code)
+	}
 	j.sendRefusals(c)
-	c.mark(ids, inorder.EveryAccount)
 	if event.Flags&deskapi.Receipts != 0 {
 		j.watchRefused(c, ids, j.stamp(event))
 	}
@@ -59,12 +55,6 @@ func (j *judge) answerFinal(c *Client, event *deskapi.Event, ids []protocol.ID) 
 		}
 	}
 	return rest
-}
-
-func (j *judge) refuseAll(ids []protocol.ID, code protocol.Code) {
-	for i := range ids {
-		j.refuse(ids[i], code)
-	}
 }
 
 // watchRefused has c sent the receipts of a refused frame, should other operators have admitted it.

@@ -18,8 +18,6 @@ type Limits struct {
 	Watches int
 	// MailBytes bounds what all clients have yet to be told.
 	MailBytes int
-	// QueueBytes bounds the refusals that stand on all ordered streams, and the frames that wait behind them.
-	QueueBytes int
 	// PageBytes is how much encoded feed is kept for the next reader.
 	PageBytes int
 }
@@ -34,7 +32,6 @@ func limitsFor(memory int64) Limits {
 		Window:      deskapi.Credit{Items: window >> 14, Bytes: window >> 6},
 		Watches:     int(bytes >> 12),
 		MailBytes:   int(bytes >> 5),
-		QueueBytes:  int(bytes >> 5),
 		PageBytes:   int(bytes >> 7),
 	}
 }
@@ -47,13 +44,6 @@ const (
 	// leastWatches and leastShare are a stream's however full the tables are.
 	leastWatches = 8
 	leastShare   = 1 << 10
-	// An ordered stream's queue has at most maxPlaces. Frames may wait while it is within half of its limits, or five eighths
-	// if their accounts have no refusal. Past its limits the stream ends.
-	maxPlaces = 1 << 14
-	// itemBytes is the memory of a waiting transaction, apart from its body.
-	itemBytes = 96
-	// The backend holds the same bodies anyway, so those that wait may take bodyShare times a queue's limit.
-	bodyShare = 4
 	// A send is marked after every markBytes. A stream gets no more pages or old
 	// receipts while it has pageMarks unanswered, and no new receipts at twice that.
 	markBytes = 64 << 10
@@ -109,10 +99,6 @@ const (
 	// refusedWatch is how long the receipt of a refused transaction is still
 	// watched for: other operators may have admitted it.
 	refusedWatch = 5 * protocol.Second
-	// maxTurnWait is how long a frame waits behind a refusal. It outlasts the second that a client gives a silent operator.
-	maxTurnWait = 2 * time.Second
-	// maxTurnLag bounds that wait and the feed's lag together. A ready node cuts no wait short, since that would waste an admission.
-	maxTurnLag = maxTurnWait + readyLag
 	// holePatience is how many heartbeats a hole at a cursor is waited for. A page
 	// that comes in parts leaves one for a moment.
 	holePatience = 4

@@ -25,14 +25,6 @@ type Line struct {
 	closed    bool
 	clients   map[deskapi.Stream]*Client
 	attentive []*Client // all that await something, and some that did
-	queueing  []*Client // all whose queues are not empty, and some that have emptied
-	stirred   []*Client // those whose queues may be able to move
-	due       due
-
-	reviewing atomic.Bool   // queueing is not empty
-	stirring  atomic.Bool   // nor is stirred
-	pacing    atomic.Bool   // nor is due
-	reviewed  time.Duration // belongs to Hand
 }
 
 // Attach begins a session with a door.
@@ -76,8 +68,8 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 	if batch.Flow != (deskapi.Flow{}) {
 		d.admission.Count(batch.Flow)
 	}
-	if now := d.config.Now(); len(batch.Events) == 0 && !l.reviewDue(now) {
-		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, deskapi.Credit{}, &j.out.Delivery)
+	if len(batch.Events) == 0 {
+		d.merge.add(&l.queue, l.measure(d.config.Now(), batch), batch, nil, deskapi.Credit{}, &j.out.Delivery)
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
@@ -88,7 +80,6 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 		draft = d.config.Backend.Draft(j.frames)
 	}
 	if draft == nil {
-		d.merge.room.dropped(admittedIn(j.entries))
 		j.entries = j.entries[:0]
 	}
 	for i := range j.entries {
@@ -113,9 +104,6 @@ func (l *Line) client(event *deskapi.Event) *Client {
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, never: event.Flags&deskapi.Never != 0, gone: l.closed}
 		c.source.Address = event.Address
-		if c.ordered = event.Flags&deskapi.Ordered != 0; c.ordered {
-			c.openQueue()
-		}
 		if !l.closed {
 			l.clients[event.Stream] = c
 		}

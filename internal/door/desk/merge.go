@@ -42,7 +42,6 @@ type merge struct {
 
 	handed, framed chan struct{} // see Handed and Framed
 
-	room   room
 	grants []grant // belongs to Take
 }
 
@@ -67,21 +66,13 @@ type queue struct {
 
 // entry is a frame that waits to be merged.
 type entry struct {
-	number   uint64 // of its Submit event
-	read     time.Duration
-	stamp    protocol.Stamp // by which it was judged
-	draft    Draft
-	frame    int32
-	admitted uint16 // of its transactions
-	late     bool   // the lane has passed its place
-	cost     struct{ items, bytes uint32 }
-}
-
-func admittedIn(entries []entry) (count int) {
-	for i := range entries {
-		count += int(entries[i].admitted)
-	}
-	return count
+	number uint64 // of its Submit event
+	read   time.Duration
+	stamp  protocol.Stamp // by which it was judged
+	draft  Draft
+	frame  int32
+	late   bool // the lane has passed its place
+	cost   struct{ items, bytes uint32 }
 }
 
 type grant struct {
@@ -144,7 +135,6 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if q.left {
-		m.room.dropped(admittedIn(entries))
 		return lease, 0
 	}
 	if !q.heard && q.passed > 0 {
@@ -222,7 +212,6 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	}
 	m.taken, m.frontier = now, max(floor, clock-protocol.SpanOf(now-until))
 	for _, q := range m.queues {
-		m.room.taken(admittedIn(q.entries[:q.next]))
 		news := deskapi.Delivery{Undecided: q.tally.take(q.entries, q.next)}
 		var freed deskapi.Credit
 		for _, e := range q.entries[:q.next] {

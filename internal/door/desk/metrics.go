@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	late, queued, outwaited, nevers prometheus.Counter
-	refusals                        *answer.Refusals
+	late, nevers prometheus.Counter
+	refusals     *answer.Refusals
 }
 
 // newMetrics registers nothing if registerer is nil.
@@ -30,10 +30,8 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
 	}
 	return &metrics{
-		refusals:  answer.NewRefusals(registerer),
-		nevers:    counter("gateway_nevers", "IDs of which this operator has signed that they will never be ordered."),
-		late:      counter("late_frames", "Frames that were turned away, since the lane had passed the time at which they were read."),
-		queued:    counter("gateway_queued", "Calls that waited in a stream's queue, behind a refusal or for its allowance."),
-		outwaited: counter("gateway_outwaited", "Those of them that were refused, since their turn did not come in time."),
+		refusals: answer.NewRefusals(registerer),
+		nevers:   counter("gateway_nevers", "IDs of which this operator has signed that they will never be ordered."),
+		late:     counter("late_frames", "Frames that were turned away, since the lane had passed the time at which they were read."),
 	}
 }

@@ -86,7 +86,7 @@ const (
 	Watch
 	// Decline takes the next Count of IDs: those of a frame that the door has left unchecked. They may be forged.
 	Decline
-	// Release takes the next Count of IDs.
+	// Release takes the next Count of IDs. Only a door of release 0.6.0 sends it, and the desk ignores it.
 	Release
 	// Follow asks for the feed from position From.
 	Follow
@@ -111,11 +111,9 @@ const (
 	Confirm
 	// ByBlock asks that no page of a Follow join several blocks under one certificate.
 	ByBlock
-	// Ordered is on every frame of a stream with protocol.OrderedParameter. The door leaves
-	// it to the desk to refuse such a stream for load.
-	Ordered
-	// Answered is on a Decline that the door has refused itself. It only holds back what follows it on the stream.
-	Answered
+	// A door of release 0.6.0 may set these two, and the desk ignores them.
+	_
+	_
 	// Backlogged is on a Submit whose socket has not been emptied for MaxTrail, so that more is offered than is read.
 	Backlogged
 	// Never is on every frame of a stream with protocol.NeverParameter.
