@@ -303,9 +303,6 @@ func (c *conn) close(cause sender.Cause) {
 	c.closed, k.conn = true, nil
 	l.down.Add(1)
 	k.client.up.Add(-1)
-	if k.client.left {
-		return
-	}
 	if l.now-c.opened > maxBackoff {
 		k.backoff = 0
 	}

@@ -413,3 +413,22 @@ func TestAnOutageKeepsEveryFlight(t *testing.T) {
 		t.Fatalf("got %d first", got)
 	}
 }
+
+// A storm's clients leave while receipts are on their way to them, and those still reach the sender.
+func TestAClientThatLeavesIsToldThatItsConnectionsEnded(t *testing.T) {
+	s := newStage(t, false, ws.Upgrader{})
+	member, streams := s.join(0)
+	s.send(member, 1, 10)
+	s.hearSubmit(streams[0])
+	member.Close()
+	take(s, s.outcomes)
+	asked := make(chan struct{})
+	member.loop.post(func() {
+		defer close(asked)
+		member.sender.Refresh(time.Now().Add(time.Minute)) // which probes every node that it takes to be up
+	})
+	take(s, asked)
+	if member.Connections() != 0 || len(s.streams[0]) != 0 {
+		t.Fatalf("it has %d connections, and dialled %d more", member.Connections(), len(s.streams[0]))
+	}
+}

@@ -91,6 +91,9 @@ func (k *operatorLink) fail() {
 
 // redial tries the next door: at once if this is the first failure, and then ever more slowly.
 func (k *operatorLink) redial() {
+	if k.client.left {
+		return
+	}
 	l := k.client.loop
 	k.door++
 	k.rests++
