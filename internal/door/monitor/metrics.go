@@ -1,14 +1,20 @@
 package monitor
 
 import (
+	"regexp"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 )
 
+// runtimeWaits are the runtime's metrics that explain a stage which is late though it is not full of work.
+var runtimeWaits = regexp.MustCompile(`^/(cpu/classes/gc/(mark/assist|total):|sched/latencies:|sync/mutex/wait/total:)`)
+
 // NewRegistry returns a registry with the metrics of the process and the Go runtime.
 func NewRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	waiting := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: runtimeWaits})
+	registry.MustRegister(collectors.NewGoCollector(waiting), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return registry
 }
 
