@@ -35,7 +35,7 @@ func (c *doorCommand) Run(ctx context.Context) error {
 	}
 	listen.Host = cmp.Or(c.Process.Listen, listen.Host)
 	tune.DoorHeap(c.Memory << 20)
-	return c.Process.run(ctx, s, listen, func(ctx context.Context, config operator.Config) error {
+	return c.Process.run(ctx, c.Scene, s, c.Number, listen, func(ctx context.Context, config operator.Config) error {
 		config.Memory = c.Memory << 20
 		return operator.RunDoor(ctx, config, c.Number)
 	})

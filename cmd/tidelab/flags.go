@@ -24,6 +24,7 @@ type workloadFlags struct {
 	RateScale   float64       `default:"1" help:"Multiply every rate."`
 	TimeScale   float64       `default:"1" help:"Multiply every time given in seconds."`
 	ClientScale float64       `default:"1" help:"Multiply the crowd's retail clients and each connect_storm's new sessions. The traffic stays the same."`
+	Committee   int           `placeholder:"N" help:"Play only this many operators, spread over the same map. Faults and machines keep their shares of them."`
 	Doors       *int          `placeholder:"N" help:"Give each operator this many door processes, whatever the file says."`
 	Format      int           `placeholder:"2" help:"Send this format, whatever the file says: 2 for bundles, or 1."`
 	LiarsLead   bool          `help:"Put the lying operators first in the order of leaders."`
@@ -46,6 +47,11 @@ func (f workloadFlags) load() (*workload.Workload, error) {
 	if err := w.ScaleClients(f.ClientScale); err != nil {
 		return nil, err
 	}
+	if f.Committee != 0 {
+		if err := w.Shrink(f.Committee); err != nil {
+			return nil, err
+		}
+	}
 	if f.Leader != nil && (*f.Leader < 0 || *f.Leader >= w.Operators) {
 		return nil, fmt.Errorf("--leader must be from 0 to %d", w.Operators-1)
 	}
@@ -63,7 +69,8 @@ func (f workloadFlags) args() (args []string) {
 	}
 	return append(args,
 		fmt.Sprint("--rate-scale=", f.RateScale), fmt.Sprint("--time-scale=", f.TimeScale), fmt.Sprint("--client-scale=", f.ClientScale),
-		fmt.Sprint("--format=", f.Format), fmt.Sprint("--liars-lead=", f.LiarsLead), fmt.Sprint("--network-tick=", f.NetworkTick), "--", f.File,
+		fmt.Sprint("--committee=", f.Committee), fmt.Sprint("--format=", f.Format),
+		fmt.Sprint("--liars-lead=", f.LiarsLead), fmt.Sprint("--network-tick=", f.NetworkTick), "--", f.File,
 	)
 }
 

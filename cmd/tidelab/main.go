@@ -21,12 +21,15 @@ On many, give each of operator, door, load and check the same file, scales, --op
 
 type commands struct {
 	Run      runCommand      `cmd:"" help:"Start the operators on this machine, play a workload, check it and write a report."`
+	Burst    burstCommand    `cmd:"" help:"Play the burst and its faults, scaled down to this machine, and print how much got through."`
 	Solo     soloCommand     `cmd:"" help:"Measure one real operator under a whole network's load, with stand-ins for the others."`
 	Operator operatorCommand `cmd:"" help:"Run one operator of a workload."`
 	Door     doorCommand     `cmd:"" help:"Run one door of an operator, in a workload with doors."`
 	Load     loadCommand     `cmd:"" help:"Play all or part of a workload's traffic against running operators."`
 	Check    checkCommand    `cmd:"" help:"Check the generators' records against the running operators, and write a report."`
+	Trace    traceCommand    `cmd:"" help:"Show the metrics of a run's operators, second by second."`
 	Sim      simCommand      `cmd:"" help:"Run whole networks from seeds, on simulated time, disks and links, and check every promise."`
+	Machine  machineCommand  `cmd:"" hidden:""`
 }
 
 func main() {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"math"
 	"os"
@@ -67,16 +66,13 @@ func fail(t *testing.T, wait func() (string, error), want string) {
 	}
 }
 
-func readReport(t *testing.T, folder string) (r report.Report) {
+func readReport(t *testing.T, folder string) report.Report {
 	t.Helper()
-	data, err := os.ReadFile(filepath.Join(folder, "report.json"))
-	if err == nil {
-		err = json.Unmarshal(data, &r)
-	}
+	r, err := report.Load(folder)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r
+	return *r
 }
 
 // variant writes the smoke workload with more keys, which replace any of the same name.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/tune"
+	"tidewater/lab/machine"
 	"tidewater/lab/operator"
 	"tidewater/lab/scene"
 )
@@ -34,7 +35,7 @@ func (c *operatorCommand) Run(ctx context.Context) error {
 	}
 	listen := s.Addresses[c.Process.Index]
 	listen.Host = cmp.Or(c.Process.Listen, listen.Host)
-	return c.Process.run(ctx, s, listen, func(ctx context.Context, config operator.Config) error {
+	return c.Process.run(ctx, c.Scene, s, machine.Core, listen, func(ctx context.Context, config operator.Config) error {
 		config.DataDir, config.RetainBytes, config.Memory, config.Congestion, config.Outside = c.Data, c.RetainMB<<20, memory, c.Congestion, c.Outside
 		return operator.Run(ctx, config)
 	})
@@ -64,8 +65,8 @@ func (f processFlags) scene(flags sceneFlags) (*scene.Scene, error) {
 	return s, nil
 }
 
-// run serves the process's record for as long as play runs.
-func (f processFlags) run(ctx context.Context, s *scene.Scene, listen scene.Address, play func(context.Context, operator.Config) error) error {
+// run serves the process's record, and plays its machine, for as long as play runs.
+func (f processFlags) run(ctx context.Context, flags sceneFlags, s *scene.Scene, door int, listen scene.Address, play func(context.Context, operator.Config) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if f.Supervised {
@@ -77,6 +78,7 @@ func (f processFlags) run(ctx context.Context, s *scene.Scene, listen scene.Addr
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveRecord(ctx, listen.Record(), f.Out) })
+	group.Go(func() error { return playMachine(ctx, flags, s, f.Index, door) })
 	group.Go(func() error {
 		return play(ctx, operator.Config{Scene: s, Self: f.Index, Listen: listen, AdminHost: f.AdminHost, Folder: f.Out,
 			Logger: slog.New(slog.NewTextHandler(os.Stderr, &logging))})

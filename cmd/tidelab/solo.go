@@ -59,7 +59,7 @@ func (c *soloCommand) Run(ctx context.Context) error {
 	// Take the heap for the busiest phase now. New memory is slow to touch, and
 	// each collection scans the stacks of all unopened links, which makes every
 	// stand-in late.
-	tune.HeapFor(uint64(peakRate(r.scene.Workload)) * standInHeap)
+	tune.HeapFor(uint64(r.scene.Workload.PeakRate()) * standInHeap)
 	cores, labCores, err := solo.SplitCores(c.FirstCore, c.Cores, c.LabCores)
 	if err != nil {
 		return err
@@ -179,20 +179,14 @@ func (r *soloRun) playAndJudge(ctx context.Context) error {
 }
 
 // generatorsForRate is how many keep time in the busiest phase, since each sends from one goroutine.
+// More would be dear, since each works out the whole schedule.
 func generatorsForRate(w *workload.Workload) int {
-	const txPerS = 100_000
-	return int(math.Ceil(peakRate(w) / txPerS))
+	const txPerS = 340_000
+	return int(math.Ceil(w.PeakRate() / txPerS))
 }
 
 // standInHeap is the size of the stand-ins' heap, for each transaction a second.
 const standInHeap = 8 << 10
-
-func peakRate(w *workload.Workload) (rate float64) {
-	for _, phase := range w.Phases {
-		rate = max(rate, phase.TxPerS)
-	}
-	return rate
-}
 
 func (r *soloRun) play(ctx context.Context, playing *generators) (e solo.Evidence, err error) {
 	stop, err := r.Generator.profile("-stand-ins")

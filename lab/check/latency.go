@@ -47,6 +47,9 @@ func (c *checker) addWaits(w *waits, r *row) {
 
 func (w *waits) fill(f *report.Figures, seconds float64) {
 	f.Latency, f.GeneratorLateP99 = w.total.spread(), w.late.percentile(99)
+	ordered := w.total
+	ordered.infinite = 0
+	f.OrderedLatency = ordered.spread()
 	f.Stages = report.Stages{SendToKey: w.toKey.spread(), KeyToBlock: w.toBlock.spread(), BlockToReceipt: w.toReceipt.spread()}
 	if seconds > 0 {
 		f.TxPerS = round(float64(f.ReceiptsVerified) / seconds)
@@ -113,6 +116,11 @@ func (c *checker) measureLatency() {
 
 	whole.fill(&out.Figures, out.Seconds)
 	all.fill(&out.Figures)
+	var generating time.Duration
+	for _, generator := range c.generators {
+		generating += generator.CPU
+	}
+	out.GeneratorCPU = round(float64(generating.Microseconds()) / float64(max(out.Sent, 1)))
 	for i := range phases {
 		byPhase[i].fill(&out.Phases[i].Figures)
 		phases[i].fill(&out.Phases[i].Figures, float64(w.Phases[i].Seconds))

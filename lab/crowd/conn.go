@@ -79,7 +79,7 @@ func (l *loop) appendWrapped(b []byte, kind ws.OpCode, payload []byte) []byte {
 // cross calls do when size bytes that leave now have crossed the map, after those before them.
 func (c *conn) cross(last *time.Duration, size int, do func()) {
 	l := c.loop
-	*last = max(*last, c.link.client.site.paths[c.link.operator].Arrival(l.now, size, l.random))
+	*last = max(*last, c.link.arrival(l.now, size))
 	l.timers.Add(*last, do)
 }
 

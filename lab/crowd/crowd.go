@@ -8,10 +8,12 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,10 +40,11 @@ type Config struct {
 // Crowd is one process's clients. It is safe for concurrent use.
 type Crowd struct {
 	Config
-	clock *scene.Clock
-	trust *tls.Config
-	sites []site
-	loops []*loop
+	clock   *scene.Clock
+	trust   *tls.Config
+	sites   []site
+	loops   []*loop
+	seating sync.Mutex // guards each loop's work
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -86,14 +89,26 @@ func New(config Config) (*Crowd, error) {
 }
 
 // Add makes a client at a site, which connects in the background. Its number chooses its doors, the operator that it
-// asks among the nearest, and on loopback its own address.
-func (c *Crowd) Add(number, site int) *Client { return c.add(number, site, false) }
+// asks among the nearest, and on loopback its own address. It goes to the loop that has the least work so far,
+// so add the busiest first. Any unit of work will do.
+func (c *Crowd) Add(number, site int, work float64) *Client { return c.add(number, site, work, false) }
 
 // AddShared is Add for a client that stands for many.
-func (c *Crowd) AddShared(number, site int) *Client { return c.add(number, site, true) }
+func (c *Crowd) AddShared(number, site int, work float64) *Client {
+	return c.add(number, site, work, true)
+}
 
-func (c *Crowd) add(number, site int, shared bool) *Client {
-	l := c.loops[int(c.added.Add(1))%len(c.loops)]
+func (c *Crowd) idlest(work float64) *loop {
+	c.seating.Lock()
+	defer c.seating.Unlock()
+	l := slices.MinFunc(c.loops, func(a, b *loop) int { return cmp.Compare(a.work, b.work) })
+	l.work += work
+	return l
+}
+
+func (c *Crowd) add(number, site int, work float64, shared bool) *Client {
+	c.added.Add(1)
+	l := c.idlest(work)
 	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators), shared: shared, streams: map[uint64]*chain{}}
 	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice, EndOnRefusal: true}
 	member.sender = sender.New(config, transport{member}, time.Now())
@@ -102,6 +117,9 @@ func (c *Crowd) add(number, site int, shared bool) *Client {
 	for operator := range member.links {
 		member.sender.SetBias(operator, time.Duration(biases.Int64N(int64(sender.MaxBias))))
 		member.links[operator] = operatorLink{client: member, operator: operator, door: doors.IntN(len(c.Scene.Doors[operator]))}
+		if c.Scene.Shaped {
+			member.links[operator].detour = link.Detour(c.Scene.Workload, number, operator)
+		}
 	}
 	c.down.Add(int64(c.Operators))
 	l.post(func() {

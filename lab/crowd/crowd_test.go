@@ -115,7 +115,7 @@ func take[T any](s *stage, from <-chan T) (item T) {
 
 // join connects a client next to operator 0.
 func (s *stage) join(number int) (member *Client, streams [5]*stream) {
-	member = s.crowd.Add(number, 0)
+	member = s.crowd.Add(number, 0, 1)
 	check(s.T, s.crowd.Connect(s.Context()))
 	for operator := range streams {
 		streams[operator] = take(s, s.streams[operator])
@@ -181,6 +181,24 @@ func TestAFrameGoesToAllAndOneIsAskedOverTheMapsDelays(t *testing.T) {
 	}
 	if handed, ok := batch.Handed[4].Get(); !ok || handed < batch.At+50*time.Millisecond {
 		t.Fatalf("sent at %v, and handed to a far operator at %v", batch.At, handed)
+	}
+}
+
+func TestAFrameTakesItsClientsDetour(t *testing.T) {
+	s := newStage(t, true, ws.Upgrader{})
+	s.scene.Workload.Detour = 600
+	member, streams := s.join(3)
+	batch := s.send(member, 1, 10)
+	for _, c := range streams {
+		s.hearSubmit(c)
+	}
+	streams[0].say(s.receipt(batch.IDs[0], 7))
+	take(s, s.outcomes)
+	for operator := range streams {
+		detour := link.Detour(s.scene.Workload, 3, operator)
+		if handed, _ := batch.Handed[operator].Get(); detour == 0 || handed < batch.At+20*time.Millisecond+detour {
+			t.Errorf("sent at %v, and handed to operator %d at %v, with a detour of %v", batch.At, operator, handed, detour)
+		}
 	}
 }
 
@@ -382,7 +400,7 @@ func TestConnectSaysThatTheOperatorsAreFull(t *testing.T) {
 	s := newStage(t, false, ws.Upgrader{OnRequest: func([]byte) error {
 		return ws.RejectConnectionError(ws.RejectionStatus(http.StatusTooManyRequests))
 	}})
-	s.crowd.Add(0, 0)
+	s.crowd.Add(0, 0, 1)
 	if err := s.crowd.Connect(t.Context()); !errors.Is(err, ErrTurnedAway) {
 		t.Fatal(err)
 	}

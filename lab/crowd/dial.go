@@ -39,6 +39,7 @@ type operatorLink struct {
 	operator int
 	door     int   // counts on past the operator's last
 	conn     *conn // nil while down
+	detour   time.Duration
 	backoff  time.Duration
 	// While it is resting between two dials, rests counts the pauses.
 	resting bool
@@ -78,9 +79,14 @@ func (l *loop) startDials() {
 	}
 }
 
+// arrival is when size bytes that are sent either way reach the other end, if nothing ahead of them is later.
+func (k *operatorLink) arrival(sent time.Duration, size int) time.Duration {
+	return k.client.site.paths[k.operator].Arrival(sent, size, k.client.loop.random) + k.detour
+}
+
 func (k *operatorLink) roundTrip() time.Duration {
-	l, path := k.client.loop, &k.client.site.paths[k.operator]
-	return path.Arrival(path.Arrival(l.now, 1, l.random), 1, l.random) - l.now
+	now := k.client.loop.now
+	return k.arrival(k.arrival(now, 1), 1) - now
 }
 
 // fail notes a dial that came to nothing.
@@ -125,7 +131,7 @@ func (k *operatorLink) adopt(c *conn, greeting sender.Greeting) {
 	c.lastOut, c.lastIn = l.now, l.now // which is negative before the start
 	l.down.Add(-1)
 	k.client.up.Add(1)
-	greeting.RoundTrip = k.client.site.roundTrips[k.operator]
+	greeting.RoundTrip = k.client.site.roundTrips[k.operator] + 2*k.detour
 	k.client.sender.Up(k.operator, greeting, l.wall())
 	k.client.settle()
 	c.digest(nil) // what came with the greeting

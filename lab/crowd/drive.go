@@ -34,7 +34,8 @@ func (c *conn) pump() {
 		w := &l.load
 		k.client.sender.Take(k.operator, w, l.wall())
 		if k.client.shared && len(w.Frames) > 1 {
-			c.sendTogether(w)
+			together := l.joinOnce(w)
+			c.send(together.bytes, together.handed)
 		} else {
 			for i, frame := range w.Frames {
 				c.send(l.wrapOnce(frame), w.Written[i])
@@ -57,23 +58,42 @@ func (c *conn) pump() {
 	l.timers.Add(c.resumes, c.resume)
 }
 
-// sendTogether makes one write of a load's frames.
-func (c *conn) sendTogether(w *sender.Load) {
-	size := 0
+// joined is one write of several frames. All operators but the one that is asked for receipts get the same.
+type joined struct {
+	frames [][]byte
+	bytes  []byte
+	handed func(operator int)
+}
+
+func (j *joined) holds(frames [][]byte) bool {
+	return slices.EqualFunc(j.frames, frames, func(a, b []byte) bool { return &a[0] == &b[0] })
+}
+
+// joinOnce is wrapOnce for all of a load's frames.
+func (l *loop) joinOnce(w *sender.Load) *joined {
+	j := &l.joined[0]
+	if !j.holds(w.Frames) {
+		l.joined[0], l.joined[1] = l.joined[1], l.joined[0]
+	}
+	if j.holds(w.Frames) {
+		return j
+	}
+	size, written := 0, slices.Clone(w.Written)
 	for _, frame := range w.Frames {
 		size += ws.MaxHeaderSize + len(frame)
 	}
-	joined, written := make([]byte, 0, size), slices.Clone(w.Written)
+	j.frames, j.bytes = append(j.frames[:0], w.Frames...), make([]byte, 0, size)
 	for _, frame := range w.Frames {
-		joined = c.loop.appendWrapped(joined, ws.OpBinary, frame)
+		j.bytes = l.appendWrapped(j.bytes, ws.OpBinary, frame)
 	}
-	c.send(joined, func(operator int) {
+	j.handed = func(operator int) {
 		for _, handed := range written {
 			if handed != nil {
 				handed(operator)
 			}
 		}
-	})
+	}
+	return j
 }
 
 func (c *conn) resume() {

@@ -24,6 +24,7 @@ const (
 // loop is one goroutine and its clients. Other goroutines may only call post.
 type loop struct {
 	*Crowd
+	work    float64 // that its clients are expected to make
 	poller  *poller
 	random  *rand.Rand
 	now     time.Duration
@@ -51,6 +52,7 @@ type scratch struct {
 	read, plain, written []byte
 	load                 sender.Load
 	wrapped              [2]wrapped // the latest first
+	joined               [2]joined  // likewise
 }
 
 func newLoop(c *Crowd) (*loop, error) {

@@ -36,7 +36,7 @@ func (s *stage) hearBundle(c *stream) protocol.Bundle {
 func TestTradersShareAConnectionButNoBundleAndNoChain(t *testing.T) {
 	s := newStage(t, false, ws.Upgrader{})
 	s.crowd.Lifetime = 25 * time.Second
-	member := s.crowd.AddShared(0, 0)
+	member := s.crowd.AddShared(0, 0, 1)
 	check(t, s.crowd.Connect(s.Context()))
 	door := take(s, s.streams[3])
 	order := []uint64{1, 2, 1, 2, 3}
@@ -57,7 +57,7 @@ func TestTradersShareAConnectionButNoBundleAndNoChain(t *testing.T) {
 func TestAStreamFollowsABundleWhoseOutcomeItNeverLearned(t *testing.T) {
 	s := newStage(t, false, ws.Upgrader{})
 	s.crowd.Lifetime = 25 * time.Second
-	member := s.crowd.AddShared(0, 0)
+	member := s.crowd.AddShared(0, 0, 1)
 	check(t, s.crowd.Connect(s.Context()))
 	door := take(s, s.streams[3])
 	unasked := s.twoCalls(1, 0)

@@ -213,3 +213,19 @@ func TestAConnectionThatNeedsNoDelayReachesTheDoorBare(t *testing.T) {
 		t.Error("a crowd's address is not told from the others")
 	}
 }
+
+func TestEachClientHasADetourOfItsOwnToEachOperator(t *testing.T) {
+	w := parse(t, `,"detour_ms":20`)
+	orders, sum := map[bool]int{}, time.Duration(0)
+	for client := range 1000 {
+		first, second := Detour(w, client, 0), Detour(w, client, 1)
+		if first < 0 || first > 10*ms || first != Detour(w, client, 0) {
+			t.Fatalf("client %d has a detour of %v", client, first)
+		}
+		orders[first < second]++
+		sum += first
+	}
+	if min(orders[true], orders[false]) < 450 || (sum/1000-5*ms).Abs() > ms/2 || Detour(parse(t, ""), 1, 1) != 0 {
+		t.Errorf("the mean is %v, and the first operator is the nearer %d times", sum/1000, orders[true])
+	}
+}

@@ -101,3 +101,10 @@ func ClientPath(w *workload.Workload, site, operator int) Path {
 func (p *Path) Arrival(sent time.Duration, size int, random *rand.Rand) time.Duration {
 	return p.route.arrival(sent, size, random)
 }
+
+// Detour is how much longer than the map's one client's path to an operator is, each way. It lasts for the whole run,
+// and is drawn afresh for each pair, so no two clients reach the operators in quite the same order.
+func Detour(w *workload.Workload, client, operator int) time.Duration {
+	lot := rand.New(rand.NewPCG(uint64(w.Seed)+uint64(client)*0x9e3779b97f4a7c15, uint64(operator)*0xbf58476d1ce4e5b9)).Float64()
+	return time.Duration(lot * float64(w.Detour.Duration()) / 2)
+}

@@ -163,7 +163,7 @@ func (d *dispatcher) connectStorm(ctx context.Context, index int, fault workload
 		if !d.clock.SleepUntil(ctx, at) {
 			return nil
 		}
-		s, err := d.openSession(site)
+		s, err := d.openSession(site, 0)
 		if err != nil {
 			return err
 		}

@@ -28,8 +28,8 @@ type session struct {
 	alone bool
 }
 
-// openSession makes a client that sends transactions.
-func (g *Generator) openSession(site int) (*session, error) {
+// openSession makes a client that sends about the given share of all transactions.
+func (g *Generator) openSession(site int, share float64) (*session, error) {
 	if g.crowd == nil {
 		return g.openClient(site)
 	}
@@ -37,9 +37,9 @@ func (g *Generator) openSession(site int) (*session, error) {
 	const firstVisitor = 12 << 20
 	number := firstVisitor + int(g.opened.Load())*g.Part.Count + g.Part.Index
 	if g.w.Crowd != nil {
-		return g.newMember(site, g.crowd.Add(number, site)), nil
+		return g.newMember(site, g.crowd.Add(number, site, g.work(share))), nil
 	}
-	return g.newMember(site, g.crowd.AddShared(number, site)), nil
+	return g.newMember(site, g.crowd.AddShared(number, site, g.work(share))), nil
 }
 
 func (g *Generator) newMember(site int, member *crowd.Client) *session {

@@ -13,9 +13,8 @@ import (
 	"tidewater/lab/link"
 	"tidewater/lab/record"
 	"tidewater/lab/scene"
+	"tidewater/lab/trace"
 )
-
-const sampleEvery = 500 * time.Millisecond
 
 // sample records the process's use of the machine, from the start of the run until ctx ends.
 func sample(ctx context.Context, clock *scene.Clock, network *link.Network, admin, folder string) (err error) {
@@ -25,11 +24,15 @@ func sample(ctx context.Context, clock *scene.Clock, network *link.Network, admi
 		return err
 	}
 	defer func() { err = errors.Join(err, samples.Close()) }()
-	var counted record.Counters
-	for at := time.Duration(0); clock.SleepUntil(ctx, at); at = clock.Now().Truncate(sampleEvery) + sampleEvery {
-		// A node that is starting, or too busy to answer, is taken to have read nothing new.
-		if c, err := Counters(ctx, admin); err == nil {
-			counted = c
+	tracer, err := trace.NewRecorder(folder, admin, os.Getpid())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, tracer.Close()) }()
+	for at := time.Duration(0); clock.SleepUntil(ctx, at); at = clock.Now().Truncate(trace.Every) + trace.Every {
+		counted, err := tracer.Take(ctx, clock.Now)
+		if err != nil {
+			return err
 		}
 		var usage syscall.Rusage
 		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

@@ -61,6 +61,7 @@ type Generator struct {
 	Part     workload.Part `json:"part"`
 	Start    time.Time     `json:"start"`
 	Ended    Time          `json:"ended"` // when it stopped waiting for answers
+	CPU      time.Duration `json:"cpu"`   // that it took during the phases
 	Txs      uint64        `json:"txs"`
 	Frames   uint64        `json:"frames"`
 	Readers  []Reader      `json:"readers"`

@@ -75,6 +75,8 @@ type Report struct {
 	LongestSilenceAt float64 `json:"longest_silence_at_s"`
 	SubsetLatency    Spread  `json:"subset_latency_ms"`
 	OperatorPeakRSS  float64 `json:"operator_peak_rss_mb"`
+	// GeneratorCPU is all the generators' processor time, from their start to the last phase's end, over the calls sent.
+	GeneratorCPU float64 `json:"generator_cpu_us_per_tx"`
 
 	Phases      []Phase    `json:"phases"`
 	Sites       []Site     `json:"sites"`
@@ -99,6 +101,7 @@ type Figures struct {
 	Unanswered       uint64  `json:"unanswered"`
 	TxPerS           float64 `json:"tx_per_s"` // verified receipts
 	Latency          Spread  `json:"latency_ms"`
+	OrderedLatency   Spread  `json:"ordered_latency_ms"` // of the calls that got a receipt
 	Stages           Stages  `json:"stages_ms"`
 	GeneratorLateP99 Millis  `json:"generator_late_p99_ms"`
 	// NeverAfterExpiry runs from a call's expiry to its client's holding that proof.

@@ -14,6 +14,19 @@ import (
 	"unicode"
 )
 
+// File is the name of a report's JSON.
+const File = "report.json"
+
+// Load reads the report in a folder.
+func Load(folder string) (*Report, error) {
+	data, err := os.ReadFile(filepath.Join(folder, File))
+	if err != nil {
+		return nil, err
+	}
+	r := new(Report)
+	return r, json.Unmarshal(data, r)
+}
+
 // Save writes report.json and report.html in a folder, which it makes if need be.
 func (r *Report) Save(folder string) error {
 	data, err := json.MarshalIndent(r, "", " ")
@@ -25,7 +38,7 @@ func (r *Report) Save(folder string) error {
 	}
 	var page bytes.Buffer
 	return errors.Join(
-		os.WriteFile(filepath.Join(folder, "report.json"), append(data, '\n'), 0o644),
+		os.WriteFile(filepath.Join(folder, File), append(data, '\n'), 0o644),
 		r.writeHTML(&page),
 		os.WriteFile(filepath.Join(folder, "report.html"), page.Bytes(), 0o644))
 }
@@ -59,7 +72,7 @@ func (r *Report) Print(w io.Writer) {
 		r.OperatorCPU, r.OperatorBytesIn, r.OperatorPeakRSS, r.GeneratorLateP99)
 	say("frames", "%s stamped late; %s transactions ahead of an earlier one of their own client (%s with receipts for both)",
 		percent(r.LateStampShare), count(r.OwnOrderInversions), count(r.OwnOrderReceipted))
-	say("clients", "%.2f signatures per transaction", r.SignaturesPerTx)
+	say("clients", "%.2f signatures and %.1f us of CPU per transaction", r.SignaturesPerTx, r.GeneratorCPU)
 	if r.NotSent > 0 {
 		say("not sent", "%s of the %s refused were held back by their clients", count(r.NotSent), count(r.Refused))
 	}

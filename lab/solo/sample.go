@@ -13,12 +13,10 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/lab/operator"
 	"tidewater/lab/record"
 	"tidewater/lab/scene"
+	"tidewater/lab/trace"
 )
-
-const sampleEvery = 500 * time.Millisecond
 
 // Sample records, from outside, what the operator's processes use together, from the start of the run until ctx ends.
 func (o *Operator) Sample(ctx context.Context, folder string) (err error) {
@@ -28,21 +26,27 @@ func (o *Operator) Sample(ctx context.Context, folder string) (err error) {
 	}
 	defer func() { err = errors.Join(err, samples.Close()) }()
 	clock, started := &o.Scene.Clock, time.Now()
-	counted := make([]record.Counters, len(o.processes))
-	for at := -sampleEvery; clock.SleepUntil(ctx, at); at = max(at, clock.Now().Truncate(sampleEvery)) + sampleEvery {
+	tracers := make([]*trace.Recorder, len(o.processes))
+	for i, p := range o.processes {
+		if tracers[i], err = trace.NewRecorder(filepath.Join(filepath.Dir(folder), p.name), p.admin, p.command.Process.Pid); err != nil {
+			return err
+		}
+		defer tracers[i].Close() // each reading is written at once
+	}
+	for at := -trace.Every; clock.SleepUntil(ctx, at); at = max(at, clock.Now().Truncate(trace.Every)) + trace.Every {
 		sum := record.Sample{Started: started, At: clock.Now()}
 		for _, p := range o.processes {
 			if err := p.addUse(&sum); err != nil {
 				return fmt.Errorf("measuring %s: %w", p.name, err)
 			}
 		}
-		for i, p := range o.processes {
-			// One that is too busy to answer is taken to have read nothing new.
-			if c, err := operator.Counters(ctx, p.admin); err == nil {
-				counted[i] = c
+		for _, tracer := range tracers {
+			counted, err := tracer.Take(ctx, clock.Now)
+			if err != nil {
+				return err
 			}
-			sum.Frames, sum.LateFrames = sum.Frames+counted[i].Frames, sum.LateFrames+counted[i].LateFrames
-			sum.Voting += counted[i].Voting
+			sum.Frames, sum.LateFrames = sum.Frames+counted.Frames, sum.LateFrames+counted.LateFrames
+			sum.Voting += counted.Voting
 		}
 		samples.Write(sum)
 	}

@@ -3,6 +3,7 @@
 package solo
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,6 +28,9 @@ func Leader(w *workload.Workload) (int, error) {
 		case fault.BeyondF:
 			return 0, fmt.Errorf("a %s is beyond_f, and stand-ins cannot resume after an outage", fault.Kind)
 		}
+	}
+	if slices.ContainsFunc(w.Machines, func(m workload.Machine) bool { return slices.Max(m.Operators) > 0 }) {
+		return 0, errors.New("machines names a stand-in, and only operator 0 has a machine")
 	}
 	dies := func(operator int) bool {
 		return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool { return f.Kind == workload.Kill && f.Hits(operator) })

@@ -8,7 +8,11 @@ import (
 
 // Member is a well-behaved client of a crowd. The retail clients are numbered first, then the makers, and then a
 // relay for each site.
-type Member struct{ Number, Site int }
+type Member struct {
+	Number, Site int
+	// Share is about how much of the calls it sends.
+	Share float64
+}
 
 // crowd says which client sends for which account. Without a crowd it is nil, and its methods change nothing.
 type crowd struct {
@@ -75,23 +79,27 @@ func (c *crowd) near(from sender, account scene.Account, avoid int) (sender, sce
 	return c.seat(scene.Account(client), from), scene.Account(client)
 }
 
-// Members yields this part's clients of the crowd. Every part that holds a site has a relay there, if one is needed.
+// Members yields this part's clients of the crowd, the busy kinds first. Every part that holds a site has a relay there, if one is needed.
 func (p *Plan) Members() iter.Seq[Member] {
 	return func(yield func(Member) bool) {
 		c, part := p.crowd, p.options.Part
-		for client, site := range c.sites {
-			if part.Owns(int(site), client) && !yield(Member{client, int(site)}) {
-				return
-			}
-		}
+		weights := zipfWeights(p.w.Makers.Count, p.w.Makers.ZipfS)
+		all := newPicker(weights)
 		for _, maker := range c.makers {
-			if part.Owns(maker.site, maker.lot) && !yield(Member{maker.member, maker.site}) {
+			share := p.w.Makers.Share * weights[maker.maker] / all.total()
+			if part.Owns(maker.site, maker.lot) && !yield(Member{maker.member, maker.site, share}) {
 				return
 			}
 		}
 		for site := range p.w.Sites {
 			needed := p.w.Submit.OneGateway > 0 || len(c.bySite[site]) == 0 && p.w.Probes.PairsPerS > 0
-			if needed && part.Holds(site) && p.w.HasClients(site) && !yield(Member{c.relay(site), site}) {
+			share := p.w.Submit.OneGateway * p.w.SiteShare(site, p.w.Makers.Share) / float64(part.Count)
+			if needed && part.Holds(site) && p.w.HasClients(site) && !yield(Member{c.relay(site), site, share}) {
+				return
+			}
+		}
+		for client, site := range c.sites {
+			if part.Owns(int(site), client) && !yield(Member{client, int(site), (1 - p.w.Makers.Share) / float64(len(c.sites))}) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Scale returns a copy with every rate multiplied by rate and every time in seconds by time.
@@ -44,6 +45,9 @@ func (w *Workload) Scale(rate, time float64) (*Workload, error) {
 		f.PerS *= rate
 		stretch(&f.At, &f.For, &f.Every, &f.SubmittedBetween[0], &f.SubmittedBetween[1], &f.Age[0], &f.Age[1])
 	}
+	for i := range scaled.Machines {
+		stretch(&scaled.Machines[i].At, &scaled.Machines[i].For)
+	}
 	for i := range scaled.NetworkEvents {
 		stretch(&scaled.NetworkEvents[i].At, &scaled.NetworkEvents[i].For)
 	}
@@ -66,5 +70,43 @@ func (w *Workload) ScaleClients(scale float64) error {
 	for i := range w.ClientFaults {
 		resize(&w.ClientFaults[i].NewSessions)
 	}
+	return w.validate()
+}
+
+// Shrink makes the committee n operators, spread over the map as before. Each fault and machine keeps its share of
+// them, so one that hit f still does. Unlike Scale it changes w.
+func (w *Workload) Shrink(n int) error {
+	was := w.Operators
+	if n < 5 || n > was || n%4 != 1 {
+		return fmt.Errorf("the committee must be 4f+1, from 5 to the file's %d, not %d", was, n)
+	}
+	sites := make([]int, len(w.Sites))
+	for operator := range n {
+		sites[w.SiteOf((2*operator+1)*was/(2*n))]++
+	}
+	for i := range w.Sites {
+		w.Sites[i].Operators = sites[i]
+	}
+	// shrink picks the operators that are nearest in number, and are not taken.
+	shrink := func(list, taken []int) (picked []int) {
+		count := min(max((2*len(list)*n+was)/(2*was), 1), len(list), n-len(taken))
+		for i := range count {
+			operator := list[i*len(list)/count] * n / was
+			for slices.Contains(picked, operator) || slices.Contains(taken, operator) {
+				operator = (operator + 1) % n
+			}
+			picked = append(picked, operator)
+		}
+		return picked
+	}
+	for i := range w.Faults {
+		f := &w.Faults[i]
+		f.Operators = shrink(f.Operators, nil)
+		f.Others = shrink(f.Others, f.Operators)
+	}
+	for i := range w.Machines {
+		w.Machines[i].Operators = shrink(w.Machines[i].Operators, nil)
+	}
+	w.Operators = n
 	return w.validate()
 }

@@ -100,6 +100,12 @@ func (w *Workload) HasClients(site int) bool {
 		slices.Contains(w.Probes.FirstSites, name) || slices.Contains(w.Probes.SecondSites, name)
 }
 
+// SiteShare is the part of the calls that come from a site, given the makers' share of all.
+func (w *Workload) SiteShare(site int, makers float64) float64 {
+	name := w.Sites[site].Name
+	return makers*w.Makers.Sites[name] + (1-makers)*w.ClientSites[name]
+}
+
 // RoundTrip is the map's round trip between two sites, without jitter or events.
 func (w *Workload) RoundTrip(a, b int) time.Duration {
 	rtt, _ := w.roundTrip(a, b)

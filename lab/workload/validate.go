@@ -93,6 +93,9 @@ func (w *Workload) validate() error {
 		p.within("crowd.maker_gather_ms", float64(w.Crowd.MakerGather), 0, 1000)
 		p.need(w.Crowd.RetailClients != 0 || !w.hasRetailTraffic(), "crowd.retail_clients is 0, but not all the traffic is the makers'")
 	}
+	for i, machine := range w.Machines {
+		p.checkMachine(fmt.Sprintf("machines[%d]", i), machine)
+	}
 	for i, fault := range w.Faults {
 		p.checkFault(fmt.Sprintf("faults[%d]", i), fault)
 	}
@@ -136,6 +139,8 @@ func (p *problems) checkMap() {
 	}
 	p.within("jitter_ms", float64(w.Jitter), 0, 60_000)
 	p.within("loss_percent", w.LossPercent, 0, 100)
+	p.within("detour_ms", float64(w.Detour), 0, 60_000)
+	p.need(w.Detour == 0 || w.Crowd != nil || w.Bundles(), "detour_ms needs a crowd, or format 2")
 	p.siteWeights("client_sites", w.ClientSites)
 	for i, event := range w.NetworkEvents {
 		name := fmt.Sprintf("network_events[%d]", i)

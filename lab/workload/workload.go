@@ -46,6 +46,7 @@ type Workload struct {
 	RTT               map[string]Millis  `json:"rtt_ms,omitempty"`
 	Jitter            Millis             `json:"jitter_ms,omitempty"`
 	LossPercent       float64            `json:"loss_percent,omitempty"`
+	Detour            Millis             `json:"detour_ms,omitempty"` // the most by which a client's round trip to an operator exceeds the map's
 	ClientSites       map[string]float64 `json:"client_sites,omitempty"`
 	Pulses            Pulses             `json:"pulses,omitzero"`
 	SignatureMix      map[string]float64 `json:"signature_mix,omitempty"` // any scheme but ed25519 is replaced by it
@@ -54,6 +55,7 @@ type Workload struct {
 	Probes            Probes             `json:"probes,omitzero"`
 	Crowd             *Crowd             `json:"crowd,omitempty"`
 	Doors             int                `json:"doors,omitempty"` // processes for each operator
+	Machines          []Machine          `json:"machines,omitempty"`
 	Faults            []Fault            `json:"faults,omitempty"`
 	ClientFaults      []ClientFault      `json:"client_faults,omitempty"`
 	NetworkEvents     []NetworkEvent     `json:"network_events,omitempty"`
@@ -258,6 +260,10 @@ func (w *Workload) fillDefaults() {
 			w.Probes.SecondSites = []string{SameSite}
 		}
 	}
+	for i := range w.Machines {
+		m := &w.Machines[i]
+		m.Speed, m.For = cmp.Or(m.Speed, 1), cmp.Or(m.For, Seconds(w.Duration().Seconds()))
+	}
 	for i := range w.Phases {
 		if w.Phases[i].Label == "" {
 			w.Phases[i].Label = fmt.Sprintf("phase_%d", i)
@@ -289,6 +295,14 @@ func (w *Workload) PhaseAt(t time.Duration) int {
 		}
 	}
 	return len(w.Phases) - 1
+}
+
+// PeakRate is the rate of the busiest phase.
+func (w *Workload) PeakRate() (rate float64) {
+	for _, phase := range w.Phases {
+		rate = max(rate, phase.TxPerS)
+	}
+	return rate
 }
 
 // MakerShare is the makers' share of the flow in phase i.

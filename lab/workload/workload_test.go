@@ -71,25 +71,30 @@ func TestMistakesAreNamed(t *testing.T) {
 		`"crowd":{"maker_gather_ms":1}`:                     "retail_clients is 0",
 		`"crowd":{"retail_clients":1,"maker_gather_ms":-1}`: "maker_gather_ms",
 		`"doors":-1`: "doors",
-		`"doors":2,"faults":[{"kind":"kill","operators":[0],"door":2}]`:      "door is 2",
-		`"doors":2,"faults":[{"kind":"wipe_disk","operators":[0],"door":0}]`: `no key "door"`,
-		`"colour":1`:                                                          "colour",
-		`"pulses":{"period":1}`:                                               "period",
-		`"operators":6`:                                                       "4f+1",
-		`"sites":{"a":2,"b":2}`:                                               "sites hold 4",
-		`"sites":{"a":2,"a":3}`:                                               "twice",
-		`"client_sites":{"mars":1}`:                                           "mars",
-		`"submit":{"all":0.5}`:                                                "weights sum to 0.5",
-		`"rtt_ms":{"local-elsewhere":1}`:                                      "local-elsewhere",
-		`"sites":{"a":2,"b":3},"rtt_ms":{"a-a":1}`:                            "lacks a-b",
-		`"faults":[{"kind":"meteor","operators":[0]}]`:                        "unknown kind",
-		`"faults":[{"kind":"kill","operators":[0],"iops":5}]`:                 `no key "iops"`,
-		`"faults":[{"kind":"kill","operators":[5]}]`:                          "lists 5",
-		`"faults":[{"kind":"kill","operators":[0],"mode":"soft"}]`:            "soft",
-		`"faults":[{"kind":"pause","for_s":1,"operators":[0,1]}]`:             "beyond_f",
-		`"client_faults":[{"kind":"replay","age_s":[5,1]}]`:                   "not a range",
-		`"client_faults":[{"kind":"nonce_conflict","split":[3,3]}]`:           "split",
-		`"client_faults":[{"kind":"bad_signature","claim_maker_identity":1}]`: "no makers",
+		`"doors":2,"faults":[{"kind":"kill","operators":[0],"door":2}]`:                 "door is 2",
+		`"doors":2,"faults":[{"kind":"wipe_disk","operators":[0],"door":0}]`:            `no key "door"`,
+		`"machines":[{"operators":[5]}]`:                                                "lists 5",
+		`"machines":[{"operators":[0],"speed":2}]`:                                      "speed is 2",
+		`"machines":[{"operators":[0],"stall_ms":50}]`:                                  "stall_every_ms",
+		`"machines":[{"operators":[0]}],"faults":[{"kind":"old_disk","operators":[0]}]`: "old_disk",
+		`"format":1,"detour_ms":5`:                                                      "detour_ms needs",
+		`"colour":1`:                                                                    "colour",
+		`"pulses":{"period":1}`:                                                         "period",
+		`"operators":6`:                                                                 "4f+1",
+		`"sites":{"a":2,"b":2}`:                                                         "sites hold 4",
+		`"sites":{"a":2,"a":3}`:                                                         "twice",
+		`"client_sites":{"mars":1}`:                                                     "mars",
+		`"submit":{"all":0.5}`:                                                          "weights sum to 0.5",
+		`"rtt_ms":{"local-elsewhere":1}`:                                                "local-elsewhere",
+		`"sites":{"a":2,"b":3},"rtt_ms":{"a-a":1}`:                                      "lacks a-b",
+		`"faults":[{"kind":"meteor","operators":[0]}]`:                                  "unknown kind",
+		`"faults":[{"kind":"kill","operators":[0],"iops":5}]`:                           `no key "iops"`,
+		`"faults":[{"kind":"kill","operators":[5]}]`:                                    "lists 5",
+		`"faults":[{"kind":"kill","operators":[0],"mode":"soft"}]`:                      "soft",
+		`"faults":[{"kind":"pause","for_s":1,"operators":[0,1]}]`:                       "beyond_f",
+		`"client_faults":[{"kind":"replay","age_s":[5,1]}]`:                             "not a range",
+		`"client_faults":[{"kind":"nonce_conflict","split":[3,3]}]`:                     "split",
+		`"client_faults":[{"kind":"bad_signature","claim_maker_identity":1}]`:           "no makers",
 	} {
 		if _, err := Parse([]byte("{" + least + "," + extra + "}")); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", extra, err, want)
@@ -144,6 +149,40 @@ func TestScaleTouchesRatesAndSecondsOnly(t *testing.T) {
 	}
 }
 
+func TestAShrunkenCommitteeKeepsEachFaultsShare(t *testing.T) {
+	for n := 5; n <= 21; n += 4 {
+		w, err := Load("../../workloads/aftermath.json")
+		if err == nil {
+			err = w.Shrink(n)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		dead, cutOff, all := len(w.Faults[0].Operators), len(w.Faults[1].Operators), len(w.Faults[2].Operators)
+		if w.Operators != n || dead != w.F() || cutOff != n/2+1 || all != n || w.SiteOf(0) == w.SiteOf(n-1) {
+			t.Errorf("of %d, at %v: %+v", n, w.Sites, w.Faults)
+		}
+	}
+	for _, n := range []int{-3, 1, 7, 9} {
+		if err := parse(t, "").Shrink(n); err == nil {
+			t.Errorf("five operators shrank to %d", n)
+		}
+	}
+}
+
+func TestAMachineIsSlowOnlyInItsPeriod(t *testing.T) {
+	w, err := parse(t, `,"machines":[{"operators":[0,1],"speed":0.5},{"operators":[1],"at_s":2,"for_s":2,"speed":0.2}]`).Scale(1, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	speeds := func(at time.Duration) []float64 {
+		return []float64{SpeedAt(w.MachinesOf(0), at), SpeedAt(w.MachinesOf(1), at), SpeedAt(w.MachinesOf(2), at)}
+	}
+	if !slices.Equal(speeds(5*time.Second), []float64{0.5, 0.1, 1}) || !slices.Equal(speeds(19*time.Second), []float64{0.5, 0.5, 1}) || w.FaultyAt(0, 0) {
+		t.Errorf("%+v", w.Machines)
+	}
+}
+
 func TestPartsMustCoverEverySiteOnce(t *testing.T) {
 	w := parse(t, `,"sites":{"a":2,"b":3}`)
 	a0, a1, b := Part{[]int{0}, 0, 2}, Part{[]int{0}, 1, 2}, Part{[]int{1}, 0, 1}
@@ -159,6 +198,7 @@ func TestPartsMustCoverEverySiteOnce(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte("{" + least + `,"sites":{"a":5},"faults":[{"kind":"kill","for_s":1,"operators":[0]}]}`))
+	f.Add([]byte("{" + least + `,"detour_ms":9,"machines":[{"operators":[0],"speed":0.5,"stall_ms":[1,2],"stall_every_ms":9}]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w, err := Parse(data)
 		if err != nil {

@@ -27,13 +27,19 @@ type entry struct {
 	run
 }
 
+// line is a client's connection to a stand-in.
+type line struct {
+	detour protocol.Stamp
+	last   protocol.Stamp // arrival, to keep the connection in order
+}
+
 // writer is the state of one stand-in's lane.
 type writer struct {
 	paths  []link.Path // from each site
 	random *rand.Rand
 
-	next       int              // the number of the first frame not yet seen
-	lastOf     []protocol.Stamp // by client, to keep each connection in order
+	next       int    // the number of the first frame not yet seen
+	lines      []line // by client
 	travelling []entry
 	overdue    []entry // frames to ask the subject for, and when
 	mirrored   []entry // what a liar holds until its window is over
@@ -80,12 +86,13 @@ func (s *standIn) receive(now protocol.Stamp) {
 	var frames []*frame
 	frames, w.next = s.traffic.since(w.next)
 	for _, f := range frames {
-		for int(f.client) >= len(w.lastOf) {
-			w.lastOf = append(w.lastOf, 0)
+		for int(f.client) >= len(w.lines) {
+			w.lines = append(w.lines, line{detour: protocol.SpanOf(link.Detour(s.scene.Workload, len(w.lines), s.self))})
 		}
+		from := &w.lines[f.client]
 		at := w.paths[f.site].Arrival((f.sent - start).Duration(), len(f.data)-f.count*refSize, w.random)
-		arrival := max(start+protocol.SpanOf(at), w.lastOf[f.client])
-		w.lastOf[f.client] = arrival + protocol.Stamp(f.count)
+		arrival := max(start+protocol.SpanOf(at)+from.detour, from.last)
+		from.last = arrival + protocol.Stamp(f.count)
 		listed := arrival
 		if scatter > 0 {
 			listed += protocol.Stamp(w.random.Int64N(int64(scatter)))
