@@ -121,7 +121,7 @@ func (d *Door) hand(b *Batch) {
 		case s.session != session:
 		case f.kind == deskapi.Submit:
 			if event.Count = d.sift(b, f, start); event.Count > 0 {
-				session.tally.await(f)
+				f.passed = true
 				b.out.Events = append(b.out.Events, event)
 			}
 		case s.dropped.Load() && f.kind != deskapi.Closed:
@@ -134,8 +134,9 @@ func (d *Door) hand(b *Batch) {
 		}
 		start += f.count
 	}
-	d.post(len(b.replies), func(i int) letter { return b.replies[i] }) // before the desk can decide a later frame
+	d.post(len(b.replies), func(i int) letter { return b.replies[i] })
 	if session != nil {
+		session.follow(b.frames)
 		d.refuseLost(session.lease.note(&b.out))
 		session.desk.Hand(&b.out)
 	}

@@ -23,32 +23,51 @@ type tally struct {
 
 	mu        sync.Mutex
 	submits   uint64 // events so far
+	first     uint64 // of those, that is undecided
 	undecided fifo.Queue[undecided]
 }
 
 type undecided struct {
-	event  uint64 // its number in the session
+	event  uint64 // the number in the session of its event, or of the last before it
 	stream deskapi.Stream
 	number uint64 // in the stream
 }
 
-// await takes the frame of the session's next Submit event.
-func (t *tally) await(f *frame) {
+// follow takes the frames that are about to be handed over, once the door's own refusals of them are posted.
+func (s *session) follow(frames []frame) {
+	t := &s.tally
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.submits++
-	if t.kept.Load() && t.undecided.Len() < maxUndecided {
-		t.undecided.Push(undecided{t.submits, f.stream.id, f.number})
+	for i := range frames {
+		f := &frames[i]
+		if f.kind != deskapi.Submit || f.stream.session != s {
+			continue
+		}
+		if f.passed {
+			t.submits++
+		}
+		if t.kept.Load() && t.undecided.Len() < maxUndecided {
+			t.undecided.Push(undecided{t.submits, f.stream.id, f.number})
+		}
 	}
+	t.mu.Unlock()
+	s.postDecided() // a frame of which nothing passed may have no other to wait for
 }
 
 // decide takes deskapi.Delivery.Undecided.
 func (s *session) decide(first uint64) {
 	t := &s.tally
 	t.kept.Store(true)
+	t.mu.Lock()
+	t.first = max(t.first, first)
+	t.mu.Unlock()
+	s.postDecided()
+}
+
+func (s *session) postDecided() {
+	t := &s.tally
 	var decided []undecided
 	t.mu.Lock()
-	for u := t.undecided.First(); u != nil && u.event < first; u = t.undecided.First() {
+	for u := t.undecided.First(); u != nil && u.event < t.first; u = t.undecided.First() {
 		decided = append(decided, t.undecided.Pop())
 	}
 	t.mu.Unlock()
@@ -85,7 +104,8 @@ func (o *outlet) queueTally(s *Stream) {
 	if t.firstProbed <= t.told {
 		t.firstProbed = t.probed
 	}
-	if s.told.quiet && s.session.tally.kept.Load() { // other clients may not skip what they do not know
+	// Only a quiet stream's client skips what it does not know. A dropped stream's frames get no refusals.
+	if s.told.quiet && s.session.tally.kept.Load() && !s.dropped.Load() {
 		o.queue(s, (&protocol.Tally{Submits: t.told}).AppendFrame(nil))
 	}
 }

@@ -111,6 +111,31 @@ func TestATallyFollowsTheRefusalsThatWaitForAHeartbeat(t *testing.T) {
 	w.expectTold("behind", "2", "head")
 }
 
+func TestAProbeGetsItsTallyThoughTheDoorRefusesTheLastFrame(t *testing.T) {
+	r := newRig(t, nil)
+	w, foreign := r.dial(1), flipped(r.Sign(2, 8), 2)
+	w.submit(r.Sign(1, 8))
+	w.submit(foreign)
+	w.probe()
+	r.lanePasses()
+	w.expectTold("head", "wrong_network", "2")
+	w.submit(foreign)
+	w.probe()
+	r.run()
+	w.expectTold("head", "wrong_network", "3")
+}
+
+// What follows a forgery is dropped without a refusal.
+func TestNoTallyCoversAFrameWithAForgery(t *testing.T) {
+	r := newRig(t, func(_ *door.Config, c *desk.Config) { c.Backend = laneless{c.Backend.(*rig)} })
+	w := r.dial(1)
+	w.submit(r.Sign(1, 8), flipped(r.Sign(2, 8), -1))
+	w.submit(r.Sign(3, 8))
+	w.probe()
+	r.run()
+	w.expectTold("head", "bad_signature")
+}
+
 func TestADoorCountsNothingThatItsCoreHasNotHeard(t *testing.T) {
 	l := newCutLink(t)
 	w := l.dialAt(l.far, 1, true)

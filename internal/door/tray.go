@@ -27,6 +27,7 @@ type frame struct {
 
 	id          protocol.ID // of a bundle
 	bundled     bool
+	passed      bool   // some of it has passed its check
 	amount             // of a Submit
 	count, size int    // of its units
 	txs         []byte // once it is in a batch
