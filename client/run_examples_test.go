@@ -11,7 +11,7 @@ import (
 
 // The examples need a network, so they have no Output of their own.
 func TestTheExamplesRun(t *testing.T) {
-	network := startDesks(t, desk.State{Bundles: true})
+	network := startDesks(t, desk.State{})
 	network.Settle()
 	network.KeepSealing()
 	t.Chdir(t.TempDir())

@@ -25,7 +25,7 @@ func startDesks(t *testing.T, state desk.State) *doortest.Sequencer {
 }
 
 func openStream(t *testing.T, config client.StreamConfig) (*doortest.Sequencer, *client.Client, *client.Stream) {
-	return streamTo(t, startDesks(t, desk.State{Bundles: true}), config)
+	return streamTo(t, startDesks(t, desk.State{}), config)
 }
 
 func streamTo(t *testing.T, network *doortest.Sequencer, config client.StreamConfig) (*doortest.Sequencer, *client.Client, *client.Stream) {

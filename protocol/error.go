@@ -53,7 +53,7 @@ var codes = [...]struct {
 	CodeLimit:              {"limit", "a limit on connections or watches is reached", true, false},
 	CodeTimeout:            {"timeout", "the wait ended before the outcome was known", true, false},
 	CodeInternal:           {"internal", "this node failed to answer", true, false},
-	CodeNotEnabled:         {"not_enabled", "the network's operators have not approved bundles yet", true, false},
+	CodeNotEnabled:         {"not_enabled", "the network takes no calls until its operators approve new rules with tidewater rules", true, false},
 }
 
 func (c Code) known() bool { return c > 0 && int(c) < len(codes) }

@@ -292,10 +292,12 @@ func TestANetworkFromTheReleaseRotatesItsKeys(t *testing.T) {
 		t.Skipf("this machine's clock is before %v, when the data was written", written)
 	}
 	n := r.start(t)
-	l := startLoad(t, n)
 	n.ceremony(t).rotate(0, 1, 2, 3, 4).enact()
-	l.awaitProgress(t)
-	l.finish(t, n)
+	c := dial(t, n.Genesis)
+	eventually(t, "the new keys certify a block", func() bool {
+		latest, err := c.Certificate(within(t), 0)
+		return err == nil && protocol.TermOfView(latest.View) == 1
+	})
 	for _, old := range receipts {
 		must(t, old.Verify(n.Genesis))
 	}

@@ -26,8 +26,8 @@ type release struct {
 	early bool
 	// final is how many positions the stored blocks give, without the lanes that follow them.
 	final int
-	// sameVersion releases wrote today's version of a data folder, and sameEdition ones had today's edition.
-	sameVersion, sameEdition bool
+	// byID releases counted transactions by their IDs, so new rules need not wait for any to expire.
+	byID bool
 }
 
 var releases = []release{
@@ -36,7 +36,7 @@ var releases = []release{
 	{dir: "87afc58/killed", workload: "workload.json", early: true, final: 201},
 	{dir: "9cd0952/killed", workload: "workload.json", final: 201},
 	{dir: "c82f203/killed", workload: "workload.json", final: 201},
-	{dir: "5c5849b/killed", workload: "workload.json", final: 206, sameVersion: true, sameEdition: true},
+	{dir: "5c5849b/killed", workload: "workload.json", final: 206, byID: true},
 }
 
 // start runs today's program on a copy of the released operators' data.
@@ -72,14 +72,6 @@ func (r release) start(t *testing.T) *network {
 	return n
 }
 
-// claim returns an operator's owner file, and whether the release could read all of its folder.
-func (r release) claim(t *testing.T, n *network, operator int) (text string, readable bool) {
-	text = readText(t, n.data(operator), "owner")
-	volumes, err := filepath.Glob(filepath.Join(n.data(operator), "*.volume"))
-	must(t, err)
-	return text, r.sameVersion && len(volumes) == 0
-}
-
 func (r release) receipts(t *testing.T) (receipts []protocol.Receipt) {
 	t.Helper()
 	for line := range strings.Lines(readText(t, "testdata", r.dir, "receipts.jsonl")) {
@@ -101,13 +93,17 @@ func (r release) opensWhole(t *testing.T) {
 	last := receipts[len(receipts)-1].Certificate.Result
 	reopened := protocol.StampOf(time.Now())
 	n := r.start(t)
-	l := startLoad(t, n)
-	l.awaitProgress(t)
-	l.finish(t, n)
-
 	for i, operator := range n.Genesis.Operators {
+		c, size := dial(t, n.Genesis, operator.ClientURL), uint64(0)
+		eventually(t, "new blocks order what was in flight", func() bool {
+			latest, err := c.Certificate(within(t), uint64(r.final)+1)
+			if err == nil && latest.Result.Time > reopened {
+				size = latest.Result.Size
+			}
+			return size > 0
+		})
 		// A root vouches for every position below it, and the client checks each body.
-		feed := readFeed(t, dial(t, n.Genesis, operator.ClientURL), l.receipts[len(l.receipts)-1].Position)
+		feed := readFeed(t, c, size)
 		leaves := protocol.Leaves(feed)
 		for _, old := range receipts {
 			must(t, old.Verify(n.Genesis))
@@ -131,10 +127,8 @@ func (r release) opensWhole(t *testing.T) {
 			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", i, report)
 		}
 
-		if claim, same := r.claim(t, n, i); !same && claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
-			t.Errorf("the release would start again on what operator %d has now stored: its claim is still %q", i, claim)
-		} else if same && claim != readText(t, "testdata", r.dir, operator.Name, "owner") {
-			t.Errorf("operator %d has stored nothing new, and its claim is now %q", i, claim)
+		if readText(t, n.data(i), "owner") == readText(t, "testdata", r.dir, operator.Name, "owner") {
+			t.Errorf("the release would start again on what operator %d has now stored", i)
 		}
 
 		log := readText(t, n.LogPath(i))

@@ -4,12 +4,15 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -26,10 +29,18 @@ func submitted(t *testing.T, n *network, arguments ...string) protocol.Entry {
 	return receipt.Entry
 }
 
-func TestReleasedDataCrossesTheSeamAndTakesBundles(t *testing.T) {
+func checkAsksForRules(t *testing.T, n *network) bool {
+	check := exec.CommandContext(within(t), binary, "start", "--check")
+	check.Dir = n.Dir(0)
+	said, err := check.CombinedOutput()
+	must(t, err)
+	return strings.Contains(string(said), "approve edition 7 on release 0.6.0 first")
+}
+
+func TestReleasedDataCrossesTheSeamAndTradesAgain(t *testing.T) {
 	t.Parallel()
 	for _, r := range releases {
-		if r.sameEdition || *slowSeams && r.dir != "87afc58/stopped" {
+		if r.byID || *slowSeams && r.dir != "87afc58/stopped" {
 			t.Run(r.dir, r.crossesTheSeam)
 		}
 	}
@@ -38,26 +49,28 @@ func TestReleasedDataCrossesTheSeamAndTakesBundles(t *testing.T) {
 func (r release) crossesTheSeam(t *testing.T) {
 	t.Parallel()
 	n := r.start(t)
-	l, release := startLoad(t, n), n.thisRelease(t)
-	const ready = "Its rules are edition 5. Edition 7 needs the approvals of 4 operators: see tidewater rules --help.\n"
+	release := n.thisRelease(t)
+	ready := fmt.Sprintf("Its rules are edition 5. Edition %d needs the approvals of 4 operators: see tidewater rules --help.\n", rules.Known.Newest()) +
+		"Until then, operators of this release take no calls.\n"
 	for began, status := time.Now(), ""; !strings.HasSuffix(status, ready); time.Sleep(100 * time.Millisecond) {
-		if status, _ = run(t, n.dir, "status"); time.Since(began) > 6*time.Minute || r.sameEdition && time.Since(began) > hang {
+		if status, _ = run(t, n.dir, "status"); time.Since(began) > 6*time.Minute || r.byID && time.Since(began) > hang {
 			t.Fatalf("status still says:\n%s", status)
 		}
 	}
-	if submitted(t, n, "before").ID.InBundle() {
-		t.Error("a bundle was ordered before the seam")
+	failWith(t, "approve new rules", n.dir, "submit", "before")
+	if !checkAsksForRules(t, n) {
+		t.Error("start --check does not ask for new rules")
 	}
-	before, readable := r.claim(t, n, 0)
 	release.run(append(release.approveRules(), "--force")...)
+	l := startLoad(t, n)
 
 	c := dial(t, n.Genesis)
 	traded := trade(t, c)
 	if !traded[len(traded)-1].ID.InBundle() || submitted(t, n, "after").ID.InBundle() {
 		t.Error("after the seam a stream must send bundles, and the command format 1")
 	}
-	if after := readText(t, n.data(0), "owner"); readable && (!strings.HasPrefix(before, "version 4") || after == before) {
-		t.Errorf("the folder said %q before the seam, and says %q after it", before, after)
+	if checkAsksForRules(t, n) {
+		t.Error("start --check still asks for new rules")
 	}
 
 	// A new disk gets the bundles, and the reports of both editions, from its peers.
@@ -83,11 +96,10 @@ func (r release) crossesTheSeam(t *testing.T) {
 	}
 }
 
-// Released readers cannot pass a page that holds a bundle, so upgrading the operators alone must let none in.
-func TestNoBundleIsTakenBeforeTheSeam(t *testing.T) {
+func TestNoCallIsTakenWhileNewRulesWaitForReferences(t *testing.T) {
 	t.Parallel()
 	n := release{dir: "87afc58/killed", workload: "workload.json"}.start(t)
-	l, release := startLoad(t, n), n.thisRelease(t)
+	release := n.thisRelease(t)
 	// That folder has pending references, which take minutes to be abandoned.
 	submit := release.approveRules()
 	release.mustFail("from before the upgrade", submit...)
@@ -101,5 +113,5 @@ func TestNoBundleIsTakenBeforeTheSeam(t *testing.T) {
 		}
 		return protocol.CodeOf(err) == protocol.CodeNotEnabled
 	})
-	l.awaitProgress(t)
+	failWith(t, "approve new rules", n.dir, "submit", "format 1")
 }

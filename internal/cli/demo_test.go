@@ -16,7 +16,6 @@ func TestTheDemoSendsARefusedOrderAgain(t *testing.T) {
 	d := demo{positions: map[protocol.ID]uint64{}}
 	shedding := make(chan struct{}, protocol.MinOperators)
 	network := doortest.Start(t, func(_ *door.Config, config *desk.Config) {
-		config.Backend.(*doortest.Sequencer).SetState(desk.State{Bundles: true})
 		looks := 0
 		config.Admission.Agree = func(level admit.Level) admit.Level {
 			if looks++; looks == 2 { // the first level is in force

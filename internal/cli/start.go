@@ -62,7 +62,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		return markNewKey(out, settings, o)
 	}
 	markers, warnings := settings.FindMarkers(o.Key.Public())
-	setup.warnings = append(setup.warnings, warnings...)
+	setup.warnings = append(append(setup.warnings, warnings...), o.OldRules())
 	if empty {
 		setup.warnings = append(setup.warnings, "data_dir: "+o.DataDir+" has none of this operator's data; unless the operator is new, it counts as a lost disk")
 	}

@@ -50,6 +50,9 @@ func describeRules(g *protocol.Genesis, rows []operatorStatus) string {
 		return fmt.Sprintf("Its rules are edition %d.\n", edition)
 	}
 	text := fmt.Sprintf("Its rules are edition %d. Edition %d needs the approvals of %d operators: see tidewater rules --help.\n", edition, rules.Known.Newest(), g.N()-g.F())
+	if first, _ := rules.Known.AdmitsFrom(); edition < first {
+		text += "Until then, operators of this release take no calls.\n"
+	}
 	if reasons := unreadyForRules(rows); reasons != nil {
 		text += "It cannot begin yet:\n  " + strings.Join(reasons, "\n  ") + "\n"
 	}

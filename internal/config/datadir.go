@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"tidewater/internal/core/rules"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/owner"
 )
@@ -42,4 +43,14 @@ func (o *Operator) CheckData(known ...string) (empty bool, err error) {
 		}
 	}
 	return true, nil
+}
+
+// OldRules says what to do if the data folder is from a network whose rules admit no calls. Otherwise it is empty.
+func (o *Operator) OldRules() string {
+	edition, least := rules.Known.AdmitsFrom()
+	if version, _ := o.Owner().Check(disk.OS{}, o.DataDir); version == 0 || version >= least {
+		return ""
+	}
+	return fmt.Sprintf("data_dir: %s has no block of edition %d of the rules, and this release takes no calls under earlier ones; "+
+		"to keep trading, approve edition %[2]d on release 0.6.0 first, or else upgrade all operators and run tidewater rules approve", o.DataDir, edition)
 }

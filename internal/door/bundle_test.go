@@ -5,9 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
-	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
 )
@@ -75,21 +73,6 @@ func TestBundlesAndTransactionsShareOneWayIn(t *testing.T) {
 	}
 }
 
-func TestFormatTwoTooEarlyIsNotFinal(t *testing.T) {
-	r := newRig(t, nil)
-	r.beforeSeam = true
-	r.wait(50 * time.Millisecond)
-	w, b := r.dial(1), r.bundle(1, 3, nil)
-	w.send(b)
-	if code := protocol.CodeNotEnabled; w.refused(code) != 1 || code.Final() || !code.Retry() || len(r.drafted) > 0 {
-		t.Fatalf("the client heard %v", w.heard)
-	}
-	r.beforeSeam = false
-	r.wait(50 * time.Millisecond)
-	w.send(b)
-	r.expectTaken(b)
-}
-
 func TestAFalseCopyOfABundleIsNotHeldAgainstItsID(t *testing.T) {
 	for code, at := range map[protocol.Code]int{protocol.CodeBadSignature: -1, protocol.CodeMalformed: -129} {
 		r := newRig(t, nil)
@@ -125,7 +108,6 @@ func TestNeitherFormatPassesForTheOther(t *testing.T) {
 
 func TestABundleIsPosted(t *testing.T) {
 	network := doortest.Start(t, nil)
-	network.SetState(desk.State{Bundles: true})
 	network.Desks[0].SetDoors(nil) // which tells the door
 	network.KeepSealing()
 	url, expiry := network.URL()+"/v1/bundles", network.State().Clock+20*protocol.Second
@@ -149,15 +131,4 @@ func TestABundleIsPosted(t *testing.T) {
 		expectFailure(t, http.MethodPost, url, body(b[:len(b)-1]), protocol.CodeMalformed)
 	}
 	expectFailure(t, http.MethodPost, url, body(make([]byte, protocol.MaxBundleSize+1000)), protocol.CodeTooLarge)
-}
-
-// A client takes not_enabled to be about the network, and soon stops waiting for that bundle.
-func TestANodeThatHasSeenNoRulesYetSaysThatItIsBehind(t *testing.T) {
-	r := newRig(t, nil)
-	r.beforeSeam, r.behind = true, "waiting to hear from a quorum of operators"
-	r.wait(50 * time.Millisecond)
-	w := r.dial(1)
-	if w.send(r.bundle(1, 3, nil)); w.refused(protocol.CodeBehind) != 1 {
-		t.Fatalf("the client heard %v", w.heard)
-	}
 }

@@ -18,7 +18,6 @@ import (
 
 func takingBundles(t *testing.T) *sequencer {
 	network := doortest.Start(t, nil)
-	network.SetState(desk.State{Bundles: true})
 	network.Desks[0].SetDoors(nil) // which tells the door
 	network.KeepSealing()
 	return network

@@ -23,7 +23,6 @@ type rig struct {
 	now        time.Duration
 	began      protocol.Stamp
 	behind     string
-	beforeSeam bool
 	lag        time.Duration
 	archiveLag time.Duration
 	desk       *desk.Desk
@@ -67,7 +66,7 @@ func newRigOn(network *sequencer, t testing.TB, configure func(*door.Config, *de
 
 func (r *rig) clock() protocol.Stamp { return r.began + protocol.SpanOf(r.now) }
 func (r *rig) State() desk.State {
-	return desk.State{Clock: r.clock(), Behind: r.behind, Lag: r.lag, ArchiveLag: r.archiveLag, Bundles: !r.beforeSeam}
+	return desk.State{Clock: r.clock(), Behind: r.behind, Lag: r.lag, ArchiveLag: r.archiveLag}
 }
 
 func (r *rig) Positions(ids []protocol.ID, positions []uint64) {

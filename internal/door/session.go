@@ -41,7 +41,6 @@ type state struct {
 	cutback protocol.Cutback
 	sieve   deskapi.Sieve
 	moved   uint64
-	bundles bool
 	doors   []string
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
@@ -129,7 +128,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		s.decide(delivery.Undecided)
 	}
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, cutback: news.Cutback, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, several: len(news.Doors) > 1,
+		next := &state{head: news.Head, advice: news.Advice, cutback: news.Cutback, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
 		if s.crowdWaits(news) && next.advice == 0 {
 			next.advice = admit.AccountLimit

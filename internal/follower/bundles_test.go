@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater/client"
-	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
@@ -119,19 +118,14 @@ func TestABadlySignedBundleIsBlamedOnItsSupplierAndNotOnItsID(t *testing.T) {
 	readNumbered(t, executor, 0, 3)
 }
 
-func TestAFollowerForwardsBundlesOnceACertificateShowsThatTheNetworkTakesThem(t *testing.T) {
+func TestAFollowerForwardsBundlesAndGivesReceiptsFromBeforeItsArchive(t *testing.T) {
 	network := doortest.Start(t, nil)
-	network.SetState(desk.State{Bundles: true})
 	ordered := numbered(t, network, 0, 3)
 	network.SealUnits(ordered, numbered(t, network, 3, 2))
 	network.KeepSealing()
 	f := start(t, Config{Genesis: network.Genesis, From: 4})
 	f.awaitReady(t)
 	body := fmt.Sprintf(`{"bundle":"%x"}`, []byte(numbered(t, network, 5, 2)))
-	if code := f.settled(t, "POST", "/v1/bundles", body); code != protocol.CodeNotEnabled {
-		t.Fatalf("before the seam it said %v", code)
-	}
-	network.Settle()
 	doortest.Eventually(t, "it forwards the bundle", func() bool { return f.call(t, "POST", "/v1/bundles", body) == 0 })
 	readNumbered(t, f.client, 4, 7)
 

@@ -111,7 +111,6 @@ type follower struct {
 	verdict   atomic.Pointer[verdict]
 	copies    copies
 	inquiries *inquiries
-	bundles   atomic.Bool                        // see takesBundles
 	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
 	forgone   atomic.Pointer[forgone]
 	unoffered atomic.Pointer[catchup.Ranges] // the damaged blocks whose reports no upstream node gave

@@ -47,24 +47,7 @@ type verdict struct {
 // State implements desk.Backend. It reports no lag, because only operators shed
 // load. It reads the stopwatch at every call, since the process may just have
 // woken.
-func (f *follower) State() desk.State {
-	state := f.verdict.Load().state(f.now())
-	state.Bundles = f.takesBundles()
-	return state
-}
-
-// takesBundles reports whether the network is known to take bundles. Only then
-// do its blocks have a settled time.
-func (f *follower) takesBundles() bool {
-	if f.bundles.Load() {
-		return true
-	}
-	if head := f.archive.Head(); head == nil || head.Result.Settled() == 0 {
-		return false
-	}
-	f.bundles.Store(true) // remember it: a block with a checkpoint has no settled time
-	return true
-}
+func (f *follower) State() desk.State { return f.verdict.Load().state(f.now()) }
 
 // meeting starts the next verdict from the claim met. Claims' times jitter a
 // little, so the final time never falls, unless the clock has been set back to

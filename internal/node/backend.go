@@ -34,7 +34,7 @@ func StateOf(status *replica.Status, feed *archive.Archive, own *clock.Clock) de
 	}
 	return desk.State{Notary: &status.Notary, Clock: now, Behind: behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration(),
 		Excused: status.Excuse.At(now), Lingering: (*desk.Lingering)(status.Lingering),
-		Bundles: status.Bundles, Horizon: status.Horizon, Crossover: status.Crossover}
+		Horizon: status.Horizon, Crossover: status.Crossover}
 }
 
 func (b backend) Positions(ids []protocol.ID, positions []uint64) {

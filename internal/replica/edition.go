@@ -10,6 +10,8 @@ import (
 type editionState struct {
 	// outdated holds once a block needs a later release. Nothing is ordered or signed after that.
 	outdated bool
+	// closed holds while the rules after the last final block admit no calls.
+	closed bool
 	// marked is the version that this process has given the data folder.
 	marked int
 	// markers have sent a segment of their own with marks.
@@ -47,6 +49,11 @@ func (c *common) noteFinalRules(b *consensus.Block) {
 		c.finalRules = c.Rules.Of(b, true)
 	}
 	c.requireRules(b)
+	closed := !c.Rules.After(b).Admits
+	if closed && !c.edition.closed {
+		c.Logger.Warn("the network's rules are too old to take calls; once all operators have upgraded, approve new ones with tidewater rules")
+	}
+	c.edition.closed = closed
 }
 
 // noteMarker takes a header from a peer. Marks from more than f peers tell the rules to an operator that has no block yet.

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
 	"tidewater/internal/core/rules/rulestest"
 	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
@@ -44,6 +46,33 @@ func TestAnOperatorThatMeetsUnknownRulesStopsAndSignsNothing(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(env.cause), "needs a later release") || len(env.work)+len(env.unsynced) > 0 {
 			t.Errorf("%s: it stops with %v, and has %d jobs and %d messages on their way", name, env.cause, len(env.work), len(env.unsynced))
 		}
+	}
+}
+
+func TestOldRulesAdmitNothingUntilTheirSeamIsFinal(t *testing.T) {
+	for _, edition := range []protocol.Edition{0, 6} {
+		c, client := newBench(t).onChain(), new(refusals)
+		c.noteFinalRules(&consensus.Block{Height: 1, Edition: edition})
+		bundle, pending := c.chain("A"), c.chain("P")
+		tx, err := protocol.SignTx(c.Genesis.Network(), keyOf(0), 1, c.now.Clock+protocol.Second, nil)
+		must(t, err)
+		single := []pool.Item{{Body: protocol.Unit(tx)}}
+		single[0].ID, single[0].Ref = tx.Names(c.Genesis.Network())
+		c.names[single[0].ID] = "S"
+		send := func() {
+			c.read(Frame{Items: bundle, Client: client})
+			c.read(Frame{Items: single, Client: client})
+		}
+		send()
+		if want := (refusals{{ID: bundle[0].ID, Code: protocol.CodeNotEnabled}, {ID: single[0].ID, Code: protocol.CodeNotEnabled}}); !slices.Equal(*client, want) {
+			t.Errorf("under edition %d the client is told %v", edition, *client)
+		}
+		c.peerLists(1, pending...)
+		c.pass(relayRetry)
+		c.expectLane("P")
+		c.noteFinalRules(&consensus.Block{Height: 2, Edition: edition, Next: &protocol.Change{Edition: 7}})
+		send()
+		c.expectLane("PAS")
 	}
 }
 

@@ -199,6 +199,7 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
 	ex.counts.Joins++
 	ex.markFolder(block)
+	ex.noteFinalRules(block)
 	ex.joining.joinedAt, ex.joining.yieldUntil = ex.now.Since, ex.now.Since+settleFor
 	runs, passed := ex.unpublished(certificate), ex.chain.retained
 	ex.chain.retained = nil

@@ -121,8 +121,10 @@ func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	case !ls.awaited.fits(a):
 		ls.turnAway(a, run, protocol.CodeBusy)
 	case run.Listed() && !slices.ContainsFunc(run.Txs, unlisted):
-	case run.IsBundle() && !ls.gate.enabled:
+	case ls.edition.closed:
 		ls.turnAway(a, run, protocol.CodeNotEnabled)
+	case run.IsBundle() && !ls.gate.enabled:
+		ls.turnAway(a, run, protocol.CodeBehind)
 	case !ls.affordsRun(run, skip) || few && ls.breaking():
 		ls.turnAway(a, run, protocol.CodeBusy)
 	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source):

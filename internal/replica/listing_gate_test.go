@@ -330,7 +330,7 @@ func TestBundlesWaitForAFinalBlockThatTakesThem(t *testing.T) {
 	chain := c.chain("AB")
 	c.read(Frame{Items: chain[:1], Client: client})
 	c.peerLists(1, chain...)
-	if c.expectLane(""); c.Status().Bundles || !slices.Equal(*client, refusals{{ID: chain[0].ID, Code: protocol.CodeNotEnabled}}) {
+	if c.expectLane(""); c.Status().Bundles || !slices.Equal(*client, refusals{{ID: chain[0].ID, Code: protocol.CodeBehind}}) {
 		t.Errorf("the client is told %v", *client)
 	}
 	if c.lanes.Latest(1) == nil || c.lanes.Frontier(1) < c.now.Clock {
@@ -340,7 +340,7 @@ func TestBundlesWaitForAFinalBlockThatTakesThem(t *testing.T) {
 	c.commit()
 	c.pass(relayRetry)
 	if c.expectLane("AB"); !c.Status().Bundles {
-		t.Error("the desk is not told")
+		t.Error("the status does not say so")
 	}
 }
 

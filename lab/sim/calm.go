@@ -144,6 +144,7 @@ func (w *world) calm() {
 		return ""
 	})
 	w.outcome.Settled = w.outcome.Resumed + w.await(RuleRecovery, settleWithin-w.outcome.Resumed, (*machine).trouble)
+	w.leaveOldRules()
 	back := w.trueTime()
 	if w.crowd != nil {
 		w.crowd.demandRecovery()

@@ -87,6 +87,22 @@ func (w *world) change(index int) {
 	})
 }
 
+// leaveOldRules approves new rules if the storm has left upgraded operators under ones that admit nothing.
+func (w *world) leaveOldRules() {
+	var approved *protocol.Change
+	w.await(RuleRecovery, settleWithin, func(m *machine) string {
+		p := m.process
+		if m.book.After(w.judge.blocks[w.judge.chain[len(w.judge.chain)-1]]).Admits {
+			return m.trouble()
+		}
+		if approved == nil {
+			approved = w.approve(Change{Edition: m.book.Newest()})
+		}
+		p.after(0, func() { p.post(p.replica.Offer(approved)) })
+		return "takes no calls under its rules"
+	})
+}
+
 // approve drafts a committee, hands out its keys and gathers a quorum's approvals.
 func (w *world) approve(c Change) *protocol.Change {
 	w.say("%v is approved", c)

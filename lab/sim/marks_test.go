@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
-	"tidewater/internal/core/rules"
+	"tidewater/internal/core/rules/rulestest"
 	"tidewater/internal/replica"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
@@ -64,7 +64,7 @@ func TestNoMarkIsTakenBeforeItsEdition(t *testing.T) {
 	outcome := w.guard(func() {
 		w.begin()
 		for _, m := range w.machines {
-			m.book = rules.Known[:6]
+			m.book = rulestest.Earlier(6)
 		}
 		w.runUntil(2 * second)
 		liar, began := w.status(0).Consensus.Leader, w.trueTime()

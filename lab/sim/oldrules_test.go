@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater/internal/core/rules"
+	"tidewater/internal/core/rules/rulestest"
 )
 
 var oldRuleSeeds = flag.Uint64("old-rule-seeds", 126, "among how many seeds to play the upgrades from edition 5")
@@ -20,7 +20,7 @@ func TestSeedsThatUpgradeFromRulesWithoutBundles(t *testing.T) {
 				t.Parallel()
 				direct(t, s, func(w *world) {
 					for _, m := range w.machines {
-						m.book = rules.Known[:5]
+						m.book = rulestest.Earlier(5)
 					}
 				})
 			})

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/core/rules"
+	"tidewater/internal/core/rules/rulestest"
 	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
@@ -15,7 +15,7 @@ func onlyEdition6Meets(t *testing.T, tick, delay time.Duration, limit func(*worl
 	t.Helper()
 	old := calmWorld(tick, delay)
 	for _, m := range old.machines {
-		m.book = rules.Known[:6]
+		m.book = rulestest.Earlier(6)
 	}
 	if err := limit(old); err != nil {
 		t.Errorf("edition 6: %v", err)

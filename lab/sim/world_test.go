@@ -9,7 +9,7 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/rules"
+	"tidewater/internal/core/rules/rulestest"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/lab/venue"
@@ -200,7 +200,7 @@ func TestStudyOfTakers(t *testing.T) {
 		for _, dead := range []int{0, 5} {
 			w := worldwide(t)
 			for _, m := range w.machines {
-				m.book = rules.Known[:edition]
+				m.book = rulestest.Earlier(edition)
 			}
 			w.runUntil(3 * second)
 			for _, operator := range w.genesis.Leaders[:dead] {

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"fmt"
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -37,30 +35,30 @@ func TestEverySignatureReportsItsID(t *testing.T) {
 }
 
 // Every operator has the first transaction before the second, under a signature of its own.
-func TestEverySignatureReportsItsIDJustAfterAnUpgrade(t *testing.T) {
-	passed := func(s *script, n *node) error {
-		early, late := s.newTx(start+9*second), s.newTx(start+9*second)
-		for lane := range 5 {
-			s.list(s.resign(early, pool.Valid), start+2*ms, lane)
-		}
-		s.list(late, start+3*ms)
-		s.list(early, start+300*ms) // relayed
-		if n.final(s.cut(start + 4*second)); len(n.feed) != 2 {
-			t.Fatalf("the feed is %v", n.feed)
-		} else if n.feed[0].ID != s.facts[early].id {
-			return fmt.Errorf("the first has batch %d, and the second %d", n.feed[1].Batch, n.feed[0].Batch)
-		}
-		return nil
+func TestNoCallPassesOneThatEachOperatorHasUnderAnotherSignature(t *testing.T) {
+	s, n := setUpByID(t)
+	early, late := s.newTx(start+9*second), s.newTx(start+9*second)
+	for lane := range 5 {
+		s.list(s.resign(early, pool.Valid), start+2*ms, lane)
 	}
-	if err := passed(setUpByID(t)); err != nil {
-		t.Fatal("on a new network,", err)
+	s.list(late, start+3*ms)
+	s.list(early, start+300*ms) // relayed
+	if n.final(s.cut(start + 4*second)); len(n.feed) != 2 || n.feed[0].ID != s.facts[early].id {
+		t.Errorf("the feed is %v", n.feed)
 	}
+}
+
+// Rules that admit calls begin only after such a checkpoint, so no call is admitted under a reference.
+func TestNoCheckpointIsPastReferencesWhileOneCouldBeUnexpired(t *testing.T) {
 	s, n := setUp(t, nil)
 	s.stubsFrom = 1
-	if ordered, _ := n.final(s.cut(start + ms)); ordered.Naming == 0 {
-		t.Fatal("the operators were not upgraded")
+	ordered, _ := n.final(s.cut(start + ms))
+	naming := protocol.Stamp(ordered.Naming)
+	for _, at := range []protocol.Stamp{naming - 3*second, naming + 3*second} {
+		if _, sealed := n.final(s.cut(at)); sealed.Checkpoint.PastReferences() != (at > naming) {
+			t.Errorf("%v after the naming, it is past references: %v", (at - naming).Duration(), at < naming)
+		}
 	}
-	knownbug.Always(t, passed(s, n))
 }
 
 func TestALiarsForgeryBuysNoPlaceAndDisplacesNothing(t *testing.T) {

@@ -6,6 +6,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/protocol"
@@ -96,9 +97,10 @@ func (k Book) rows() Book {
 // Newest returns the edition on which a new network starts.
 func (k Book) Newest() protocol.Edition { return protocol.Edition(len(k.rows())) }
 
-// Admits reports whether a network whose blocks name an edition takes calls. Editions beyond the book do.
-func (k Book) Admits(named protocol.Edition) bool {
-	return k.rows()[min(Reached(named), k.Newest())-1].Admits
+// AdmitsFrom returns the first edition that admits calls, and the version of a data folder that has a block of it.
+func (k Book) AdmitsFrom() (edition protocol.Edition, dataVersion int) {
+	row := slices.IndexFunc(k.rows(), func(r Rules) bool { return r.Admits })
+	return protocol.Edition(row + 1), k.rows()[row].DataVersion
 }
 
 // Newer reports whether the book has an edition after this one.

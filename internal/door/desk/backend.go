@@ -68,8 +68,6 @@ type State struct {
 	Closed protocol.Periods
 	// Notary is nil but at an operator.
 	Notary Notary
-	// Bundles says that a final block's rules take them. It never becomes false again.
-	Bundles bool
 	// Horizon is that of the last block which the archive has been given, or zero. An ID that expires
 	// below it has a position in that block or an earlier one, or never will. In format 1 that
 	// holds from Crossover on, and Lingering speaks of the rest. Both are zero at a follower.

@@ -226,8 +226,6 @@ type State struct {
 	Advice  float32
 	Cutback protocol.Cutback
 	Sieve   Sieve
-	// Bundles says that the network takes them.
-	Bundles bool
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.

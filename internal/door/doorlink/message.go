@@ -149,7 +149,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 	if s := d.State; s != nil {
 		b = appendNumbers(appendNumbers(appendNumbers(b, s.Unheard), s.Moved, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
 		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
-		b = protocol.AppendFlag(b, s.Bundles)
+		b = protocol.AppendFlag(b, true) // or a door of 0.6.0 refuses bundles
 		b = appendNumbers(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Salt)
 		b = appendCount(append(appendCount(b, len(s.Sieve.Known)), s.Sieve.Known...), len(s.Sieve.Spared))
 		for _, prefix := range s.Sieve.Spared {
@@ -385,7 +385,7 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
-	s.Beat, s.Bundles, s.Sieve = r.Flag(), r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
+	s.Beat, _, s.Sieve = r.Flag(), r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
 	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, deskapi.MaxKnown))...)
 	for range r.Count(4, deskapi.MaxSpared) {
 		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())

@@ -69,8 +69,8 @@ func bundled(t testing.TB, genesis *protocol.Genesis, b *deskapi.Batch) *deskapi
 func deliveryOf(sizes ...int) *deskapi.Delivery {
 	d := &deskapi.Delivery{Undecided: 7, Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
 		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Cutback: protocol.Cutback{Usual: 0.25, Rest: 0.75}, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
-		Bundles: true, Waiting: []deskapi.Stream{8, 9},
-		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
+		Waiting: []deskapi.Stream{8, 9},
+		Sieve:   deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
 	for i, size := range sizes {
 		frame := make([]byte, size)

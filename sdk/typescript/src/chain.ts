@@ -46,7 +46,7 @@ export class Chain {
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!reachable) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
     const [first] = this.#open;
-    if (now < this.#disabledUntil || first?.refusal === "not_enabled") throw notSent("not_enabled", "the network does not take bundles yet");
+    if (now < this.#disabledUntil || first?.refusal === "not_enabled") throw notSent("not_enabled", "the network takes no calls until its operators approve new rules");
     if (doubt) throw doubt;
     if (!urgent) {
       const { restraint } = sender;

@@ -1,4 +1,4 @@
-// Package rulestest stands in for the rules of a later release.
+// Package rulestest stands in for the rules of other releases.
 package rulestest
 
 import (
@@ -13,4 +13,11 @@ func Later() rules.Book {
 	later := rules.Known[len(rules.Known)-1]
 	later.CountsTime = false
 	return append(slices.Clone(rules.Known), later)
+}
+
+// Earlier returns the book of the release whose newest edition was this one, and which traded under it.
+func Earlier(edition int) rules.Book {
+	book := slices.Clone(rules.Known[:edition])
+	book[edition-1].Admits = true
+	return book
 }

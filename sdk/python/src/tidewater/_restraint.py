@@ -38,7 +38,7 @@ class Restraint:
         if not self._reachable:
             raise NotSentError("unreachable", self._nodes.outage())
         if now < self._disabled_until or (chain.first and chain.first.refusal == "not_enabled"):
-            raise NotSentError("not_enabled", "the network does not take bundles yet")
+            raise NotSentError("not_enabled", "the network takes no calls until its operators approve new rules")
         if not urgent:
             chain.asked_at = now
             if chain.first and self._blocked(chain, chain.first, now):
