@@ -62,7 +62,6 @@ paths:
       summary: Submit a bundle and wait for the receipt of each call
       description: |
         All that is said of POST /v1/transactions and its parameters holds here too.
-        Until the network takes bundles, the answer is `not_enabled`.
       parameters:
         - {name: wait, in: query, schema: {type: boolean, default: true}}
         - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, default: 30000}}

@@ -26,7 +26,7 @@ const (
 	tagAnswered  = 15 // ends an answer of segments
 	tagHandover  = 20
 	tagTerm      = 21  // asks for the handover that follows it
-	TagLease     = 129 // of agreement too; optional, so that 5e0f9c8c skips it
+	TagLease     = 129 // of agreement too; the number is that of 0.6.0
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.

@@ -76,7 +76,7 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", uint64(rand.Uint32()), "decides the traffic and the faults; fresh by default")
 	flag.IntVar(&o.rate, "rate", 500, "plain transactions a second; about 250 others come on top")
 	flag.StringVar(&o.program, "tidewater", "", "the program to run (default: build it)")
-	flag.StringVar(&o.old, "old", "", "start on this older release, then stop all, upgrade and start: once by SIGTERM and once by SIGKILL")
+	flag.StringVar(&o.old, "old", "", "start on this program of the last release, then stop all, upgrade and start: once by SIGTERM and once by SIGKILL")
 	flag.StringVar(&o.folder, "out", "", "where to keep logs, and after a failure the data (default: a temporary folder)")
 	flag.StringVar(&o.faults, "faults", "", "play only these faults, in this order, such as kill,split")
 	flag.StringVar(&o.plant, "plant", "", "break a promise on purpose: amnesia, leaky-split, secret-outage, late-doors, swallowing-doors or all")
@@ -257,12 +257,9 @@ func (t trial) run(ctx context.Context) error {
 	v := newVerdict()
 	e, err := t.play(ctx, v, log)
 	var text strings.Builder
-	checks := slices.Concat(watchChecks, playChecks)
+	checks := slices.Concat(watchChecks, playChecks, watchBundleChecks, playBundleChecks)
 	if t.old != "" {
 		checks = append(checks, checkOldClients)
-	}
-	if t.old == "" || e != nil && e.takesBundles.Load() {
-		checks = slices.Concat(checks, watchBundleChecks, playBundleChecks)
 	}
 	checks = slices.DeleteFunc(checks, func(c check) bool {
 		return c == checkQuiet && t.old != "" || c == checkQuorum && e != nil && len(e.blackouts) == 0

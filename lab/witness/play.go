@@ -289,7 +289,7 @@ func (g game) play(ctx context.Context, v *verdict, out io.Writer) (*evidence, e
 	if err == nil && e.stamps != nil {
 		// The reports say when IDs count, and so which stamps are judged. They must not excuse themselves.
 		naming := e.stamps.naming
-		v.require(checkReports, naming == 1 || naming > 1 && g.old != "", "transactions count by ID late or never: the naming is %d", naming)
+		v.require(checkReports, naming == 1, "transactions count by ID late or never: the naming is %d", naming)
 	}
 	if err == nil {
 		_, err := c.run(ctx, "audit", "--skip-signatures")

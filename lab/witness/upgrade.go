@@ -8,8 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,11 +24,8 @@ func upgrading(signal syscall.Signal, faults []episode) []episode {
 	return slices.Concat(named(deck, "kill", "pause"), []episode{upgrade, clients}, faults, []episode{clients, {"change-rules", (*player).changeRules}})
 }
 
-// changeRules lets bundles in, by docs/epochs.md. After a release before 5c5849b that would take minutes, and is left out.
+// changeRules approves the new edition, by docs/epochs.md.
 func (p *player) changeRules(ctx context.Context) {
-	if version, _ := p.runOld(ctx, readyLimit, "version"); !regexp.MustCompile(`ledger [5-9]`).Match(version) {
-		return
-	}
 	p.runOld(ctx, time.Hour, "audit", "--skip-signatures")
 	submit := []string{"rules", "submit"}
 	for _, i := range p.all[p.g.f:] {
@@ -37,7 +34,7 @@ func (p *player) changeRules(ctx context.Context) {
 		submit = append(submit, p.file(i, "approval.json"))
 	}
 	_, err := p.run(ctx, submit...)
-	p.verdict.require(checkRecovery, err == nil && await(ctx, readyLimit, 50*time.Millisecond, p.record.takesBundles.Load), "the rules did not change: %v", err)
+	p.verdict.require(checkRecovery, err == nil, "the rules did not change: %v", err)
 	sleep(ctx, 2*time.Second)
 	p.killAll(ctx, nil)
 }
@@ -83,15 +80,9 @@ func (p *player) runOld(ctx context.Context, limit time.Duration, arguments ...s
 // auditOld requires that the old release can still audit its own blocks. It cannot know the rule of later ones, and must not pass them.
 func (p *player) auditOld(ctx context.Context) {
 	p.runOld(ctx, time.Hour, "audit", "--skip-signatures", "--to", fmt.Sprint(p.oldTop))
-	cause, limit := "unknown segment version", time.Hour
-	bundles := p.record.takesBundles.Load()
-	if bundles {
-		cause, limit = "malformed reports|needs a later release", readyLimit // it may wait for ever at the first page with a bundle
-	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+	const cause = "needs a later release"
 	_, err := p.runProgram(ctx, p.old, "audit", "--skip-signatures")
-	p.verdict.require(checkOldClients, err != nil && (regexp.MustCompile(cause).MatchString(err.Error()) || bundles && ctx.Err() != nil), "its audit of the new blocks did not say %q: %v", cause, err)
+	p.verdict.require(checkOldClients, strings.Contains(fmt.Sprint(err), cause), "its audit of the new blocks did not say %q: %v", cause, err)
 }
 
 // submitOld submits and reads back with the old release. Its receipt is later held against the feed.

@@ -18,7 +18,7 @@ import (
 )
 
 // Version is the latest of a data folder as a whole. Raise it whenever a release can store something that the
-// one before would misread or pass over, and Mark a folder only when that is about to be written to it.
+// one before would misread or pass over, and Mark a folder only once its blocks name the edition that does so.
 // In version 5, blocks name their edition. In version 6, segments have marks. In version 7, blocks follow edition 8.
 var Version = 7
 
