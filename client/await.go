@@ -15,7 +15,7 @@ import (
 // Await fails with an *UnknownError if ctx ends, or if there is still no
 // outcome Config.Patience after the network passed the expiry. That can happen
 // when the nodes have pruned that part of the feed. A failed operator can hold up
-// the proof for a bundle's ID, so Await allows that up to protocol.LanePatience more.
+// the proof, so Await allows that up to protocol.LanePatience more.
 func (c *Client) Await(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
 	c.settleJump()
 	ended := make(chan Outcome, 1)

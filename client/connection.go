@@ -37,9 +37,10 @@ type connection struct {
 	dialled   time.Time
 	roundTrip time.Duration
 	// What the node said as the stream opened.
-	doors []string
-	head  protocol.Head
-	heard time.Time
+	doors  []string
+	head   protocol.Head
+	heard  time.Time
+	counts bool // it sent a Tally
 
 	decoder  protocol.StreamDecoder
 	amid     atomic.Bool // set while a frame is partly read
@@ -132,6 +133,8 @@ func (s *connection) greet(ctx context.Context) error {
 			greeted = true
 		case *protocol.Doors:
 			s.doors = frame.URLs
+		case *protocol.Tally:
+			s.counts = true
 		case *protocol.Head:
 			s.head, s.heard = *frame, time.Now()
 		}

@@ -21,17 +21,19 @@ var (
 	// its expiry. If an operator reported it in time it may still be ordered once
 	// the network recovers, so look it up before signing a replacement. Test for it with errors.Is.
 	ErrNoReceipt = sender.ErrNoReceipt
-	// ErrOvertaken ends a transaction that has no receipt although a later one of
-	// the same account has a receipt. The client does not resend it, because it
-	// would be ordered out of turn. It wraps ErrNoReceipt. Only a client with
-	// Config.EndOnRefusal stops waiting for that reason.
-	ErrOvertaken = sender.ErrOvertaken
+	// ErrTooFast ends a format 1 call that would wait too long for the earlier calls of its
+	// account: see Send. The error matches ErrNotSent too. Use a Stream to send faster.
+	ErrTooFast = sender.ErrTooFast
+	// ErrOvertaken ends no call.
+	//
+	// Deprecated: the client no longer gives up a call because a later one is ordered.
+	ErrOvertaken = errors.New("a later call of its account is ordered")
 	// ErrNotSent means that the client held a call back: too many calls were open
 	// in an overload, the connections were too slow, or the account was over the
 	// operators' advice. Test for it with errors.Is. On a Stream it is final: no
 	// byte of the call has left, and none will. In format 1, an earlier Send or
-	// Submit may still have sent the same bytes. It is a *RefusedError with the
-	// code busy and a Count of zero. If a call expires unsent in an outage, its
+	// Submit may still have sent the same bytes. In an overload it is a *RefusedError
+	// with the code busy and a Count of zero. If a call expires unsent in an outage, its
 	// error wraps both ErrNotSent and ErrNoReceipt.
 	ErrNotSent = sender.ErrNotSent
 

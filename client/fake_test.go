@@ -60,7 +60,6 @@ type fakeNetwork struct {
 	frames        [][]*protocol.Submit // by operator
 	read, written []int                // all frames, by operator
 	watches       []int                // Watch frames that ask for something, by operator
-	released      [][]protocol.ID      // by operator
 	lookups       int
 	waiting       []protocol.Tx
 	edge          protocol.Edge
@@ -84,7 +83,6 @@ func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
 		read:      make([]int, n),
 		written:   make([]int, n),
 		watches:   make([]int, n),
-		released:  make([][]protocol.ID, n),
 		positions: make(map[protocol.ID]uint64),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -112,8 +110,14 @@ func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
 	return f
 }
 
+// dial returns a client that waits for no statements, since these operators sign none.
 func (f *fakeNetwork) dial(t testing.TB, config client.Config) *client.Client {
-	config.Genesis, config.EndOnRefusal = f.genesis, true // these operators sign no statements
+	config.EndOnRefusal, config.Unordered = true, true
+	return f.dialAsIs(t, config)
+}
+
+func (f *fakeNetwork) dialAsIs(t testing.TB, config client.Config) *client.Client {
+	config.Genesis = f.genesis
 	c, err := client.Dial(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -250,18 +254,18 @@ func (f *fakeNetwork) receipt(operator int, w http.ResponseWriter, r *http.Reque
 // fakeSession is one connection. The network's lock guards it.
 type fakeSession struct {
 	*fakeNetwork
-	operator  int
-	watched   []protocol.ID
-	inTurn    bool // the stream is ordered
-	following bool
-	settled   bool
-	dismissed bool
-	probed    bool
-	moved     uint64
-	recent    []time.Time // when its last eight frames came
-	next      uint64
-	lastPage  time.Time
-	out       []protocol.Frame
+	operator         int
+	watched          []protocol.ID
+	submits, tallied uint64
+	following        bool
+	settled          bool
+	dismissed        bool
+	probed           bool
+	moved            uint64
+	recent           []time.Time // when its last eight frames came
+	next             uint64
+	lastPage         time.Time
+	out              []protocol.Frame
 }
 
 func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseWriter, r *http.Request) {
@@ -282,7 +286,6 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 	s := &fakeSession{settled: r.URL.Query().Has(protocol.SettledParameter), fakeNetwork: f, operator: operator, probed: true, out: []protocol.Frame{
 		&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}, &protocol.Unknown{Kind: 200, Fields: []byte("of a later version")},
 	}}
-	s.inTurn = r.URL.Query().Get(protocol.OrderedParameter) == "1"
 	if doors, ok := r.Context().Value(doorsKey{}).([]string); ok {
 		s.out = append(s.out, &protocol.Doors{URLs: doors})
 	}
@@ -333,6 +336,7 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 	s.recent = append(s.recent[max(len(s.recent)-7, 0):], time.Now())
 	switch frame := frame.(type) {
 	case *protocol.Submit:
+		s.submits++
 		s.frames[s.operator] = append(s.frames[s.operator], frame)
 		if s.dismissed = s.dismissed || conduct.strict && slices.ContainsFunc(frame.Txs, s.forged); s.dismissed {
 			s.out = append(s.out, errForgery)
@@ -358,10 +362,6 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 		s.watches[s.operator] += min(len(frame.IDs), 1)
 		if conduct.deny != nil && len(frame.IDs) > 0 {
 			s.out = append(s.out, conduct.deny)
-		}
-	case *protocol.Release:
-		if s.inTurn {
-			s.released[s.operator] = append(s.released[s.operator], frame.IDs...)
 		}
 	case *protocol.Follow:
 		if s.feeder = s.operator; s.firstFeed != nil {
@@ -408,7 +408,10 @@ func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 	if s.probed || heartbeat && (busy || s.following || len(s.watched) > 0) {
 		s.probed = false
 		now := protocol.StampOf(time.Now()) + conduct.clock
-		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Advice{Rate: conduct.advice})
+		if !conduct.mute {
+			s.tallied = s.submits
+		}
+		out = append(out, &protocol.Tally{Submits: s.tallied}, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Advice{Rate: conduct.advice})
 	}
 	if s.moved != conduct.moved {
 		s.moved, out = conduct.moved, append(out, &protocol.Moved{Epoch: conduct.moved})

@@ -159,12 +159,11 @@ func (c *leavingContext) Err() error {
 	return nil
 }
 
-// The order is lost in a blackout. Its copy is refused by operators that are still
-// starting, which the caller is not told, since they might have kept the first.
+// The order is lost in a blackout, and its copy is refused by operators that are still starting.
 func TestACancelFollowsItsOrderAcrossABlackout(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	f.set(conduct{swallow: true})
-	c := f.dial(t, client.Config{})
+	c := f.dialAsIs(t, client.Config{})
 	order := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
 	for operator := range 5 {
 		eventually(t, "the order arrives", func() bool { return len(f.received(operator)) > 0 })
@@ -175,34 +174,60 @@ func TestACancelFollowsItsOrderAcrossABlackout(t *testing.T) {
 	for operator := range 5 {
 		eventually(t, "the copy arrives", func() bool { return len(f.received(operator)) > 1 })
 	}
-	hear(c)
-	if err := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBehind {
-		t.Fatalf("while the operators start, a call got %v", err)
-	}
 	f.set(conduct{})
-	// It may be refused until their heartbeats say that they are ready, but it may not be first.
-	var cancel client.Outcome
-	eventually(t, "a cancel is ordered", func() bool {
-		cancel = send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})()[0]
-		return cancel.Err == nil
-	})
-	if order := order()[0]; order.Err != nil || order.Entry.Position > cancel.Entry.Position {
-		t.Errorf("the cancel is at %d, and its order at %d (%v)", cancel.Entry.Position, order.Entry.Position, order.Err)
+	mustFollow(t, order, send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}}))
+}
+
+func mustFollow(t *testing.T, order, cancel func() []client.Outcome) {
+	t.Helper()
+	if order, cancel := order()[0], cancel()[0]; order.Err != nil || cancel.Err != nil || order.Entry.Position > cancel.Entry.Position {
+		t.Errorf("the order got %+v, and its cancel %+v", order, cancel)
 	}
 }
 
-// Two operators may have admitted the order. The rest would otherwise recover, and list the cancel first.
-func TestOperatorsThatWereBehindForAnOrderGetItAgainBeforeItsCancel(t *testing.T) {
+func TestACancelFollowsAnOrderThatOperatorsRefusedAtFirst(t *testing.T) {
+	for name, refusers := range map[string][]int{"some": {0, 1, 2}, "all": {0, 1, 2, 3, 4}} {
+		for _, refusal := range []conduct{{refuse: protocol.CodeBehind, starting: true}, {refuse: protocol.CodeBusy}} {
+			t.Run(fmt.Sprint(name, " say ", refusal.refuse), func(t *testing.T) {
+				t.Parallel()
+				f := newFakeNetwork(t, 5)
+				c := f.dialAsIs(t, client.Config{})
+				f.set(conduct{swallow: true})
+				f.set(refusal, refusers...)
+				order := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+				eventually(t, "the refusals are read", func() bool { return client.Refusers(c) == len(refusers) })
+				f.set(conduct{})
+				mustFollow(t, order, send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}}))
+			})
+		}
+	}
+}
+
+func TestSubmitsOfOneAccountAllGetTheirReceipts(t *testing.T) {
 	f := newFakeNetwork(t, 5)
-	c := f.dial(t, client.Config{})
+	c := f.dialAsIs(t, client.Config{})
+	var submits sync.WaitGroup
+	for _, tx := range f.sign(t, 8, 8, 29*time.Second) {
+		submits.Go(func() {
+			if receipt, err := c.Submit(within(t), tx); err != nil || receipt.Entry.ID != tx.ID(f.genesis.Network()) {
+				t.Errorf("call %d got %+v and %v", tx.Nonce(), receipt, err)
+			}
+		})
+	}
+	submits.Wait()
+}
+
+func TestAnEndedContextFreesNoTurn(t *testing.T) {
+	f := newFakeNetwork(t, 5)
 	f.set(conduct{swallow: true})
-	f.set(conduct{refuse: protocol.CodeBehind, starting: true}, 0, 1, 2)
-	order := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-	eventually(t, "the refusals are read", func() bool { return client.Refusers(c) == 3 })
-	f.set(conduct{}, 0, 1, 2)
+	c, order := f.dialAsIs(t, client.Config{}), f.tx(t)
+	if _, err := c.Submit(&leavingContext{Context: t.Context()}, order); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
 	cancel := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-	if order, cancel := order()[0], cancel()[0]; order.Err != nil || cancel.Err != nil || order.Entry.Position > cancel.Entry.Position {
-		t.Errorf("the order got %+v, and its cancel %+v", order, cancel)
+	c.Close()
+	if err := cancel()[0].Err; !errors.Is(err, client.ErrNotSent) || !errors.Is(err, client.ErrClosed) {
+		t.Errorf("the cancel ended with %v", err)
 	}
 }
 
@@ -238,33 +263,7 @@ func TestAllThatAnOutageHeldIsSent(t *testing.T) {
 	recent := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
 	time.Sleep(100 * time.Millisecond)
 	line.setDown(false)
-	if old, recent := old()[0], recent()[0]; old.Err != nil || recent.Err != nil || old.Entry.Position > recent.Entry.Position {
-		t.Errorf("the old call got %+v, and the recent one %+v", old, recent)
-	}
-}
-
-func TestAnOrderIsNotSentAgainBehindItsCancel(t *testing.T) {
-	for name, stalled := range map[string]bool{"the cancel has its receipt": false, "the cancel waits for it": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFakeNetwork(t, 5)
-			c := f.dial(t, client.Config{})
-			txs := f.sign(t, 2, 8, 20*time.Second)
-			id := txs[0].ID(f.genesis.Network())
-			f.set(conduct{swallow: true})
-			f.set(conduct{spurn: id, swallow: stalled}, 0, 1, 2)
-			wait := send(t, c, client.Batch{Txs: txs})
-			for operator := range 5 {
-				eventually(t, "the frame arrives", func() bool { return len(f.received(operator)) > 0 })
-			}
-			f.set(conduct{})
-			got := wait()
-			kept := got[0].Err == nil && got[0].Entry.Position < got[1].Entry.Position
-			if dropped := errors.Is(got[0].Err, client.ErrOvertaken) && !f.ordered(id); got[1].Err != nil || stalled && !kept || !stalled && !dropped {
-				t.Errorf("the order got %+v, and the cancel %+v", got[0], got[1])
-			}
-		})
-	}
+	mustFollow(t, old, recent)
 }
 
 func TestALateReceiptIsAwaitedThoughALaterOneHasCome(t *testing.T) {
@@ -287,23 +286,12 @@ func awaitALateReceipt(t *testing.T, config client.Config) {
 	}
 }
 
-func TestWhatARelayRefusedGoesToTheNextOnlyInItsTurn(t *testing.T) {
-	for name, ownCancel := range map[string]bool{"behind its cancel": true, "behind another account's call": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFakeNetwork(t, 5)
-			c := f.dial(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL, f.genesis.Operators[1].ClientURL}})
-			order := f.tx(t)
-			if !ownCancel {
-				f.account = protocol.KeyFromSeed([32]byte{0xfe})
-			}
-			id := order.ID(f.genesis.Network())
-			f.set(conduct{spurn: id}, client.HoldSource(c))
-			got := send(t, c, client.Batch{Txs: []protocol.Tx{order, f.tx(t)}})()
-			if (got[0].Err != nil) != ownCancel || f.ordered(id) == ownCancel || got[1].Err != nil {
-				t.Errorf("the order got %v, and the later call %v", got[0].Err, got[1].Err)
-			}
-		})
-	}
+func TestWhatARelayRefusedGoesToTheNextBeforeItsCancel(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dialAsIs(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL, f.genesis.Operators[1].ClientURL}})
+	order := f.tx(t)
+	f.set(conduct{spurn: order.ID(f.genesis.Network())}, client.HoldSource(c))
+	mustFollow(t, send(t, c, client.Batch{Txs: []protocol.Tx{order}}), send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}}))
 }
 
 func TestTheCallerIsToldOfPositionsOutOfOrder(t *testing.T) {
@@ -360,81 +348,8 @@ func TestABacklogWaitsForOperatorsThatAreStartingButNotForEver(t *testing.T) {
 	}
 }
 
-func TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner(t *testing.T) {
-	for name, refusers := range map[string][]int{"a receipt": {0, 1, 2}, "a refusal": {0, 1, 2, 3, 4}} {
-		t.Run(name, func(t *testing.T) {
-			f := newFakeNetwork(t, 5)
-			c := f.dial(t, client.Config{})
-			order := f.tx(t)
-			id := order.ID(f.genesis.Network())
-			releasers := func() (operators []int) {
-				f.mu.Lock()
-				defer f.mu.Unlock()
-				for operator, ids := range f.released {
-					if slices.Contains(ids, id) {
-						operators = append(operators, operator)
-					}
-				}
-				return operators
-			}
-			f.set(conduct{swallow: true})
-			f.set(conduct{spurn: id, swallow: true}, refusers...)
-			wait := send(t, c, client.Batch{Txs: []protocol.Tx{order}})
-			if len(refusers) < 5 {
-				eventually(t, "the refusals are read", func() bool { return client.Refusers(c) == 3 })
-				send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-				eventually(t, "the cancel arrives", func() bool { return len(f.nonces(0)) == 2 })
-				if early := releasers(); early != nil {
-					t.Fatalf("it is released at %v while it may be ordered", early)
-				}
-				f.order([]protocol.Tx{order})
-			}
-			wait()
-			send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-			eventually(t, "it is released", func() bool { return slices.Equal(releasers(), refusers) })
-		})
-	}
-}
-
-// refusedByAllButOne ends a call as refused, while operator 4 stays silent.
-func refusedByAllButOne(t *testing.T) (*fakeNetwork, *client.Client, protocol.ID) {
-	f := newFakeNetwork(t, 5)
-	c, order := f.dial(t, client.Config{}), f.tx(t)
-	id := order.ID(f.genesis.Network())
-	f.set(conduct{swallow: true})
-	f.set(conduct{spurn: id, swallow: true}, 0, 1, 2, 3)
-	if err := send(t, c, client.Batch{Txs: []protocol.Tx{order}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBusy {
-		t.Fatalf("it ended with %v", err)
-	}
-	return f, c, id
-}
-
-// The silent operator may only be keeping it waiting, and would list it after the others have gone on.
-func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
-	t.Parallel()
-	f, c, id := refusedByAllButOne(t)
-	cancel := f.tx(t)
-	send(t, c, client.Batch{Txs: []protocol.Tx{cancel}})
-	eventually(t, "the cancel arrives", func() bool { return slices.Contains(f.nonces(4), cancel.Nonce()) })
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !slices.Contains(f.released[4], id) {
-		t.Error("the operator that did not refuse it was told nothing before the cancel")
-	}
-}
-
-func TestTheLastCallIsWithdrawnThoughNoneFollows(t *testing.T) {
-	t.Parallel()
-	f, _, id := refusedByAllButOne(t)
-	eventually(t, "the operator that did not refuse it is told", func() bool {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		return slices.Contains(f.released[4], id)
-	})
-}
-
 // afterALostCopy returns the outcome of a call that every operator read before the line dropped, and that meets then from there on.
-func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) (*client.Client, func() []client.Outcome) {
+func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) func() []client.Outcome {
 	line := new(line)
 	c := f.dial(t, client.Config{Dial: line.dial})
 	f.set(conduct{frozen: true})
@@ -447,7 +362,7 @@ func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) 
 	eventually(t, "the drop shows", func() bool { return source(c) < 0 })
 	f.set(then)
 	line.setDown(false)
-	return c, wait
+	return wait
 }
 
 func TestARefusalThatCoversALostCopyEndsTheCall(t *testing.T) {
@@ -455,7 +370,7 @@ func TestARefusalThatCoversALostCopyEndsTheCall(t *testing.T) {
 		t.Run(code.String(), func(t *testing.T) {
 			t.Parallel()
 			f := newFakeNetwork(t, 5)
-			_, wait := afterALostCopy(t, f, f.tx(t), conduct{refuse: code})
+			wait := afterALostCopy(t, f, f.tx(t), conduct{refuse: code})
 			if err := wait()[0].Err; protocol.CodeOf(err) != code {
 				t.Errorf("it ended with %v", err)
 			}
@@ -463,84 +378,26 @@ func TestARefusalThatCoversALostCopyEndsTheCall(t *testing.T) {
 	}
 }
 
-func (f *fakeNetwork) awaitRelease(t *testing.T, operator int, tx protocol.Tx) {
-	t.Helper()
-	eventually(t, "it is released", func() bool {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		return slices.Contains(f.released[operator], tx.ID(f.genesis.Network()))
-	})
-}
-
-// An operator may have the lost copy in its log. If the others let later calls go on, it would be ordered behind them.
-func TestWhatAllRefuseAfterALostCopyIsSentAgainAndNotReleased(t *testing.T) {
+func TestWhatAllRefuseAfterALostCopyIsSentAgain(t *testing.T) {
 	t.Parallel()
 	f := newFakeNetwork(t, 5)
-	tx := f.tx(t)
-	c, wait := afterALostCopy(t, f, tx, conduct{refuse: protocol.CodeBusy})
+	wait := afterALostCopy(t, f, f.tx(t), conduct{refuse: protocol.CodeBusy})
 	for operator := range 5 {
 		eventually(t, "the replay is repeated", func() bool { return len(f.received(operator)) > 1 })
 	}
-	f.mu.Lock()
-	if released := slices.Concat(f.released...); len(released) > 0 {
-		t.Errorf("it was released %d times while it was open", len(released))
-	}
-	f.mu.Unlock()
 	f.set(conduct{})
 	if err := wait()[0].Err; err != nil {
 		t.Fatal(err)
 	}
-	send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-	for operator := range 5 {
-		f.awaitRelease(t, operator, tx)
-	}
 }
 
-// Only the call that was written can be in an operator's log.
-func TestACallThatExpiredInAnOutageKeepsItsPlaceIfItWasWritten(t *testing.T) {
-	t.Parallel()
-	f, line := newFakeNetwork(t, 5), new(line)
-	c := f.dial(t, client.Config{Dial: line.dial})
-	f.set(conduct{swallow: true})
-	short, cancel := f.sign(t, 2, 8, 10*time.Second), f.sign(t, 1, 8, 29*time.Second)
-	send(t, c, client.Batch{Txs: short[:1]})
-	for operator := range 5 {
-		eventually(t, "the order arrives", func() bool { return len(f.received(operator)) > 0 })
-	}
-	line.setDown(true)
-	eventually(t, "the drop shows", func() bool { return source(c) < 0 })
-	send(t, c, client.Batch{Txs: short[1:]})
-	send(t, c, client.Batch{Txs: cancel})
-	f.mu.Lock()
-	clear(f.frames)
-	f.mu.Unlock()
-	f.set(conduct{swallow: true, clock: 11 * protocol.Second})
-	line.setDown(false)
-	for operator := range 5 {
-		eventually(t, "the cancel arrives", func() bool { return slices.Contains(f.nonces(operator), cancel[0].Nonce()) })
-		if got, want := f.nonces(operator), []uint64{short[0].Nonce(), cancel[0].Nonce()}; !slices.Equal(got, want) {
-			t.Errorf("operator %d was sent the calls %v, and not %v", operator, got, want)
-		}
-	}
-}
-
-func TestASpareRelayKeepsNoRefusalStanding(t *testing.T) {
-	for name, spare := range map[string]conduct{"dead": {down: true}, "silent": {swallow: true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFakeNetwork(t, 5)
-			f.set(conduct{down: spare.down}, 1)
-			c := f.dial(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL, f.genesis.Operators[1].ClientURL}})
-			first, tx := client.HoldSource(c), f.tx(t)
-			f.set(conduct{refuse: protocol.CodeExpiryTooFar}, first)
-			f.set(spare, 1-first)
-			wait := send(t, c, client.Batch{Txs: []protocol.Tx{tx}})
-			if !spare.down {
-				f.awaitRelease(t, first, tx)
-			} else if err := wait()[0].Err; protocol.CodeOf(err) != protocol.CodeExpiryTooFar {
-				t.Errorf("it ended with %v", err)
-			}
-		})
+func TestADeadSpareRelayKeepsNoRefusalStanding(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{refuse: protocol.CodeExpiryTooFar}, 0)
+	f.set(conduct{down: true}, 1)
+	c := f.dial(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL, f.genesis.Operators[1].ClientURL}})
+	if err := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})()[0].Err; protocol.CodeOf(err) != protocol.CodeExpiryTooFar {
+		t.Errorf("it ended with %v", err)
 	}
 }
 

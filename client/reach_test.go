@@ -43,20 +43,29 @@ func TestACallerIsToldOnlyIfMoreThanFOperatorsAreMissed(t *testing.T) {
 			}
 			defer c.Close()
 			// The first call is made before any connection, and the last is a repeat, which is answered at once.
-			first := f.tx(t)
-			for i, tx := range []protocol.Tx{first, f.tx(t), first} {
-				if told := reachedTooFew(t, c, tx); told != test.told {
+			first, up := f.tx(t), 5-len(test.down)
+			f.set(conduct{swallow: true}, []int{0, 1, 2, 3, 4}[:up]...)
+			for i, tx := range []protocol.Tx{first, f.tx(t)} {
+				order := sendUnordered(t, f, c, tx)
+				for operator := range up {
+					eventually(t, "it arrives", func() bool { return slices.Contains(f.nonces(operator), tx.Nonce()) })
+				}
+				if told := order(); told != test.told {
 					t.Errorf("call %d has ReachedTooFew %v", i, told)
 				}
+			}
+			time.Sleep(protocol.Heartbeat)
+			if told := reachedTooFew(t, c, first); told != test.told {
+				t.Errorf("the repeat has ReachedTooFew %v", told)
 			}
 		})
 	}
 }
 
 // sendUnordered sends a transaction to operators that swallow it. The result orders it, and returns its mark.
-func sendUnordered(t *testing.T, f *fakeNetwork, c *client.Client) func() (tooFew bool) {
+func sendUnordered(t *testing.T, f *fakeNetwork, c *client.Client, tx protocol.Tx) func() (tooFew bool) {
 	t.Helper()
-	txs, outcomes := []protocol.Tx{f.tx(t)}, make(chan client.Outcome, 1)
+	txs, outcomes := []protocol.Tx{tx}, make(chan client.Outcome, 1)
 	if err := c.Send(client.Batch{Txs: txs, Done: func(done []client.Outcome) { outcomes <- done[0] }}); err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +85,7 @@ func TestOperatorsThatRefuseATransactionAreNotReached(t *testing.T) {
 	f.set(conduct{swallow: true})
 	f.set(conduct{refuse: protocol.CodeBusy}, 3, 4)
 	c := f.dial(t, client.Config{})
-	order := sendUnordered(t, f, c)
+	order := sendUnordered(t, f, c, f.tx(t))
 	eventually(t, "both have refused", func() bool { return client.Refusers(c) == 2 })
 	if !order() {
 		t.Error("the caller is not told")
@@ -88,7 +97,7 @@ func TestAStallAfterTheCallRaisesNoFalseAlarm(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	f.set(conduct{swallow: true})
 	c := f.dial(t, client.Config{})
-	source, order := client.HoldSource(c), sendUnordered(t, f, c)
+	source, order := client.HoldSource(c), sendUnordered(t, f, c, f.tx(t))
 	one, other := (source+1)%5, (source+2)%5
 	eventually(t, "both have it", func() bool { return len(f.received(one)) > 0 && len(f.received(other)) > 0 })
 	since := time.Now()

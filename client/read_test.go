@@ -20,7 +20,7 @@ import (
 
 // dialPipes connects a client to f on simulated time. Operator 0 is the nearest.
 func (f *fakeNetwork) dialPipes(t *testing.T, config client.Config, handovers func(operator int) []*protocol.Handover) *client.Client {
-	config.Genesis, config.EndOnRefusal = f.genesis.Keeping(nil), true
+	config.Genesis, config.EndOnRefusal, config.Unordered = f.genesis.Keeping(nil), true, true
 	config.Dial = func(_ context.Context, operator int, _ string) (net.Conn, error) {
 		conn := f.pipe(t.Context(), operator, func() []*protocol.Handover { return handovers(operator) })
 		return pacedConn{conn, time.Duration(min(operator, 1)) * 50 * time.Microsecond}, nil

@@ -8,7 +8,8 @@ import (
 	"tidewater/protocol"
 )
 
-// Batch is transactions that travel together, as one frame.
+// Batch is format 1 transactions. Those that need not wait for their turn travel together, as one frame.
+// Each has its own outcome.
 type Batch struct {
 	// Txs holds at most protocol.MaxFrameItems transactions, which must fit in
 	// protocol.MaxClientFrame bytes. Send copies them.
@@ -21,7 +22,7 @@ type Batch struct {
 	// runs on the client's goroutines, maybe on two at once, and holds up later
 	// receipts until it returns. It may call Send. It may be nil.
 	Done func([]Outcome)
-	// To, if not empty, names the only operators that are sent the frame.
+	// To, if not empty, names the only operators that are sent the frame. It then leaves at once, and keeps no order.
 	To []int
 	// Forward is Config.Forward for this batch.
 	Forward bool
@@ -35,18 +36,24 @@ type Batch struct {
 // verified Entry. See [sender.Outcome] for the rest, and for its Receipt.
 type Outcome = sender.Outcome
 
-// Send sends a batch at once and returns without waiting. If it fails, nothing
+// Send sends a batch and returns without waiting. If it fails, nothing
 // was sent and Done is never called. In an overload, a whole batch ends with
 // ErrNotSent if the client has too many calls open. If an account is over the
 // operators' advice, only its excess ends with ErrNotSent, and the rest of the
 // batch is sent.
 //
-// The batch follows those of earlier Send and Submit calls on every connection. While no
-// node can be reached it waits, until it expires, unless over 10,000 transactions wait already.
+// An account's transactions are ordered as they were given to Send and Submit, unless
+// Config.Unordered is set. Each leaves once the one before has a position, was not sent,
+// or can get no position. Up to 1,024 transactions and 1 MiB can wait for an account. A
+// transaction ends with ErrTooFast at once if it would pass that limit or wait for over
+// half of its life, and later as soon as it would expire before its turn. Sending the
+// same bytes again takes no new turn, and nor do bytes that expired over a second ago.
+//
+// While no node can be reached a transaction waits, until it expires, unless over 10,000 wait already.
 //
 // Send does not check signatures. Operators drop a connection that carries a
 // bad one, which delays everything else on it, so check transactions that come
-// from strangers with protocol.TxVerifier first.
+// from strangers with protocol.TxVerifier first, and set Config.ForStrangers.
 func (c *Client) Send(batch Batch) error {
 	if len(batch.Txs) == 0 && batch.Bundle == nil {
 		return nil

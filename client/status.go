@@ -26,6 +26,9 @@ type NodeStatus struct {
 	Asked time.Time
 	// Healthy means connected, ready, in step with the others and not avoided.
 	Healthy bool
+	// Counts means that the node confirms which calls it has read. A node of 0.6.0 does
+	// not, so it counts as missed toward Outcome.ReachedTooFew.
+	Counts bool
 	// Source marks the node that is asked for receipts.
 	Source bool
 }
@@ -46,7 +49,7 @@ func (c *Client) Status() []NodeStatus {
 		node := c.sender.Node(i)
 		nodes[i] = NodeStatus{
 			URL: l.doors.homeURL(), Door: l.way.door, RoundTrip: node.RoundTrip, Head: node.Head, Heard: node.Heard, Asked: node.Asked,
-			Healthy: c.sender.Healthy(i, now), Source: node.Source,
+			Healthy: c.sender.Healthy(i, now), Source: node.Source, Counts: node.Counts,
 		}
 		if !node.Up {
 			nodes[i].Err = cmp.Or(l.failure, errConnecting)

@@ -20,10 +20,10 @@ type submission struct {
 	outcome chan Outcome
 }
 
-// Submit sends tx and waits for its verified receipt. Calls that come together
-// share a frame. Submitting an ordered transaction again returns the same
-// position. See Final for what an error proves; ending ctx does not recall a
-// transaction.
+// Submit sends tx in its turn, as Send does, and waits for its verified receipt.
+// Calls that come together share a frame. Submitting an ordered transaction again
+// returns the same position. See Final for what an error proves. Ending ctx does
+// not recall a transaction, even one that still waits for its turn.
 func (c *Client) Submit(ctx context.Context, tx protocol.Tx) (*protocol.Receipt, error) {
 	if err := c.genesis.ValidateTx(tx); err != nil {
 		return nil, err

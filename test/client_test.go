@@ -31,16 +31,31 @@ import (
 // trader sends one transaction at a time without waiting, as an order and its cancel are sent.
 type trader struct {
 	*client.Client
-	open sync.WaitGroup
+	// ordered says that its client keeps the order. It then has at most orderedCalls open.
+	ordered bool
+	open    sync.WaitGroup
 
 	mu       sync.Mutex
 	outcomes []client.Outcome // in the order of the calls
 	longest  time.Duration
 }
 
+const orderedCalls = 4
+
+func newTrader(t *testing.T, config client.Config) *trader {
+	t.Helper()
+	c, err := client.Dial(within(t), config)
+	must(t, err)
+	t.Cleanup(c.Close)
+	return &trader{Client: c, ordered: !config.Unordered}
+}
+
 func (tr *trader) trade(ctx context.Context, t *testing.T, every time.Duration) {
 	key := protocol.GenerateKey()
 	wait.Every(ctx, every, func() {
+		if tr.ordered && tr.Pending() >= orderedCalls {
+			return
+		}
 		tr.mu.Lock()
 		call, sent := len(tr.outcomes), time.Now()
 		tr.outcomes = append(tr.outcomes, client.Outcome{})
@@ -60,7 +75,7 @@ func (tr *trader) trade(ctx context.Context, t *testing.T, every time.Duration) 
 	tr.open.Wait()
 }
 
-// judge demands a true receipt for every call, in the order of the calls.
+// judge demands a true receipt for every call, in the order of the calls. Only an Unordered client may mark a swap.
 func (tr *trader) judge(t *testing.T, g *protocol.Genesis) {
 	t.Helper()
 	var last uint64
@@ -68,6 +83,9 @@ func (tr *trader) judge(t *testing.T, g *protocol.Genesis) {
 		receipt, err := outcome.Receipt()
 		if err != nil || receipt.Verify(g) != nil {
 			t.Fatalf("call %d has no true receipt: %v", call, err)
+		}
+		if outcome.OutOfOrder && !tr.ordered {
+			continue
 		}
 		if receipt.Entry.Position < last {
 			t.Errorf("call %d is at %d, and the one before at %d", call, receipt.Entry.Position, last)
@@ -108,12 +126,11 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 				paces = append(paces, 5)
 			}
 			for i, every := range paces {
-				c, err := client.Dial(within(t), client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused" && i < strict})
-				must(t, err)
-				t.Cleanup(c.Close)
-				tr := &trader{Client: c}
-				traders = append(traders, tr)
-				trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
+				for _, unordered := range []bool{true, false} {
+					tr := newTrader(t, client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused" && i < strict, Unordered: unordered})
+					traders = append(traders, tr)
+					trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
+				}
 			}
 			eventually(t, "all have been told of the other doors", func() bool {
 				return !slices.ContainsFunc(traders, func(tr *trader) bool {
@@ -135,7 +152,9 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			trading.Wait()
 			for i, tr := range traders {
 				// On starved cores the network itself can stall. client/sender has the strict demand, in virtual time.
-				held := func(o client.Outcome) bool { return i >= strict && errors.Is(o.Err, client.ErrNotSent) }
+				held := func(o client.Outcome) bool {
+					return i/2 >= strict && !tr.ordered && errors.Is(o.Err, client.ErrNotSent)
+				}
 				if at := slices.IndexFunc(tr.outcomes, held); at >= 0 {
 					knownbug.Sometimes(t, tr.outcomes[at].Err)
 					tr.outcomes = slices.DeleteFunc(tr.outcomes, held)
@@ -151,7 +170,7 @@ func TestOwnOrderHoldsAcrossADroppedLine(t *testing.T) {
 	var mu sync.Mutex
 	var conns []net.Conn
 	var back time.Time
-	c, err := client.Dial(within(t), client.Config{Genesis: n.Genesis, Dial: func(ctx context.Context, operator int, address string) (net.Conn, error) {
+	dial := func(ctx context.Context, operator int, address string) (net.Conn, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if time.Since(back) < time.Duration(operator)*60*time.Millisecond { // the connections come back one by one
@@ -162,9 +181,8 @@ func TestOwnOrderHoldsAcrossADroppedLine(t *testing.T) {
 			conns = append(conns, conn)
 		}
 		return conn, err
-	}})
-	must(t, err)
-	defer c.Close()
+	}
+	ordered, unordered := newTrader(t, client.Config{Genesis: n.Genesis, Dial: dial}), newTrader(t, client.Config{Genesis: n.Genesis, Dial: dial, Unordered: true})
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
 		defer stop()
@@ -178,9 +196,12 @@ func TestOwnOrderHoldsAcrossADroppedLine(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 		}
 	}()
-	tr := &trader{Client: c}
-	tr.trade(ctx, t, 5*time.Millisecond)
-	tr.judge(t, n.Genesis)
+	var trading sync.WaitGroup
+	trading.Go(func() { ordered.trade(ctx, t, 5*time.Millisecond) })
+	unordered.trade(ctx, t, 5*time.Millisecond)
+	trading.Wait()
+	ordered.judge(t, n.Genesis)
+	unordered.judge(t, n.Genesis)
 }
 
 // tunnelTo answers a CONNECT.

@@ -27,7 +27,7 @@ func BenchmarkClientCost(b *testing.B) {
 				if b.N < frame {
 					return
 				}
-				c := dial(b, startNetworkOf(b, operators).Genesis)
+				c := dialUnordered(b, startNetworkOf(b, operators).Genesis)
 				accounts := make([]*protocol.PrivateKey, 1000)
 				for i := range accounts {
 					accounts[i] = protocol.GenerateKey()

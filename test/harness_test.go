@@ -131,7 +131,19 @@ func (n *network) restart(t testing.TB, operator int) {
 
 func dial(t testing.TB, g *protocol.Genesis, relays ...string) *client.Client {
 	t.Helper()
-	c, err := client.Dial(within(t), client.Config{Genesis: g, Relays: relays, Lifetime: 25 * time.Second})
+	return dialWith(t, client.Config{Genesis: g, Relays: relays})
+}
+
+// dialUnordered is for many format 1 calls of one account at once.
+func dialUnordered(t testing.TB, g *protocol.Genesis) *client.Client {
+	t.Helper()
+	return dialWith(t, client.Config{Genesis: g, Unordered: true})
+}
+
+func dialWith(t testing.TB, config client.Config) *client.Client {
+	t.Helper()
+	config.Lifetime = 25 * time.Second
+	c, err := client.Dial(within(t), config)
 	must(t, err)
 	t.Cleanup(c.Close)
 	return c

@@ -24,7 +24,7 @@ type load struct {
 
 func startLoad(t *testing.T, n *network) *load {
 	stop := make(chan struct{})
-	l := &load{client: dial(t, n.Genesis), stopped: make(chan struct{}), stop: sync.OnceFunc(func() { close(stop) })}
+	l := &load{client: dialUnordered(t, n.Genesis), stopped: make(chan struct{}), stop: sync.OnceFunc(func() { close(stop) })}
 	t.Cleanup(func() {
 		l.stop()
 		<-l.stopped

@@ -128,7 +128,7 @@ func TestMonitoringNamesOnlyWhatANodeServes(t *testing.T) {
 	}
 
 	// Blocks that a node replays late are not sampled, so keep the pairs coming.
-	c, nonce := dial(t, network.Genesis), uint64(0)
+	c, nonce := dialUnordered(t, network.Genesis), uint64(0)
 	eventually(t, "pairs are sampled", func() bool {
 		nonce += 2
 		must(t, c.Send(client.Batch{Txs: []protocol.Tx{sign(t, c, nonce, ""), sign(t, c, nonce+1, "")}, Done: func([]client.Outcome) {}}))

@@ -39,21 +39,26 @@ func (s *Sender) Prepare(call Call) (*Flight, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.frame, f.bytes = encodeSubmit(call.Txs, f.forward), size
+	s.pack(f, call.Txs, call.IDs)
+	return f, nil
+}
+
+// pack copies transactions into a new flight. ids may be nil.
+func (s *Sender) pack(f *Flight, txs []protocol.Tx, ids []protocol.ID) {
+	f.frame = encodeSubmit(txs, f.forward)
 	rest := f.frame.plain[protocol.SubmitOverhead:]
-	f.firstExpiry = protocol.MaxStamp
-	for i, tx := range call.Txs {
+	f.bytes, f.firstExpiry = len(f.frame.plain), protocol.MaxStamp
+	for i, tx := range txs {
 		it := &f.items[i]
 		*it = item{flight: f, index: int32(i), tx: rest[:len(tx)]}
-		if call.IDs != nil {
-			it.id = call.IDs[i]
+		if ids != nil {
+			it.id = ids[i]
 		} else {
 			it.id = tx.ID(s.genesis.Network())
 		}
 		f.firstExpiry, f.lastExpiry = min(f.firstExpiry, it.id.Expiry()), max(f.lastExpiry, it.id.Expiry())
 		rest = rest[len(tx):]
 	}
-	return f, nil
 }
 
 // newFlight returns a flight with room for its items. It ignores the call's transactions.
@@ -93,21 +98,31 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 		return false, ErrFull
 	}
 	f.begin(now, s.Clock(now))
-	s.attend(now)
-	s.holdBack(f, now)
-	s.heldBack += len(f.items) - f.open
-	if f.open > 0 {
-		s.takeOff(f, now)
-	}
+	s.count(f, len(f.items))
+	before := len(s.ended.outcomes)
+	s.lineUp(f, now)
+	s.depart(f, now)
+	s.heldBack += len(s.ended.outcomes) - before
 	if f.awaiting && f.lastExpiry < min(f.born, s.view.time) {
 		s.seekProof(f, now) // a follower's next inquiries wait for these
 	}
-	return f.open < len(f.items), nil
+	return len(s.ended.outcomes) > before, nil
+}
+
+// depart sends what is not held back of a flight whose calls are counted as open.
+func (s *Sender) depart(f *Flight, now time.Time) {
+	s.attend(now)
+	if f.open > 0 && !f.awaiting {
+		s.holdBack(f, now)
+	}
+	if f.open > 0 {
+		s.takeOff(f, now)
+	}
 }
 
 // full reports whether so many more calls and bytes would be over the limits.
 func (s *Sender) full(calls, bytes int) bool {
-	return s.open+len(s.unmarked)+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+bytes > maxQueueBytes
+	return s.open+len(s.unmarked)+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+s.lines.bytes+bytes > maxQueueBytes
 }
 
 func (f *Flight) begin(now time.Time, clock protocol.Stamp) {
@@ -121,7 +136,7 @@ func (s *Sender) takeOff(f *Flight, now time.Time) {
 	for i := range f.items {
 		if it := &f.items[i]; !it.ended {
 			s.await(it)
-			s.takeTurn(it)
+			it.ranked = s.config.Unordered && f.ordinary() && !it.question()
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Chain struct {
 	hole        *Flight   // the first that is missing, or nil
 	asked       time.Time // when Admit last was
 	disabled    time.Time // until when operators are taken to refuse all bundles
+	// gates has, by node, the last call that was sent behind a bundle which that node turned away. It is nil until the first.
+	gates []uint64
 }
 
 // lifetime keeps the default clear of the cap: a node whose clock trails, as a follower's does, refuses an expiry there.
@@ -55,7 +57,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	c.asked = now
 	life, at := s.lifetime(c), now.Sub(s.began)
 	switch {
-	case s.stale(life):
+	case s.wouldGoStale(life):
 		return ErrNotSent
 	case s.config.IgnoreAdvice:
 		return nil
@@ -163,6 +165,39 @@ func (c *Chain) end(f *Flight, err error) {
 			}
 		}
 	}
+}
+
+// noteGates records the nodes that turned away a bundle which is ending. All that has been sent behind it has waited there.
+func (s *Sender) noteGates(it *item) {
+	c := it.flight.bundle.chain
+	if it.missers == (set{}) {
+		return
+	}
+	if c.gates == nil {
+		c.gates = make([]uint64, len(s.links))
+	}
+	for number := range c.gates {
+		if it.missers.has(number) {
+			c.gates[number] = s.queue.calls
+		}
+	}
+}
+
+// gated returns the nodes at which f has waited for an earlier bundle of its chain. Their Tallies count it all the same.
+func (f *Flight) gated() (nodes set) {
+	if f.bundle == nil || f.bundle.after == (protocol.ID{}) {
+		return nodes
+	}
+	c := f.bundle.chain
+	for number, last := range c.gates {
+		if f.call <= last {
+			nodes.add(number)
+		}
+	}
+	if c.first != nil && c.first.call < f.call {
+		nodes = nodes.with(c.first.items[0].missers)
+	}
+	return nodes
 }
 
 // inLine reports whether f is a bundle that no later one of its chain has passed. The receipts of other flights say nothing of it.

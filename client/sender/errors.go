@@ -15,9 +15,11 @@ var (
 	ErrFull            = errors.New("too many transactions await an outcome")
 	ErrTooLarge        = errors.New("the calls do not fit in one bundle")
 	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came in time; the transaction may still be ordered")
-	ErrOvertaken       = fmt.Errorf("not sent again, since a later call of its account is ordered: %w", ErrNoReceipt)
+	ErrTooFast         = errors.New("format 1 sends an account's next call only once the last has an outcome, and this one would wait too long; use a Stream, or set Unordered")
 	ErrNotSent   error = &RefusedError{Code: protocol.CodeBusy}
 )
+
+var errTooFast = NotSent(ErrTooFast)
 
 // ErrUnasked ends a transaction whose receipt was not asked for, and that was not refused.
 var ErrUnasked = errors.New("no receipt was asked for")

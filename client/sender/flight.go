@@ -20,6 +20,7 @@ type Flight struct {
 	swept, due time.Time
 
 	done      func([]Outcome)
+	base      int32 // added to the index of each outcome
 	written   func(operator int)
 	targets   []*link
 	addressed set  // the targets' numbers
@@ -39,7 +40,7 @@ type Flight struct {
 	bytes        int
 	heaviest     advice.Share // zero until a replay needs it
 
-	frame       submitFrame // empty once an item has failed or been passed
+	frame       submitFrame // empty once an item has failed
 	items       []item
 	open        int
 	firstExpiry protocol.Stamp
@@ -51,9 +52,6 @@ type Flight struct {
 	sent        time.Time      // the latest attempt
 	reached     set            // the targets that it has been written to since the last retry
 	carried     set            // the targets whose present connection has carried it
-	anyPassed   bool
-	stalls      int  // the copies that were sent because it was stalled
-	held        bool // some item has had holders
 	verifying   sync.Once
 	valid       []bool // for each signature, once verified here
 	checked     bool   // the items with bad ones have ended
@@ -64,9 +62,8 @@ type Flight struct {
 	// asked for one. asking has the nodes that must be asked, and looked has
 	// those that were asked with their last copy.
 	asking, looked set
-	// wrote has, for each link, Sender.copies as of its last copy. It is nil until the first.
+	// wrote has, for each link, the number of the frame that carried its last copy. It is nil until the first.
 	wrote    []uint64
-	disputed time.Time // when an item last came to have enough refusers to lose its turn
 	inquired time.Time // when all were last asked for the receipts
 
 	// watcher was the last of watchers to be asked for the receipts.
@@ -86,14 +83,17 @@ type Flight struct {
 
 // item is one transaction of a flight, or all of a bundle.
 type item struct {
-	flight  *Flight
-	twin    *item    // an older open item with the same ID
-	account *account // nil if it keeps no turn
-	tx      protocol.Tx
-	id      protocol.ID
-	index   int32
-	busy    bool // the window knows that it was refused as busy
-	newest  bool // no newer open item has its ID
+	flight *Flight
+	twin   *item // an older open item with the same ID
+	turn   *turn // nil unless it has had one
+	tx     protocol.Tx
+	id     protocol.ID
+	index  int32
+	busy   bool // the window knows that it was refused as busy
+	newest bool // no newer open item has its ID
+	ranked bool // its position is compared with those of the other calls
+	// callerless means that no outcome is owed: the caller has had one, or the client made this copy.
+	callerless bool
 	// answers are the nodes with a code in its row of flight.refusals. It is valid while that is not nil.
 	answers set
 	// taken means that an earlier attempt was probably admitted, so refusals of a
@@ -101,24 +101,19 @@ type item struct {
 	// copy when their connections ended.
 	taken  bool
 	takers set
-	silent set // the keepers when it was last sent again: see outage
 	ended  bool
 	// unsure is the last answer of a node that could not tell whether it is ordered.
 	unsure protocol.Code
 	// shedders are the nodes whose last answer was busy.
 	shedders set
-	// holders are the nodes at which its refusal may keep later calls waiting.
-	holders set
-	// delayers are the nodes at which it has waited behind an earlier call.
-	delayers set
 	// hearers are the nodes that an earlier copy reached.
 	hearers set
-	// refusers are the nodes that refused their last copy. contested means that a
-	// forwarder that refused the item seems to have admitted a later call of its
-	// account. passed means that the item will not be sent again.
-	refusers          set
-	contested, passed bool
+	// refusers are the nodes that refused their last copy. missers also has those that found it expired.
+	refusers, missers set
 }
+
+// place is its index among its caller's transactions.
+func (it *item) place() int32 { return it.flight.base + it.index }
 
 func (f *Flight) watchAt(l *link, now time.Time) {
 	f.watcher, f.asked = l, now
@@ -149,15 +144,15 @@ func (f *Flight) calls() int { return f.open * f.width() }
 // needsProof reports whether only a receipt or a NeverProof ends it, and no refusal.
 func (f *Flight) needsProof() bool { return f.bundle != nil || f.awaiting }
 
-// submitFrame returns f's frame, without the items that have failed or been
-// passed. Receipts alone do not change the frame, because operators save work
+// submitFrame returns f's frame, without the items that have failed.
+// Receipts alone do not change the frame, because operators save work
 // when they all get the same frame.
 func (f *Flight) submitFrame() submitFrame {
 	if f.frame.plain == nil {
 		txs := make([]protocol.Tx, 0, f.open)
 		for i := range f.items {
-			if it := &f.items[i]; !it.ended && !it.passed {
-				txs = append(txs, f.items[i].tx)
+			if it := &f.items[i]; !it.ended {
+				txs = append(txs, it.tx)
 			}
 		}
 		f.frame = encodeSubmit(txs, f.forward)
@@ -170,13 +165,6 @@ func (f *Flight) submitFrame() submitFrame {
 // its transactions.
 func (f *Flight) lapsed(clock protocol.Stamp) bool {
 	return f.lastExpiry < clock && f.lastExpiry >= f.born
-}
-
-// keepsPlace reports whether every connection must carry f even after it has
-// lapsed. A node that read f in time may still get it ordered, and the others
-// hold back later calls only if they have seen f.
-func (f *Flight) keepsPlace() bool {
-	return f.wrote != nil && !f.forward && !f.named && f.bundle == nil
 }
 
 // count adds to the number of open items.
@@ -222,14 +210,25 @@ func (s *Sender) find(id *protocol.ID, last *item) *item {
 	return s.pending[*id]
 }
 
+// end ends an item that has no receipt. A sequel takes over if its caller or its line still needs its true outcome.
 func (s *Sender) end(it *item, outcome Outcome) {
-	undecided := s.undecided(it, outcome.Err)
-	if undecided {
+	keepsTurn := s.noteFailure(it, outcome.Err)
+	owed := !it.callerless && s.undecided(it, outcome.Err)
+	if owed {
 		s.awaitInSequel(it, outcome.Err)
+	} else if keepsTurn {
+		s.dropCaller(s.awaitInSequel(it, outcome.Err))
 	}
-	if s.retire(it, outcome.Err); !undecided {
+	s.retire(it, outcome.Err)
+	if !owed && !it.callerless {
 		s.ended.add(it, outcome)
 	}
+}
+
+// dropCaller notes that nobody waits for an open item.
+func (s *Sender) dropCaller(it *item) {
+	it.callerless = true
+	s.callerless++
 }
 
 // retire ends the sending of an item, which has a receipt if err is nil.
@@ -237,8 +236,13 @@ func (s *Sender) retire(it *item, err error) {
 	f := it.flight
 	it.ended, it.newest = true, false
 	s.count(f, -1)
+	if it.callerless {
+		s.callerless--
+	}
+	if s.open == 0 {
+		s.placed = nil
+	}
 	s.leaveTurn(it)
-	s.releaseHolders(it)
 	if err != nil {
 		f.frame = submitFrame{}
 	}
@@ -246,6 +250,7 @@ func (s *Sender) retire(it *item, err error) {
 		s.leave(f)
 	}
 	if f.bundle != nil && f.bundle.chained {
+		s.noteGates(it)
 		f.bundle.chain.end(f, err)
 	}
 }

@@ -183,15 +183,12 @@ func (s *Sender) chooseSource(now time.Time) {
 // survey follows a Head, or a change in the connections.
 func (s *Sender) survey(now time.Time) {
 	s.view = s.look()
-	s.noteOutage(now)
 	s.measureClock()
 	s.chooseSource(now)
 }
 
 func (s *Sender) onHead(l *link, head *protocol.Head, now time.Time) {
 	l.hear(head, now)
-	l.confirming = false
-	s.settleMarks(now)
 	// A Head that comes after a probe may be a heartbeat that was on its way already.
 	if l.asked = l.heard.Add(-l.lastTrip); !l.probed.IsZero() && l.probed.Before(l.asked) {
 		l.asked = l.probed

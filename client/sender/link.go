@@ -12,26 +12,23 @@ type link struct {
 	number int
 	health
 
-	woken       bool      // Transport.Wake was called, and Take not since
-	lost        time.Time // when the last connection or dial ended
-	mustProbe   bool
-	confirming  bool          // a Head has been asked for since the last: see askToConfirm
-	patience    time.Duration // of the last probe
-	misses      int           // connections in a row that a probe ended
-	replaying   bool          // the cursor has not reached the end since it was put back
-	weighed     bool          // modest is known for this replay
-	modest      bool          // see Sender.modest
-	cursor      *Flight       // the next to consider; nil at the end of the queue
-	roamed      uint64        // the roaming flights up to this call are for this connection
-	errands     []*Flight     // to be sent again
-	watches     []*Flight     // to be watched
-	watched     time.Time     // when some last were
-	watchPaid   time.Duration // by when its allowance will have paid for those that were
-	released    []protocol.ID // that it is yet to be told of
-	withdrawing bool          // one of those may be waiting in its queue
+	woken     bool      // Transport.Wake was called, and Take not since
+	lost      time.Time // when the last connection or dial ended
+	mustProbe bool
+	tallies   tallies
+	patience  time.Duration // of the last probe
+	misses    int           // connections in a row that a probe ended
+	replaying bool          // the cursor has not reached the end since it was put back
+	weighed   bool          // modest is known for this replay
+	modest    bool          // see Sender.modest
+	cursor    *Flight       // the next to consider; nil at the end of the queue
+	roamed    uint64        // the roaming flights up to this call are for this connection
+	errands   []*Flight     // to be sent again
+	watches   []*Flight     // to be watched
+	watched   time.Time     // when some last were
+	watchPaid time.Duration // by when its allowance will have paid for those that were
 	// turnedAway means that the node was behind when it got a copy of a transaction
-	// that the caller still waits for. Nothing newer may reach it before another copy
-	// does, so it is sent nothing until it is ready.
+	// that the caller still waits for. It gets no further copy until it is ready.
 	turnedAway bool
 	rewound    time.Time // when that last ended
 }
@@ -49,6 +46,8 @@ type Greeting struct {
 	Head           protocol.Head
 	Dialled, Heard time.Time
 	RoundTrip      time.Duration
+	// Counts says that a Tally came before the Head.
+	Counts bool
 }
 
 // Up notes a new connection to a node that is down. It is to carry all that is open, oldest first.
@@ -59,7 +58,7 @@ func (s *Sender) Up(node int, greeting Greeting, now time.Time) {
 	l.hear(&greeting.Head, greeting.Heard)
 	l.asked, l.spoke, l.probed, l.mustProbe, l.unanswered = greeting.Dialled, greeting.Heard, time.Time{}, false, 0
 	l.advice, l.cutback, l.roamed, s.upset = 0, protocol.Cutback{}, 0, now
-	l.woken, l.confirming = false, false
+	l.woken, l.tallies.counts = false, greeting.Counts
 	l.replay()
 	if !greeting.Dialled.IsZero() && greeting.Heard.Sub(greeting.Dialled) > maxBreak {
 		l.probe(now) // the first Head may have waited out a pause
@@ -94,8 +93,9 @@ func (s *Sender) Down(node int, cause Cause, now time.Time) {
 	}
 	l.rewind()
 	l.dropWatches()
+	s.endTallies(l)
 	s.up.remove(node)
-	l.up, l.released, s.upset = false, nil, now
+	l.up, s.upset = false, now
 	s.survey(now)
 	s.regroup(-1, now)
 }
@@ -115,8 +115,8 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onReceipts(l, &frame.Proven, now)
 	case *protocol.Refusals:
 		s.onRefusals(l, frame.Items, now)
-	case *protocol.Held:
-		s.onHeld(l, frame.IDs)
+	case *protocol.Tally:
+		s.onTally(l, frame, now)
 	case *protocol.Never:
 		s.onNever(l, frame, now)
 	case *protocol.Error:
@@ -124,6 +124,7 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 			l.accused = now
 		}
 	}
+	s.passTurns(now)
 }
 
 // Pinged notes a round trip. Pings wait behind data, so it keeps the least

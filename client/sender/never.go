@@ -105,15 +105,15 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 }
 
-// patienceForProof returns how long to wait for a proof. For a bundle's ID, it adds
-// the time for which a dead lane can hold up the horizon, unless no proof can come.
+// patienceForProof returns how long to wait for a proof. It adds the time for which a dead lane
+// can hold up the horizon, unless no proof can come. A turn always lasts that long.
 func (s *Sender) patienceForProof(it *item) time.Duration {
 	b, q, held := it.flight.bundle, it.flight.quest, protocol.Stamp(0)
 	switch {
-	case s.config.Relayed && len(q.statements[it.id]) > 0: // followers give whole proofs, so these are too few operators
+	case !it.hasTurn() && s.config.Relayed && len(q.statements[it.id]) > 0: // followers give whole proofs, so these are too few operators
 	case b != nil && b.pruned.count() < s.Vouchers():
 		held = protocol.LanePatience
-	case b == nil && it.id.InBundle() && it.unsure != protocol.CodePruned:
+	case b == nil && (it.hasTurn() || it.unsure != protocol.CodePruned):
 		held = max(it.id.UnitExpiry()+protocol.LanePatience-q.reached, 0)
 	}
 	return s.config.Patience + held.Duration()

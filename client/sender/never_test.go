@@ -173,7 +173,7 @@ func TestEachAwaitedIDEndsByItsOwnExpiry(t *testing.T) {
 		if v.run(5*time.Second, 0); v.asked > 0 {
 			t.Errorf("%d IDs were asked for again before their expiry", v.asked)
 		}
-		if v.run(stageLifetime, 0); len(v.outcomes) != 3 || !errors.Is(v.outcomes[2].Err, want) {
+		if v.run(stageLifetime+protocol.LanePatience.Duration(), 0); len(v.outcomes) != 3 || !errors.Is(v.outcomes[2].Err, want) {
 			t.Errorf("they ended as %+v", v.outcomes)
 		}
 	}

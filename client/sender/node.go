@@ -18,6 +18,8 @@ type Node struct {
 	Heard, Asked time.Time
 	// Patience is how long it was given to answer the last probe.
 	Patience time.Duration
+	// Counts says that it confirms what it has read, as nodes after 0.6.0 do.
+	Counts bool
 	// Refusals counts those that it has sent.
 	Refusals int
 	// Source marks the node that is asked for receipts, and Censor one that was caught picking on some transactions.
@@ -29,7 +31,7 @@ func (s *Sender) Node(node int) Node {
 	l := s.links[node]
 	return Node{
 		Up: l.up, Since: l.intact, RoundTrip: l.roundTrip, LastTrip: l.lastTrip, Head: l.head, Heard: l.heard, Asked: l.asked,
-		Patience: l.patience, Refusals: l.refusals, Source: l == s.source, Censor: l.strikes > censorDoublings,
+		Patience: l.patience, Counts: l.tallies.counts, Refusals: l.refusals, Source: l == s.source, Censor: l.strikes > censorDoublings,
 	}
 }
 

@@ -17,10 +17,10 @@ type Outcome struct {
 	// Entry is the verified position, and Certificate the one that proved it.
 	Entry       protocol.Entry
 	Certificate *protocol.Certificate
-	// OutOfOrder means that its position breaks the order of the client's calls, of whatever accounts. The positions
-	// without it are in that order. Batches that name their operators take no part.
+	// OutOfOrder is set only by a client with Config.Unordered. It means that the position breaks the order of that client's
+	// format 1 calls, of whatever accounts. The positions without it are in that order. Batches that name their operators take no part.
 	OutOfOrder bool
-	// ReachedTooFew means that more than f operators did not confirm it in time, refused it or held it back. Its position is final,
+	// ReachedTooFew means that more than f operators did not confirm in time that they had admitted it. Its position is final,
 	// but may not be fair: the rest saw it first, and could delay it. It is never set for a batch that is
 	// forwarded or names its operators.
 	ReachedTooFew bool
@@ -81,7 +81,7 @@ type reportRun struct {
 }
 
 func (r *Reports) add(it *item, outcome Outcome) {
-	outcome.Index = int(it.index)
+	outcome.Index = int(it.place())
 	outcome.name(it.id)
 	r.outcomes = append(r.outcomes, outcome)
 	if len(r.runs) == 0 || r.runs[len(r.runs)-1].flight != it.flight {

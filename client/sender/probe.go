@@ -8,9 +8,9 @@ import (
 )
 
 // A node that owes no receipt says nothing, so silence does not show a failure.
-// A probe is a frame that the door answers at once with a Head. The answer
-// shows that the door has read all earlier frames. TCP's acknowledgements do
-// not show that, because they continue while a door is paused. An idle client
+// A probe is a frame that the door answers at once with a Head, and then with a
+// Tally of all earlier frames. TCP's acknowledgements do not show that a door
+// runs, because they continue while it is paused. An idle client
 // sends no probes.
 
 const (
@@ -126,15 +126,16 @@ func (s *Sender) attend(now time.Time) {
 
 // noteWrite adds a probe to a write that needs one.
 func (l *link) noteWrite(w *Load, now time.Time) {
-	if len(w.Frames) > 0 {
-		l.unanswered += len(w.Frames)
-		if silence := l.silence(now); l.unanswered >= probeFrames && silence > protocol.Heartbeat+lateAfter || silence > probeAfter {
-			l.probe(now)
-		}
+	wrote := len(w.Frames) > 0
+	l.unanswered += len(w.Frames)
+	if l.mustProbe {
+		l.unanswered++
+	}
+	if silence := l.silence(now); wrote && (l.unanswered >= probeFrames && silence > protocol.Heartbeat+lateAfter || silence > probeAfter) {
+		l.probe(now)
 	}
 	if l.mustProbe {
-		l.mustProbe = false
-		l.unanswered++
+		l.mustProbe, l.tallies.probed = false, l.tallies.written
 		w.add(probeFrame)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
 
@@ -87,9 +86,6 @@ func (s *Sender) leave(f *Flight) {
 	if q.unswept == f {
 		q.unswept = f.newer
 	}
-	if s.jammer == f {
-		s.jammer = nil
-	}
 	for _, l := range s.links {
 		if l.cursor == f {
 			if l.cursor = f.newer; f.unsigned() {
@@ -145,8 +141,6 @@ func (l *link) rewind() {
 	for f := l.sender.queue.oldest; f != nil; f = f.newer {
 		if f.carried.has(l.number) {
 			l.sender.noteTaker(f, l)
-		} else if l.turnedAway && l.head.Ready {
-			l.sender.forgetRefusals(f, l) // it never gave them: see refuseUnsent
 		}
 		f.carried.remove(l.number)
 	}
@@ -164,7 +158,6 @@ func (l *link) hasNext() bool { return l.cursor != nil && !l.cursor.unsigned() }
 
 // take fills w with what l is to write next.
 func (l *link) take(w *Load, now time.Time) {
-	l.takeReleases(w)
 	l.takeWatches(w, now)
 	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = nil, l.errands[1:] {
 		if f := l.errands[0]; f.open > 0 && !l.turnedAway && !l.carry(f, w, now) {
@@ -179,7 +172,7 @@ func (l *link) take(w *Load, now time.Time) {
 		}
 		l.cursor = f.newer
 		switch {
-		case f.lapsed(s.Clock(now)) && (!f.keepsPlace() || l.turnedAway):
+		case f.lapsed(s.Clock(now)):
 			if l == f.carrier && !f.carried.has(l.number) {
 				l.watchNow(f, w, now) // no copy will ask for the receipts, but an earlier copy may have been ordered
 			}
@@ -187,10 +180,6 @@ func (l *link) take(w *Load, now time.Time) {
 				first = l.cursor // skipped flights do not count toward the replay's pace
 			}
 		case !l.owes(f):
-		case l.turnedAway && f.bundle == nil: // a bundle keeps its own order, and a node that lacks it must fetch it
-			if s.refuseUnsent(f, l); l == f.carrier {
-				l.watchNow(f, w, now)
-			}
 		case !l.carry(f, w, now):
 			l.cursor = f
 			return
@@ -205,31 +194,17 @@ func (l *link) take(w *Load, now time.Time) {
 }
 
 // carry adds f to w. It returns false instead if f may have the bad signature
-// that ended l's last connection, or may be out of turn.
+// that ended l's last connection.
 func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
 	s := l.sender
 	if !f.checked && l.accused.After(f.created) {
 		w.Doubtful = f
 		return false
 	}
-	if f.bundle == nil && !s.sift(f, now) {
-		w.Pause = SweepEvery
-		return false
-	}
-	if f.open == 0 {
-		return true
-	}
 	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < s.Clock(now)
-	if asks && f.anyPassed {
-		l.watchNow(f, w, now)
-	}
-	if len(frame.plain) == protocol.SubmitOverhead {
-		f.carried.add(l.number)
-		return true
-	}
 	s.noteAttempt(f, l, now)
-	if !s.queue.busy() && f.forAll() && !f.unasked && !asks && !l.strained(now) { // a busy client gets Heads unasked
-		l.askToConfirm()
+	if !s.queue.busy() && f.forAll() && !f.unasked && !l.strained(now) { // a busy client gets Tallies unasked
+		l.askToConfirm(f)
 	}
 	if asks {
 		f.looked.add(l.number)

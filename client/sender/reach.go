@@ -9,18 +9,30 @@ import (
 // An operator that does not get a transaction from its client learns of it from the others, when they choose.
 // If more than f are missed, one of them is honest, and the promises on order no longer protect the caller.
 //
-// An operator is reached if it was sent a copy, has sent a Head since, and has neither refused that copy nor held it back.
-// A dead line is as silent as a live one, so the client asks for those Heads, and a receipt waits for them.
+// An operator is reached if its Tally covers the frame that carried a copy, and it has not turned that copy away.
+// Nothing else counts: a door sends Heads, and even receipts, while it reads nothing. So the client asks for
+// those Tallies, and a receipt waits for them.
 
-// audience is the operators that were sent a flight's latest attempt, by whether they have confirmed it.
+// tallies counts the Submit and SubmitBundle frames of one connection.
+type tallies struct {
+	// counts means that the node sends Tallies. A node of 0.6.0 does not, and is never known to be reached.
+	counts bool
+	// Of the frames written, the node has read so many, and probes have asked about so many.
+	written, read, probed uint64
+}
+
+// audience is the operators that have a flight's latest copy, by whether they have confirmed it.
 type audience struct{ sure, unsure set }
 
 // unmarked is a receipt that came at since, and waits to know its audience.
 type unmarked struct {
-	item    *item
+	item *item
+	// sent has the copy that the audience is of. It is item, unless that is in a sequel and its ID was sent again.
+	sent    *item
 	outcome Outcome
 	since   time.Time
 	audience
+	twin *unmarked // an older one in Sender.marking with the same ID
 }
 
 // forAll reports whether its caller meant f to go straight to every operator.
@@ -28,27 +40,46 @@ func (f *Flight) forAll() bool {
 	return !f.forward && !f.named && (!f.awaiting || f.sequel != nil && f.sequel.forAll)
 }
 
-// confirms takes an overloaded node's word of a few seconds ago, since a crowd's questions would add to its load.
-func (l *link) confirms(f *Flight, now time.Time) bool {
-	return !l.heard.Before(f.sent) || l.strained(now)
+// noteCopy records that f is being written to l.
+func (s *Sender) noteCopy(f *Flight, l *link) {
+	if f.wrote == nil {
+		f.wrote = make([]uint64, len(s.links))
+		if f.bundle != nil {
+			for it := s.pending[f.items[0].id]; it != nil; it = it.twin {
+				it.flight.bundle.left = true
+			}
+		}
+	}
+	if f.wrote[l.number] != 0 {
+		for i := range f.items {
+			it := &f.items[i]
+			it.noteReach(l)
+			it.refusers.remove(l.number)
+			it.missers.remove(l.number)
+		}
+	}
+	l.tallies.written++
+	f.wrote[l.number] = l.tallies.written
 }
 
-// askToConfirm reports whether a probe must be written for that. Unlike probe, it sets the connection no deadline.
-func (l *link) askToConfirm() bool {
-	asks := !l.confirming
-	l.confirming, l.mustProbe = true, l.mustProbe || asks
+// hasRead reports whether l's node has read the last copy of f, which its connection must have carried.
+func (l *link) hasRead(f *Flight) bool { return f.wrote[l.number] <= l.tallies.read }
+
+// askToConfirm has a probe follow the last copy of f, unless one has. Unlike probe, it sets the connection no deadline.
+func (l *link) askToConfirm(f *Flight) (asks bool) {
+	asks = l.tallies.counts && f.wrote[l.number] > l.tallies.probed
+	l.mustProbe = l.mustProbe || asks
 	return asks
 }
 
-// audience is as of a receipt from the link from. An open connection counts even
-// if its copy is not written yet, because the receipt of a repeat comes at once.
-func (s *Sender) audience(f *Flight, from *link, now time.Time) (a audience) {
+// audience is as of a receipt. That of a repeat comes at once, so an open
+// connection counts for a repeat even if its copy is not written yet.
+func (s *Sender) audience(f *Flight, repeat bool) (a audience) {
+	gated := f.gated()
 	for _, l := range s.links {
-		// A node that was behind may have been skipped.
-		owed := l.carried(f.sent) && !l.turnedAway && f.created.After(l.rewound)
-		switch copied := f.wrote != nil && f.wrote[l.number] != 0; {
-		case !l.up || !copied && !owed:
-		case l == from || l.confirms(f, now):
+		switch carried := f.carried.has(l.number); {
+		case !l.up || !l.tallies.counts || gated.has(l.number), !carried && !repeat:
+		case !carried || l.hasRead(f):
 			a.sure.add(l.number)
 		default:
 			a.unsure.add(l.number)
@@ -59,26 +90,43 @@ func (s *Sender) audience(f *Flight, from *link, now time.Time) (a audience) {
 
 // noteReach records that l was reached, if it was, before the copy that it has is replaced or forgotten.
 func (it *item) noteReach(l *link) {
-	if f := it.flight; f.carried.has(l.number) && !l.heard.Before(f.sent) && !it.refusers.with(it.delayers).has(l.number) {
+	if f := it.flight; f.carried.has(l.number) && l.hasRead(f) && !it.missers.with(f.gated()).has(l.number) {
 		it.hearers.add(l.number)
 	}
 }
 
-// endWithReceipt ends an item. Its caller is told once the mark is known, and after the callers of earlier receipts.
-func (s *Sender) endWithReceipt(it *item, outcome Outcome, a audience, now time.Time) {
+// noteMiss records that l has turned away an ID whose receipt has come already.
+func (s *Sender) noteMiss(id protocol.ID, l *link) {
+	for u := s.marking[id]; u != nil; u = u.twin {
+		if u.unsure.has(l.number) && !l.hasRead(u.sent.flight) {
+			u.unsure.remove(l.number)
+		}
+	}
+}
+
+// endWithReceipt ends an item. a is the audience of sent. The caller is told once the mark is known, and after the callers of earlier receipts.
+func (s *Sender) endWithReceipt(it, sent *item, outcome Outcome, a audience, now time.Time) {
+	s.noteReceipt(it, now)
 	s.retire(it, nil)
-	missed := it.refusers.with(it.delayers)
-	a.sure = a.sure.without(missed).with(it.hearers)
-	a.unsure = a.unsure.without(missed).without(a.sure)
-	u := unmarked{it, outcome, now, a}
+	if it.callerless {
+		return
+	}
+	a.sure = a.sure.without(sent.missers).with(it.hearers).with(sent.hearers)
+	a.unsure = a.unsure.without(sent.missers).without(a.sure)
+	u := unmarked{item: it, sent: sent, outcome: outcome, since: now, audience: a}
 	known := s.mark(&u)
 	if known && len(s.unmarked) == 0 {
 		s.ended.add(it, u.outcome)
 		return
 	}
-	s.unmarked = append(s.unmarked, u)
+	queued := new(u)
+	s.unmarked = append(s.unmarked, queued)
+	if known {
+		return
+	}
+	queued.twin, s.marking[it.id] = s.marking[it.id], queued
 	for _, l := range s.links {
-		if !known && a.unsure.has(l.number) && l.askToConfirm() {
+		if a.unsure.has(l.number) && l.askToConfirm(sent.flight) {
 			l.wake()
 		}
 	}
@@ -91,35 +139,48 @@ func (s *Sender) mark(u *unmarked) bool {
 	return !u.outcome.ReachedTooFew || u.unsure.count() < lacking
 }
 
+// decide takes l out of those that are unsure, by what it has read so far.
+func (u *unmarked) decide(l *link) {
+	if u.unsure.has(l.number) && l.hasRead(u.sent.flight) {
+		u.sure.add(l.number)
+	}
+	u.unsure.remove(l.number)
+}
+
 // settleMarks passes on the receipts whose audiences have answered, or are late.
 func (s *Sender) settleMarks(now time.Time) {
-	for ; len(s.unmarked) > 0; s.unmarked[0], s.unmarked = (unmarked{}), s.unmarked[1:] {
-		u := &s.unmarked[0]
+	for ; len(s.unmarked) > 0; s.unmarked[0], s.unmarked = nil, s.unmarked[1:] {
+		u := s.unmarked[0]
 		for _, l := range s.links {
 			switch {
-			case !u.unsure.has(l.number), !l.carried(u.since):
-			case l.confirms(u.item.flight, now):
-				u.sure.add(l.number)
+			case !u.unsure.has(l.number):
+			case l.hasRead(u.sent.flight):
+				u.decide(l)
 			case now.Sub(u.since) > moveAfter+min(l.lastTrip, alarmAfter):
 				l.probe(now)
-			default:
-				continue
+				u.decide(l)
 			}
-			u.unsure.remove(l.number)
 		}
 		if !s.mark(u) {
 			return
+		}
+		u.unsure = set{}
+		if s.marking[u.item.id] == u {
+			delete(s.marking, u.item.id)
 		}
 		s.ended.add(u.item, u.outcome)
 	}
 }
 
-func (s *Sender) onHeld(from *link, ids []protocol.ID) {
-	var newest *item
-	for i := range ids {
-		newest = s.find(&ids[i], newest)
-		for it := newest; it != nil; it = it.twin {
-			it.delayers.add(from.number)
-		}
+func (s *Sender) onTally(l *link, tally *protocol.Tally, now time.Time) {
+	l.tallies.read = max(l.tallies.read, min(tally.Submits, l.tallies.written))
+	s.settleMarks(now)
+}
+
+// endTallies is for a connection that has ended. The next counts from zero.
+func (s *Sender) endTallies(l *link) {
+	for _, u := range s.unmarked {
+		u.decide(l)
 	}
+	l.tallies = tallies{}
 }

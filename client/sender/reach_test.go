@@ -1,11 +1,10 @@
 package sender
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -54,15 +53,15 @@ func TestAReceiptWaitsUntilAllButFConfirmOrAreLate(t *testing.T) {
 			calls := s.calls(earlier+1, 1)
 			s.start(calls[:earlier]...)
 			s.pass(SweepEvery)
+			s.probed = set{}
 			s.start(calls[earlier])
-			for node := range s.links {
-				s.read(node)
+			s.readAll()
+			got := s.receipt(calls[earlier])
+			if s.readAll(); len(got) > 0 || s.probed.count() != 5 {
+				t.Fatalf("before any confirmation, it ended as %+v, and asked %d nodes for one", got, s.probed.count())
 			}
-			if got := s.receipt(calls[earlier]); len(got) > 0 || !s.links[4].confirming {
-				t.Fatalf("before any confirmation, it ended as %+v, or asked for none", got)
-			}
-			for node := 1; node <= confirmers; node++ {
-				s.Hear(node, s.head(), s.now)
+			for node := range confirmers + 1 {
+				s.confirm(node)
 			}
 			if marked {
 				s.Sweep(s.now.Add(moveAfter + SweepEvery))
@@ -81,7 +80,7 @@ func TestACopyThatWasLostInADeadLineDoesNotCount(t *testing.T) {
 	s.start(call)
 	for node := range s.links {
 		if s.read(node); node < 3 {
-			s.Hear(node, s.head(), s.now)
+			s.confirm(node)
 		} else {
 			s.Down(node, Silent, s.now)
 		}
@@ -91,19 +90,137 @@ func TestACopyThatWasLostInADeadLineDoesNotCount(t *testing.T) {
 	}
 }
 
+// markOf gives a call's receipt, lets meanwhile happen, and returns the mark once the wait for it is over.
+func (s *stage) markOf(call Call, meanwhile func()) bool {
+	s.t.Helper()
+	got := s.receipt(call)
+	meanwhile()
+	s.Sweep(s.now.Add(moveAfter + SweepEvery))
+	got = append(got, s.Ended().outcomes...)
+	if len(got) != 1 || got[0].Err != nil || len(s.marking) > 0 {
+		s.t.Fatalf("it ended as %+v", got)
+	}
+	return got[0].ReachedTooFew
+}
+
 func TestAHeartbeatConfirmsNoUnreadCall(t *testing.T) {
-	s := newStage(t, 5, Config{})
-	calls := s.calls(20, 1)
-	s.start(calls...)
-	for node := range s.links {
-		if node < 3 {
-			s.read(node)
+	for _, advice := range []float32{0, 100} { // nor does an overload excuse a node
+		s := newStage(t, 5, Config{})
+		calls := s.calls(20, 1)
+		s.start(calls...)
+		s.readAll()
+		s.tallied[0], s.tallied[4] = 19, 19 // node 0 gives the receipt
+		for node := range s.links {
+			s.confirm(node)
+			s.Hear(node, s.head(), s.now)
+			s.Hear(node, &protocol.Advice{Rate: advice}, s.now)
+			s.Spoke(node, s.now)
 		}
-		s.Hear(node, s.head(), s.now)
+		if s.markOf(calls[18], func() {}) || !s.markOf(calls[19], func() {}) {
+			t.Errorf("with advice %v, two of five operators read all but the last call, and the marks do not show that", advice)
+		}
 	}
-	var seen error
-	if got := s.receipt(calls[19]); len(got) > 0 && !got[0].ReachedTooFew {
-		seen = errors.New("two of five operators read nothing, and the receipt has no mark")
+}
+
+func TestWhatANodeTurnsAwayIsNotReachedThoughItIsCounted(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.CodeBusy, protocol.CodeExpired} {
+		for _, late := range []bool{false, true} {
+			s := newStage(t, 5, Config{})
+			call := s.calls(1, 1)[0]
+			s.start(call)
+			s.readAll()
+			if !late {
+				s.refuse(call, code, 3, 4)
+			}
+			if !s.markOf(call, func() {
+				if late {
+					s.refuse(call, code, 3, 4)
+				}
+				for node := range s.links {
+					s.confirm(node)
+				}
+			}) {
+				t.Errorf("two nodes said %v (after the receipt: %v), and there is no mark", code, late)
+			}
+		}
 	}
-	knownbug.Always(t, seen)
+}
+
+func TestATallyCountsForItsOwnConnectionOnly(t *testing.T) {
+	for confirmed, marked := range map[bool]bool{true: false, false: true} {
+		s := newStage(t, 5, Config{})
+		calls := s.calls(3, 1)
+		s.start(calls...)
+		s.readAll()
+		s.receipt(calls[2]) // which nobody confirms, so the next waits behind it
+		s.receipt(calls[0])
+		for node := range s.links {
+			if s.tallied[node] = 1; confirmed {
+				s.confirm(node)
+			}
+		}
+		s.cutOff()
+		s.connect()
+		s.pass(time.Second)
+		if got := s.Ended().outcomes; len(got) != 2 || got[1].ReachedTooFew != marked {
+			t.Errorf("confirmed %v before the lines dropped, they ended as %+v", confirmed, got)
+		}
+	}
+}
+
+func TestACallThatWasNeverWrittenIsMarkedUnlessItIsARepeat(t *testing.T) {
+	for _, age := range []protocol.Stamp{0, 20 * protocol.Millisecond} {
+		s := newStage(t, 5, Config{})
+		call := s.calls(1, 1)[0]
+		s.start(call)
+		s.read(0)
+		s.confirm(0)
+		s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{{ID: call.IDs[0], Time: s.Clock(s.now) - age}}}}, s.now)
+		if got := s.Ended().outcomes; len(got) != 1 || got[0].ReachedTooFew != (age == 0) {
+			t.Errorf("with a position that is %v old, it ended as %+v", age.Duration(), got)
+		}
+	}
+}
+
+func TestNodesThatSendNoTallyAreMissedWithNoWait(t *testing.T) {
+	for old, marked := range []bool{false, false, true} {
+		s := newStage(t, 5, Config{})
+		for node := range old {
+			s.Down(node, Broken, s.now)
+			s.Up(node, Greeting{Head: *s.head(), Heard: s.now}, s.now)
+		}
+		call := s.calls(1, 1)[0]
+		s.start(call)
+		s.readAll()
+		for node := old; node < 5; node++ {
+			s.confirm(node)
+		}
+		if got := s.receipt(call); len(got) != 1 || got[0].ReachedTooFew != marked {
+			t.Errorf("with %d nodes of 0.6.0, it ended as %+v", old, got)
+		}
+	}
+}
+
+func TestNodesThatRefuseABundleMissThoseThatWaitBehindIt(t *testing.T) {
+	v := newVenue(t, 5, 20*time.Millisecond)
+	v.judge = func(node int, b protocol.Bundle) (protocol.Code, bool) {
+		if _, follows := b.Header().After(); node < 2 && !follows {
+			return protocol.CodeRateLimited, false
+		}
+		return 0, true
+	}
+	v.place(1)
+	v.place(1)
+	v.run(time.Second, 0)
+	v.judge = nil
+	v.place(1)
+	v.place(1)
+	v.run(time.Second, 0)
+	var marks []bool
+	for _, outcome := range v.outcomes {
+		marks = append(marks, outcome.ReachedTooFew)
+	}
+	if !slices.Equal(marks, []bool{true, true, false, false}) {
+		t.Errorf("the marks are %v", marks)
+	}
 }

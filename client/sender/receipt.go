@@ -20,11 +20,9 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 	fresh, quickest := 0, time.Duration(math.MaxInt64)
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]
-		for it := s.awaited[entry.ID]; it != nil; it = it.twin {
-			delete(s.awaited, entry.ID)
-			s.endWithReceipt(it, Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(it, entry), proof: shared, proofIndex: i}, audience{}, now)
-		}
+		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, proof: shared, proofIndex: i}
 		it := s.pending[entry.ID]
+		s.endAwaited(it, outcome, now)
 		if it == nil || !provesAll(proven.Entries[i:], it.flight.width()) {
 			continue
 		}
@@ -56,18 +54,31 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		if it.flight.charged && it.flight.carrier != from {
 			s.watches.Repay(1)
 		}
-		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(first, entry), proof: shared, proofIndex: i}
+		outcome.OutOfOrder = s.notePosition(first, entry)
 		for ; it != nil; it = it.twin {
 			if it.flight != last {
-				last, sentTo = it.flight, s.audience(it.flight, from, now)
+				last, sentTo = it.flight, s.audience(it.flight, entry.Time < s.earliest(it.flight))
 			}
-			s.endWithReceipt(it, outcome, sentTo, now)
+			s.endWithReceipt(it, it, outcome, sentTo, now)
 		}
 	}
 	if fresh > 0 {
 		s.window.Receipts(now.Sub(s.began), fresh, quickest)
 		s.resends.Earn(fresh)
 		s.watches.Earn(fresh)
+	}
+}
+
+// endAwaited gives a receipt to those who only await its ID. resent, if not nil, is a later copy, whose reach counts for them too.
+func (s *Sender) endAwaited(resent *item, outcome Outcome, now time.Time) {
+	for it := s.awaited[outcome.Entry.ID]; it != nil; it = it.twin {
+		delete(s.awaited, it.id)
+		outcome.OutOfOrder = s.notePosition(it, &outcome.Entry)
+		if resent != nil && resent.flight.forAll() {
+			s.endWithReceipt(it, resent, outcome, s.audience(resent.flight, false), now)
+		} else {
+			s.endWithReceipt(it, it, outcome, audience{}, now)
+		}
 	}
 }
 

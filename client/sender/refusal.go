@@ -30,8 +30,8 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 				it.unsure = refusal.Code
 			}
 		}
-		if refusal.Code.HoldsBack() && !refusal.ID.InBundle() {
-			from.hold(newest, refusal.ID)
+		if turnsAway(refusal.Code) {
+			s.noteMiss(refusal.ID, from)
 		}
 		// Copies with one ID may differ in their signatures.
 		ambiguous := refusal.Code == protocol.CodeBadSignature && newest != nil && newest.twin != nil
@@ -54,6 +54,9 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	if f.due = now; f.roaming {
 		s.upset = now
 	}
+	if turnsAway(code) && f.carried.has(from.number) {
+		it.missers.add(from.number)
+	}
 	switch {
 	case code == 0, code == protocol.CodeLimit: // a limit refuses the watch, not the transaction
 		return
@@ -72,7 +75,9 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 			f.bundle.pruned.add(from.number)
 		}
 	default:
-		s.noteRefuser(it, from, now)
+		if f.wrote != nil && f.wrote[from.number] != 0 {
+			it.refusers.add(from.number)
+		}
 		if f.roaming && (code == protocol.CodeBusy || code == protocol.CodeBehind) {
 			from.rested = now.Add(restAfterRefusal)
 		}
@@ -82,7 +87,6 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	switch code {
 	case protocol.CodeBehind:
 		s.turnAway(it, from)
-		s.noteOutage(now)
 	case protocol.CodeBusy:
 		it.shedders.add(from.number)
 		from.shed = now
@@ -91,9 +95,8 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 }
 
 // turnAway marks the nodes that refused an item as behind, so that they get
-// nothing newer until they have had another copy. If only a few nodes trail the
-// rest, it leaves them unmarked, because they would have to fetch all that they
-// missed.
+// another copy once they are ready. If only a few nodes trail the rest, it
+// leaves them unmarked, because they will have the item from their peers.
 func (s *Sender) turnAway(it *item, from *link) {
 	if it.taken {
 		from.turnedAway = true
@@ -110,22 +113,17 @@ func cannotKnow(code protocol.Code) bool {
 	return code == protocol.CodePruned || code == protocol.CodeNotHeld || code == protocol.CodeTimeout
 }
 
+// turnsAway reports whether a node's answer says that it did not admit a copy.
+func turnsAway(code protocol.Code) bool {
+	return code != 0 && code != protocol.CodeLimit && !cannotKnow(code)
+}
+
 // coversEveryCopy reports whether a node that answers so has nothing of an earlier copy either.
 func coversEveryCopy(code protocol.Code) bool { return code.Final() || AboutTheClock(code) }
 
 // question reports whether the item had expired before it was submitted, so
 // that the caller is only asking what became of it.
 func (it *item) question() bool { return it.flight.bundle == nil && it.id.Expiry() < it.flight.born }
-
-// refuseUnsent records that l's node is behind for f, without sending f. f may
-// still have a receipt, so the sweep gives the verdict.
-func (s *Sender) refuseUnsent(f *Flight, l *link) {
-	for i := range f.items {
-		if it := &f.items[i]; !it.ended {
-			s.noteRefusal(it, l, protocol.CodeBehind)
-		}
-	}
-}
 
 // noteAttempt records that f is being written to l.
 func (s *Sender) noteAttempt(f *Flight, l *link, now time.Time) {
@@ -173,10 +171,7 @@ func (s *Sender) noteTaken(f *Flight) {
 		if f.refusals != nil {
 			silent -= it.answers.count()
 		}
-		for _, l := range f.targets {
-			it.noteReach(l)
-		}
-		it.taken, it.silent = it.taken || !f.roaming && silent >= s.enough(f), s.keepers(it)
+		it.taken = it.taken || !f.roaming && silent >= s.enough(f)
 	}
 }
 
@@ -215,6 +210,20 @@ func occurrences(row []protocol.Code, code protocol.Code) (count int) {
 // honest, or all of them if they are fewer.
 func (s *Sender) enough(f *Flight) int { return min(s.genesis.F()+1, len(f.targets)) }
 
+// quorum is how many nodes must have a copy of f, or refuse it, for that to mean something. Fewer could all be liars.
+func (s *Sender) quorum(f *Flight) int {
+	if f.roaming {
+		return 1
+	}
+	return s.enough(f)
+}
+
+// widely reports whether refusers has every reachable target of the flight, or
+// all but as many as can be faulty.
+func (s *Sender) widely(f *Flight, refusers set) bool {
+	return refusers != (set{}) && (refusers.count() >= len(f.targets)-s.genesis.F() || !s.awaits(f, refusers))
+}
+
 // awaits reports whether a target of f that is up is not among those that have answered.
 func (s *Sender) awaits(f *Flight, answered set) bool {
 	silent := f.addressed.without(answered)
@@ -242,8 +251,6 @@ func (s *Sender) verdict(it *item, late bool) error {
 		return s.refusal(it, protocol.CodeExpired)
 	case code == protocol.CodeExpired, cannotKnow(code), it.question() && !code.Final():
 		return nil
-	case !coversEveryCopy(code) && s.keepers(it) != (set{}):
-		return nil
 	default:
 		return s.refusal(it, code)
 	}
@@ -265,8 +272,6 @@ func (s *Sender) refusal(it *item, code protocol.Code) error {
 // noReceipt says why it ends with neither a receipt nor a refusal.
 func (it *item) noReceipt() error {
 	switch {
-	case it.overtaken() && it.flight.wrote != nil:
-		return ErrOvertaken
 	case it.unsure != 0:
 		return fmt.Errorf("%w (a node that could not tell said %v)", ErrNoReceipt, it.unsure)
 	case it.flight.wrote == nil:

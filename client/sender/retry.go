@@ -11,8 +11,6 @@ const (
 	// resendCredit is how many transactions may be sent again before the budget has earned them. It is
 	// small, so that a stalled network is not sent its whole backlog twice.
 	resendCredit = 100
-	// A stalled flight that is refused as busy gets maxStalls more copies.
-	maxStalls = 2
 	// A relay that brings no receipt in relayRetry is passed over.
 	relayRetry = 1500 * time.Millisecond
 )
@@ -33,7 +31,7 @@ func (s *Sender) retryDue(f *Flight, now time.Time) bool {
 	if f.roaming {
 		return f.stranded() || waited > relayRetry || s.refusedBy(f, f.carrier)
 	}
-	return f.bundle != nil && s.resendDue(f, now) || waited > slowRetry || waited > refusalGrace && s.stalled(f)
+	return f.bundle != nil && s.resendDue(f, now) || waited > slowRetry
 }
 
 // stranded reports whether f is to be forwarded, and is on no connection.
@@ -59,14 +57,11 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 // free, so that the client always makes progress. So is a flight that is on no
 // connection, or that holds up others.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
-	return f == s.queue.oldest || f.leads() || f.stranded() || s.stalled(f) || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
+	return f == s.queue.oldest || f.leads() || f.stranded() || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
 }
 
 // retry sends f again.
 func (s *Sender) retry(f *Flight, now time.Time) {
-	if s.stalled(f) {
-		f.stalls++
-	}
 	s.noteTaken(f)
 	if f.bundle != nil {
 		f.bundle.resends, f.items[0].shedders = f.bundle.resends+1, set{}

@@ -3,7 +3,8 @@
 // Sender its connections.
 //
 // A flight is a frame of format 1 transactions (Prepare, Start), a bundle (Admit, PrepareBundle, Link, Sign, Signed),
-// or IDs whose outcomes are awaited (PrepareAwait, Start). All share one queue, window and budget.
+// or IDs whose outcomes are awaited (PrepareAwait, Start). All share one queue, window and budget. A format 1 call
+// first waits in its account's line.
 //
 // A Sender does no I/O, starts no goroutine and reads no clock. Its owner tells it what happens, writes what Take
 // returns, calls Sweep while calls are open, and delivers what Ended returns. Unless a method says otherwise,
@@ -32,6 +33,7 @@ type Config struct {
 	IgnoreAdvice bool
 	ForStrangers bool
 	EndOnRefusal bool
+	Unordered    bool
 }
 
 const (
@@ -40,7 +42,7 @@ const (
 )
 
 // StreamQuery has the options with which a Sender's streams must be opened.
-const StreamQuery = protocol.QuietParameter + "=1&" + protocol.OrderedParameter + "=1&" + protocol.NeverParameter + "=1"
+const StreamQuery = protocol.QuietParameter + "=1&" + protocol.NeverParameter + "=1"
 
 // Transport is what a Sender asks of its connections, each by its node's number. No method may block or change the Sender.
 type Transport interface {
@@ -72,29 +74,26 @@ type Sender struct {
 	source    *link // where receipts are asked for; nil with no link up
 	view      view
 
-	queue    queue
-	pending  map[protocol.ID]*item // the newest open item of each ID
-	awaited  map[protocol.ID]*item // likewise, of those that only await an outcome; nil until the first
-	open     int                   // calls without an outcome
-	aside    int                   // those of them that the window does not count
-	jammer   *Flight               // a flight that jammed when it was last swept
-	backlog  backlog
-	outage   outage
-	unmarked []unmarked // oldest first; MaxPending counts them
-	ended    Reports
-	heldBack int       // how many outcomes in ended are of calls that Start held back
-	upset    time.Time // when something last happened that any open flight may have to act on
-	answered time.Time // when the newest flight with a receipt was made
-	rushed   uint64    // the calls up to this are replayed with no pause
+	queue      queue
+	pending    map[protocol.ID]*item // the newest open item of each ID
+	awaited    map[protocol.ID]*item // likewise, of those that only await an outcome; nil until the first
+	open       int                   // calls without an outcome
+	aside      int                   // those of them that the window does not count
+	callerless int                   // those of them that nobody waits for
+	lines      lines
+	backlog    backlog
+	unmarked   []*unmarked               // oldest first; MaxPending counts them
+	marking    map[protocol.ID]*unmarked // the newest of each ID whose mark was unknown
+	ended      Reports
+	heldBack   int       // how many outcomes in ended are of calls that Start held back
+	upset      time.Time // when something last happened that any open flight may have to act on
+	answered   time.Time // when the newest flight with a receipt was made
+	rushed     uint64    // the calls up to this are replayed with no pause
 
 	sequels      []*Flight // oldest first
 	sequelsSwept time.Time
 
-	accounts    map[protocol.PublicKey]*account // those with open items
-	placed      []placing                       // calls and their positions, sorted by both; of those older than every open flight, only the last is kept
-	lastOrdered uint64                          // the newest call to have had a receipt
-	copies      uint64                          // counts the frames written
-	reviewed    time.Time                       // when the items' contested marks were set
+	placed []placing // calls and their positions, sorted by both; of those older than every open flight, only the last is kept
 
 	clock clock
 
@@ -116,13 +115,15 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
 	config.MaxPending = cmp.Or(config.MaxPending, defaultMaxPending)
 	config.EndOnRefusal = config.EndOnRefusal || config.ForStrangers
+	config.Unordered = config.Unordered || config.ForStrangers
 	config.Forward = config.Forward || config.Relayed
 	s := &Sender{
 		config: config, genesis: config.Genesis, transport: transport, began: now,
-		links:    make([]*link, config.Nodes),
-		pending:  map[protocol.ID]*item{},
-		accounts: map[protocol.PublicKey]*account{},
-		window:   advice.NewWindow(0, config.Genesis.Params.Tick.Duration()),
+		links:   make([]*link, config.Nodes),
+		pending: map[protocol.ID]*item{},
+		marking: map[protocol.ID]*unmarked{},
+		lines:   lines{byAccount: map[protocol.PublicKey]*line{}},
+		window:  advice.NewWindow(0, config.Genesis.Params.Tick.Duration()),
 	}
 	s.lots.Seed(uint64(now.UnixNano()), 0)
 	links := make([]link, config.Nodes)
@@ -135,7 +136,7 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 
 // Pending returns how many transactions await an outcome. Transactions that
 // were held back count until the next call of Ended.
-func (s *Sender) Pending() int { return s.open + len(s.unmarked) + s.heldBack }
+func (s *Sender) Pending() int { return s.open - s.callerless + len(s.unmarked) + s.heldBack }
 
 // Ended hands over the outcomes that have come about since it was last called.
 func (s *Sender) Ended() Reports {
@@ -150,6 +151,8 @@ func (s *Sender) Abandon(err error) {
 		s.ended.add(u.item, u.outcome)
 	}
 	s.unmarked = nil
+	clear(s.marking)
+	s.abandonLines(err)
 	for s.queue.oldest != nil {
 		s.Forget(s.queue.oldest, err)
 	}

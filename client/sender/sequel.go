@@ -11,7 +11,7 @@ import (
 
 // Any operator that has a transaction's bytes can list them until the expiry. So refusals end only the sending. The caller
 // then waits in a sequel: a flight that awaits the receipt, or the proof that there will be none. A sequel is not in the
-// queue, so it holds back no later call, and asks nothing of the nodes before the expiry. It keeps no body.
+// queue, and asks nothing of the nodes before the expiry. It keeps no body.
 
 // sequelItems is how many transactions of one flight share a sequel.
 const sequelItems = 64
@@ -29,10 +29,10 @@ type sequel struct {
 // unansweredError ends the sending of an item that has expired. It holds the outcome to give if no proof comes.
 type unansweredError struct{ error }
 
-// provableAfter returns when an unanswered item of f is worth a sequel, counted from its expiry. If it
-// was sent, its receipt is probably only late, and every node that is asked would send one.
+// provableAfter returns when an unanswered item of f is worth a sequel, counted from its expiry. If it was sent,
+// its receipt is probably only late, and every node that is asked would send one. But others may wait for its turn to end.
 func (f *Flight) provableAfter() protocol.Stamp {
-	if f.wrote == nil {
+	if f.wrote == nil || slices.ContainsFunc(f.items, func(it item) bool { return it.hasTurn() && len(it.turn.line.waiting) > 0 }) {
 		return 0
 	}
 	return protocol.SpanOf(defaultPatience / 2)
@@ -48,7 +48,7 @@ func (s *Sender) undecided(it *item, err error) bool {
 		return false
 	}
 	refused, _ := errors.AsType[*RefusedError](err)
-	return refused != nil && refused.Count > 0 || errors.Is(err, ErrOvertaken)
+	return refused != nil && refused.Count > 0
 }
 
 // furthest returns the last expiry that is worth waiting for at a time.
@@ -56,12 +56,12 @@ func (s *Sender) furthest(clock protocol.Stamp) protocol.Stamp {
 	return clock + s.genesis.Params.MaxExpiry + protocol.SpanOf(MaxSkew-s.clock.skew)
 }
 
-// awaitInSequel takes over the caller of an item that is ending.
-func (s *Sender) awaitInSequel(it *item, cause error) {
+// awaitInSequel returns the item that takes over the caller and the turn of one that is ending.
+func (s *Sender) awaitInSequel(it *item, cause error) *item {
 	f, next := it.flight, it.flight.lastSequel
 	if next == nil || next.open == 0 || len(next.items) == cap(next.items) {
 		next = &Flight{
-			awaiting: true, aside: true, done: f.done, items: make([]item, 0, min(f.open, sequelItems)), firstExpiry: f.firstExpiry, lastExpiry: f.lastExpiry,
+			awaiting: true, aside: true, done: f.done, base: f.base, items: make([]item, 0, min(f.open, sequelItems)), firstExpiry: f.firstExpiry, lastExpiry: f.lastExpiry,
 			sequel: &sequel{origin: f.call, floor: s.queue.oldest.call, forAll: f.forAll(), causes: map[int32]error{}},
 		}
 		next.begin(f.created, f.born)
@@ -70,13 +70,16 @@ func (s *Sender) awaitInSequel(it *item, cause error) {
 	for _, l := range s.links {
 		it.noteReach(l)
 	}
-	next.items = append(next.items, item{flight: next, index: it.index, id: it.id, account: it.account, hearers: it.hearers})
+	next.items = append(next.items, item{flight: next, index: it.index, id: it.id, ranked: it.ranked, hearers: it.hearers})
 	next.sequel.causes[it.index] = cause
-	if next.open++; it.account != nil {
-		it.account.open++
-	}
+	next.open++
 	s.count(next, 1)
-	s.await(&next.items[len(next.items)-1])
+	heir := &next.items[len(next.items)-1]
+	if it.hasTurn() && it.turn.exposed {
+		it.turn.attach(heir)
+	}
+	s.await(heir)
+	return heir
 }
 
 // sweepSequels seeks the proofs of those that have expired, and reports whether any is open.
@@ -86,13 +89,8 @@ func (s *Sender) sweepSequels(now time.Time) bool {
 		cutoff := s.Clock(now.Add(-s.config.Patience))
 		for _, f := range s.sequels {
 			for i := 0; i < len(f.items) && f.firstExpiry < cutoff && now.Sub(f.created) > s.config.Patience; i++ {
-				it := &f.items[i]
-				switch silence, unanswered := errors.AsType[unansweredError](it.refusal()); {
-				case it.ended || it.id.Expiry() >= cutoff:
-				case unanswered:
-					s.fail(it, silence.error)
-				default:
-					s.fail(it, &UnknownError{Cause: fmt.Errorf("%w: %w", it.refusal(), ErrNoReceipt)})
+				if it := &f.items[i]; !it.ended && !it.callerless && it.id.Expiry() < cutoff {
+					s.disappoint(it)
 				}
 			}
 			if f.open > 0 {
@@ -102,6 +100,20 @@ func (s *Sender) sweepSequels(now time.Time) bool {
 		s.sequels = slices.DeleteFunc(s.sequels, func(f *Flight) bool { return f.open == 0 })
 	}
 	return len(s.sequels) > 0
+}
+
+// disappoint tells the caller of an item in a sequel that its outcome is not known. The item stays open if it has the turn.
+func (s *Sender) disappoint(it *item) {
+	var err error = &UnknownError{Cause: fmt.Errorf("%w: %w", it.refusal(), ErrNoReceipt)}
+	if silence, ok := errors.AsType[unansweredError](it.refusal()); ok {
+		err = silence.error
+	}
+	if !it.hasTurn() {
+		s.fail(it, err)
+		return
+	}
+	s.ended.add(it, Outcome{Err: err})
+	s.dropCaller(it)
 }
 
 // oldestCall returns a call that no open item comes before. Some item must be open.

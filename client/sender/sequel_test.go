@@ -31,8 +31,8 @@ func (s *stage) refuseFirst(count int) (ids []protocol.ID, outcomes func() []Out
 func TestARefusedCallThatIsOrderedGetsItsReceiptWithMarks(t *testing.T) {
 	s := newStage(t, 5, Config{})
 	ids, outcomes := s.refuseFirst(4)
-	if s.pass(SweepEvery); len(outcomes()) > 0 || s.released.count() != 5 {
-		t.Fatalf("%d nodes were told to release it, and it ended as %+v", s.released.count(), outcomes())
+	if s.pass(SweepEvery); len(outcomes()) > 0 {
+		t.Fatalf("it ended as %+v", outcomes())
 	}
 	for position, id := range append(ids[1:], ids[0]) {
 		frame := new(protocol.Receipts)
@@ -42,7 +42,7 @@ func TestARefusedCallThatIsOrderedGetsItsReceiptWithMarks(t *testing.T) {
 	if got := outcomes(); len(got) != 1 || got[0].Err != nil || !got[0].OutOfOrder || !got[0].ReachedTooFew {
 		t.Errorf("it ended as %+v", got)
 	}
-	if s.pass(time.Second); s.Sweep(s.now) || s.Pending()+len(s.accounts)+len(s.awaited) != 0 {
+	if s.pass(time.Second); s.Sweep(s.now) || s.Pending()+len(s.placed)+len(s.awaited) != 0 {
 		t.Error("something is left of it")
 	}
 }
@@ -101,23 +101,6 @@ func TestARefusedCallCountsAsPendingButKeepsNoBody(t *testing.T) {
 	}
 	outcomes()
 	s.start(s.calls(1, 1)...)
-}
-
-func TestAnOvertakenCallThatNobodyRefusedGetsItsProof(t *testing.T) {
-	s := newStage(t, 5, Config{})
-	calls := s.calls(2, 1)
-	s.start(calls...)
-	s.pass(stageLifetime + SweepEvery)
-	frame := new(protocol.Receipts)
-	frame.Entries = []protocol.Entry{{ID: calls[1].IDs[0], Time: s.Clock(s.now)}}
-	s.Hear(0, frame, s.now)
-	s.pass(2 * time.Second)
-	for node := range 2 {
-		s.Hear(node, s.statement(node, calls[0].IDs[0]), s.now)
-	}
-	if ended := s.Ended().outcomes; len(ended) != 2 || !errors.Is(ended[1].Err, ErrNever) {
-		t.Errorf("%d calls have ended, and %d are pending", len(ended), s.Pending())
-	}
 }
 
 func TestACallThatExpiresUnansweredGetsItsProof(t *testing.T) {

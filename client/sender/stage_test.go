@@ -49,12 +49,19 @@ type stage struct {
 	made uint64 // transactions
 	// copied and watched count the transactions written to all nodes together.
 	copied, watched int
-	released        set // the nodes that were sent a Release
+	probed          set      // the nodes that have read a probe
+	tallied         []uint64 // by node, the frames that it has read on its connection
 }
 
+// newStage is Unordered, since its calls are all of one account.
 func newStage(t testing.TB, n int, config Config) *stage {
+	config.Unordered = true
+	return newOrderedStage(t, n, config)
+}
+
+func newOrderedStage(t testing.TB, n int, config Config) *stage {
 	config.Genesis, config.Nodes = committee(t, n), n
-	s := &stage{t: t, now: time.Now()}
+	s := &stage{t: t, now: time.Now(), tallied: make([]uint64, n)}
 	s.Sender = New(config, nowhere{}, s.now)
 	s.connect()
 	return s
@@ -62,7 +69,8 @@ func newStage(t testing.TB, n int, config Config) *stage {
 
 func (s *stage) connect() {
 	for node := range s.links {
-		s.Up(node, Greeting{Head: *s.head(), Heard: s.now, RoundTrip: time.Duration(node) * time.Millisecond}, s.now)
+		s.tallied[node] = 0
+		s.Up(node, Greeting{Counts: true, Head: *s.head(), Heard: s.now, RoundTrip: time.Duration(node) * time.Millisecond}, s.now)
 	}
 }
 
@@ -96,30 +104,53 @@ func (s *stage) start(calls ...Call) {
 	}
 }
 
-// pass lets time go by, in which the nodes read all and send only Heads.
+// pass lets time go by, in which the nodes read all and send only Tallies and Heads.
 func (s *stage) pass(d time.Duration) {
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(SweepEvery) {
 		s.Sweep(s.now)
 		for node := range s.links {
 			s.read(node)
+			s.confirm(node)
 			s.Hear(node, s.head(), s.now)
 			s.Spoke(node, s.now)
 		}
 	}
 }
 
+func (s *stage) confirm(node int) { s.Hear(node, &protocol.Tally{Submits: s.tallied[node]}, s.now) }
+
 func (s *stage) read(node int) {
 	for w := (Load{More: true}); w.More; {
 		s.Take(node, &w, s.now)
-		for _, bytes := range w.Frames {
+		for i, bytes := range w.Frames {
+			if written := w.Written[i]; written != nil {
+				written(node)
+			}
 			switch frame, _ := protocol.DecodeClientFrame(bytes); frame := frame.(type) {
 			case *protocol.Submit:
 				s.copied += len(frame.Txs)
-			case *protocol.Release:
-				s.released.add(node)
+				s.tallied[node]++
+			case *protocol.SubmitBundle:
+				s.tallied[node]++
 			case *protocol.Watch:
+				if len(frame.IDs) == 0 {
+					s.probed.add(node)
+				}
 				s.watched += len(frame.IDs)
 			}
 		}
+	}
+}
+
+func (s *stage) refuse(call Call, code protocol.Code, nodes ...int) {
+	for _, node := range nodes {
+		s.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: call.IDs[0], Code: code}}}, s.now)
+	}
+}
+
+// readAll has the nodes read all, and say nothing.
+func (s *stage) readAll() {
+	for node := range s.links {
+		s.read(node)
 	}
 }

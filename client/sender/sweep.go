@@ -35,6 +35,7 @@ func (s *Sender) Sweep(now time.Time) bool {
 	q, more := &s.queue, s.settleDoubts(now)
 	s.settleMarks(now)
 	more = s.sweepSequels(now) || more || len(s.unmarked) > 0
+	more = s.sweepLines(now) || more
 	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}
 		return q.oldest != nil || more
@@ -73,12 +74,6 @@ func (s *Sender) visit(f *Flight, now time.Time) (work int) {
 		s.seekProof(f, now)
 	} else {
 		s.giveUp(f, now)
-		s.endStall(f, now)
-	}
-	if s.jams(f, now) {
-		s.jammer = f
-	} else if s.jammer == f {
-		s.jammer = nil
 	}
 	switch {
 	case f.open == 0:
@@ -96,9 +91,6 @@ func (s *Sender) visit(f *Flight, now time.Time) (work int) {
 
 // pursue does what is due to get the receipts of f.
 func (s *Sender) pursue(f *Flight, now time.Time) {
-	if f.held && (f.forward || f.named) && now.Sub(f.sent) > refusalGrace {
-		s.releaseStalled(f)
-	}
 	switch {
 	case s.swallowed(f, now):
 		f.carrier.shunAsCensor(now)
@@ -120,7 +112,7 @@ func (s *Sender) untroubled(f *Flight, now time.Time) bool {
 		s.view.time <= s.stopwatch(f.created)+s.view.reach+orderingSlack
 }
 
-// giveUp ends the items of f that are long expired, widely refused or overtaken.
+// giveUp ends the items of f that are long expired or widely refused.
 func (s *Sender) giveUp(f *Flight, now time.Time) {
 	cutoff, waited := s.Clock(now.Add(-s.config.Patience)), now.Sub(f.created)
 	// No wait outlasts the longest life that operators accept, whatever the expiry or the wall clock says.
@@ -130,14 +122,17 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 	// Even a transaction that was sent expired is given time for an answer.
 	expired := f.firstExpiry < cutoff && waited > s.config.Patience
 	refused := f.refusals != nil && now.Sub(f.sent) > refusalGrace
-	sought := s.inquiring(f) && now.Sub(f.inquired) > blindWait
 	// No copy asks what became of an item that is not sent again, so its sequel must.
 	provable := !s.config.EndOnRefusal && !f.unasked && f.firstExpiry < s.Clock(now)
-	if provable && f.firstExpiry+f.provableAfter() < s.Clock(now) && !s.shedding(now) && now.Sub(f.seeking().polled) >= alarmAfter {
+	var delay protocol.Stamp
+	if provable {
+		delay = f.provableAfter()
+	}
+	if provable && f.firstExpiry+delay < s.Clock(now) && !s.shedding(now) && now.Sub(f.seeking().polled) >= alarmAfter {
 		f.quest.polled = now
 		s.Refresh(now) // only Heads show that the network has passed it
 	}
-	if !expired && !refused && !sought && !provable {
+	if !expired && !refused && !provable {
 		return
 	}
 	for i := range f.items {
@@ -147,26 +142,18 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 		}
 		switch err := s.verdict(it, refused); {
 		case refused && err != nil:
-			it.withdraw()
 			s.fail(it, err)
 		case expired && it.id.Expiry() < cutoff:
 			s.fail(it, it.noReceipt())
-		// If few nodes refused the item, it was probably admitted, and its receipt
-		// is only late.
-		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f),
-			provable && f.wrote != nil && it.overtaken() && it.id.Expiry() < s.Clock(now):
-			it.withdraw()
-			s.fail(it, ErrOvertaken)
-		case provable && !it.question() && it.id.Expiry()+f.provableAfter() < min(s.view.time, s.Clock(now)):
-			it.withdraw()
+		case provable && !it.question() && it.id.Expiry()+delay < min(s.view.time, s.Clock(now)):
 			s.fail(it, unansweredError{it.noReceipt()})
 		}
 	}
 }
 
-// inquire asks every node for the receipts of f, if one of its items is overtaken or a node could not tell.
+// inquire asks every node for the receipts of f, if a node could not tell what became of one of its items.
 func (s *Sender) inquire(f *Flight, now time.Time) {
-	if s.inquiring(f) || !slices.ContainsFunc(f.items, func(it item) bool { return !it.ended && (it.unsure != 0 || it.overtaken()) }) {
+	if s.inquiring(f) || !slices.ContainsFunc(f.items, func(it item) bool { return !it.ended && it.unsure != 0 }) {
 		return
 	}
 	f.inquired = now

@@ -183,6 +183,7 @@ func watchFrame(f *Flight) []byte {
 }
 
 func unconnected(config Config) *Sender {
+	config.Unordered = true
 	config.Genesis, config.Nodes = &protocol.Genesis{}, 1
 	c := New(config, nowhere{}, time.Now())
 	c.genesis.Params.MaxExpiry, c.genesis.Params.MaxPayload = 30*protocol.Second, leastReplayBytes

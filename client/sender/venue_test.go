@@ -175,6 +175,7 @@ func (v *venue) agreed() time.Time {
 }
 
 func (v *venue) beat(node int) {
+	v.say(node, &protocol.Tally{Submits: v.tallied[node]})
 	v.say(node, &protocol.Head{Ready: true, Time: protocol.StampOf(v.agreed()), Clock: protocol.StampOf(v.now)})
 	if v.advising || v.capacity > 0 {
 		v.say(node, &protocol.Advice{Rate: advice.AccountLimit})
@@ -197,7 +198,10 @@ func (v *venue) write(node int) {
 			switch frame := frame.(type) {
 			case *protocol.SubmitBundle:
 				v.copies[node] = append(v.copies[node], frame.Bundle.Header().ID())
-				v.cross(node, func() { v.receive(node, frame) })
+				v.cross(node, func() {
+					v.receive(node, frame)
+					v.tallied[node]++
+				})
 			case *protocol.Watch:
 				v.asked, v.askings = v.asked+len(frame.IDs), v.askings+min(len(frame.IDs), 1)
 				v.cross(node, func() {

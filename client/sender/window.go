@@ -15,17 +15,17 @@ const (
 	scoutEvery = time.Second
 )
 
-// holdBack counts a new flight as open, and ends what is not to be sent of it.
+// holdBack ends what is not to be sent of a new flight.
 func (s *Sender) holdBack(f *Flight, now time.Time) {
-	if f.awaiting {
-		s.count(f, len(f.items))
-		return
-	}
+	s.count(f, -f.open) // the window is asked about what was open before it
 	g := s.gate(f.calls(), (f.lastExpiry - f.born).Duration(), now)
-	s.count(f, len(f.items))
+	s.count(f, f.open)
 	var space [1]advice.Share
 	for i := range f.items {
 		it := &f.items[i]
+		if it.ended {
+			continue
+		}
 		// A repeat is free, or anyone who saw a transaction could use up its account's rate at a follower.
 		repeat := s.pending[it.id] != nil
 		if repeat && (g.stale || !g.room) || !repeat && !s.passes(&g, advice.Lot(&it.id), it.shares(space[:0])) {
@@ -45,15 +45,12 @@ type gate struct {
 
 // gate tells the window of so many new calls, which have so long a life.
 func (s *Sender) gate(calls int, life time.Duration, now time.Time) gate {
-	g := gate{at: now.Sub(s.began), advice: s.advice(now), stale: s.stale(life)}
+	g := gate{at: now.Sub(s.began), advice: s.advice(now), stale: s.wouldGoStale(life)}
 	g.room = s.config.IgnoreAdvice || s.config.ForStrangers || s.withinWindow(calls, now)
 	g.moving = s.queue.counted == nil || now.Sub(s.queue.counted.awaited) < slowRetry
 	s.throttle.Overloaded = s.window.Overloaded()
 	return g
 }
-
-// stale reports whether new calls with so long a life could not be written in time.
-func (s *Sender) stale(life time.Duration) bool { return s.jammer != nil || s.wouldGoStale(life) }
 
 // passes reports whether to send calls that go together or not at all.
 func (s *Sender) passes(g *gate, lot uint32, shares []advice.Share) bool {

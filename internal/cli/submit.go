@@ -114,7 +114,7 @@ func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx,
 		if receipt, err = session.Submit(ctx, tx); err == nil {
 			return receipt, nil
 		}
-		if !protocol.CodeOf(err).HoldsBack() {
+		if !protocol.CodeOf(err).Retry() {
 			return session.Await(ctx, id)
 		}
 	}
@@ -128,6 +128,8 @@ func tooFewWarning(g *protocol.Genesis, nodes []client.NodeStatus) string {
 	for _, node := range nodes {
 		if node.Err != nil {
 			lines = append(lines, node.URL+": "+printable(node.Err.Error()))
+		} else if !node.Counts {
+			lines = append(lines, node.URL+": it runs 0.6.0 or earlier, so it cannot confirm what it has read")
 		}
 	}
 	return strings.Join(lines, "\n  ")

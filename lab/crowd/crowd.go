@@ -110,7 +110,7 @@ func (c *Crowd) add(number, site int, work float64, shared bool) *Client {
 	c.added.Add(1)
 	l := c.idlest(work)
 	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators), shared: shared, streams: map[uint64]*chain{}}
-	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice, EndOnRefusal: true}
+	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice, EndOnRefusal: true, Unordered: true}
 	member.sender = sender.New(config, transport{member}, time.Now())
 	// As in package client, the choice of door is independent for each operator.
 	doors, biases := c.Scene.Random("doors", uint64(number)), c.Scene.Random("biases", uint64(number))

@@ -1,7 +1,6 @@
 package crowd
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -87,7 +86,7 @@ func (s *stage) accept(listener net.Listener, upgrader ws.Upgrader, operator, do
 		}
 		context.AfterFunc(s.Context(), func() { conn.Close() })
 		opened := &stream{conn, door}
-		opened.say(&protocol.Hello{Version: protocol.Version, Network: s.scene.Genesis.Network()}, head())
+		opened.say(&protocol.Hello{Version: protocol.Version, Network: s.scene.Genesis.Network()}, new(protocol.Tally), head())
 		s.streams[operator] <- opened
 	}
 }
@@ -341,31 +340,6 @@ func TestARefusalNeedsAllButTheFaulty(t *testing.T) {
 				t.Fatalf("%+v", outcome)
 			}
 		})
-	}
-}
-
-func TestAClientsStreamsAreOrderedAndItReleasesWhatIsRefused(t *testing.T) {
-	s := newStage(t, false, ws.Upgrader{OnRequest: func(uri []byte) error {
-		if !bytes.Contains(uri, []byte("ordered=1")) {
-			t.Errorf("a stream was opened at %s", uri)
-		}
-		return nil
-	}})
-	member, streams := s.join(0)
-	refused := s.send(member, 1, 10)
-	s.send(member, 2, 10)
-	for _, c := range streams {
-		s.hearSubmit(c)
-		c.say(&protocol.Refusals{Items: []protocol.Refusal{{ID: refused.IDs[0], Code: protocol.CodeBusy}}})
-	}
-	for operator, c := range streams {
-		var release *protocol.Release
-		for release == nil {
-			release, _ = s.hear(c).(*protocol.Release)
-		}
-		if !slices.Equal(release.IDs, refused.IDs) {
-			t.Errorf("operator %d got %+v", operator, release)
-		}
 	}
 }
 

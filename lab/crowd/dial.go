@@ -165,46 +165,51 @@ func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, s
 	if roundTrip > 0 {
 		bare.beforeRead = wait
 	}
-	head, rest, err := c.greet(stream, door)
+	rest, err := c.greet(stream, door, &greeting)
 	if err != nil {
 		if _, refused := errors.AsType[ws.StatusError](err); refused || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			err = fmt.Errorf("%w: %w", ErrTurnedAway, err)
 		}
 		return nil, greeting, err
 	}
-	greeting.Head, greeting.Heard, opened.unread = *head, time.Now(), rest
+	greeting.Heard, opened.unread = time.Now(), rest
 	bare.Conn, bare.beforeRead = nil, nil
 	opened.fd, err = detach(dialed.(*net.TCPConn))
 	return opened, greeting, err
 }
 
-// greet returns the first Head, and the bytes that it read past that.
-func (c *Crowd) greet(stream io.ReadWriter, door string) (head *protocol.Head, rest []byte, err error) {
+// greet fills in what the node says up to its first Head, and returns the bytes that it read past that.
+func (c *Crowd) greet(stream io.ReadWriter, door string, greeting *sender.Greeting) (rest []byte, err error) {
 	address := &url.URL{Scheme: "ws", Host: door, Path: protocol.StreamPath, RawQuery: sender.StreamQuery}
 	reader, _, err := ws.Dialer{}.Upgrade(stream, address)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if reader == nil {
 		reader = bufio.NewReaderSize(stream, maxHelloBytes)
 	}
 	frame, err := readFrame(reader)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if hello, ok := frame.(*protocol.Hello); !ok || hello.Version != protocol.Version || hello.Network != c.Scene.Genesis.Network() {
-		return nil, nil, errors.New("it did not say hello for this version and network")
+		return nil, errors.New("it did not say hello for this version and network")
 	}
-	for head == nil {
+	for headed := false; !headed; {
 		frame, err = readFrame(reader)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		head, _ = frame.(*protocol.Head)
+		switch frame := frame.(type) {
+		case *protocol.Tally:
+			greeting.Counts = true
+		case *protocol.Head:
+			greeting.Head, headed = *frame, true
+		}
 	}
 	rest = make([]byte, reader.Buffered())
 	_, err = io.ReadFull(reader, rest)
-	return head, rest, err
+	return rest, err
 }
 
 // readFrame reads one frame of a greeting.

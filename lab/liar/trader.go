@@ -76,7 +76,7 @@ func (l *Liar) connect(ctx context.Context, before time.Duration) (*client.Clien
 	if !l.Scene.Clock.SleepUntil(ctx, before-leadIn) {
 		return nil, nil
 	}
-	c, err := client.New(client.Config{Genesis: l.g, TLS: scene.ClientTLS(l.w), Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {
+	c, err := client.New(client.Config{Genesis: l.g, Unordered: true, TLS: scene.ClientTLS(l.w), Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {
 		conn, err := l.Network.Dial(ctx, l.w.SiteOf(l.Self), operator)
 		if err != nil {
 			return nil, err

@@ -66,6 +66,7 @@ func (g *Generator) openClient(site int) (*session, error) {
 	var err error
 	s.client, err = client.New(client.Config{
 		Genesis: g.Scene.Genesis, Certificates: g.certificates, MaxPending: maxPending, IgnoreAdvice: g.IgnoreAdvice, TLS: g.trust,
+		Unordered:      true, // the load is open loop
 		EndOnRefusal:   true, // the checker looks for refused calls in the feed
 		SkipSignatures: true, // the checker verifies every bundle in the feed
 		Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {

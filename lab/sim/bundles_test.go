@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"tidewater/client/sender"
 	"tidewater/internal/core/pool"
@@ -33,26 +32,7 @@ func TestOnAStreamALiarBringsNoCallAheadOfOneThatSomeOperatorsRefused(t *testing
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			scenario := story(0)
-			scenario.Seed, scenario.Tick, scenario.MaxExpiry, scenario.Liars = seed, 20*ms, 12*second, []int{1}
-			scenario.Delay = []time.Duration{ms, 10 * ms, 60 * ms}[seed%3]
-			var calls []*ticket
-			streamStory(t, scenario, func(s *streamer) {
-				liar := s.machines[1].liar
-				liar.bundleLies = bundleLies{early: 1, delay: 2}
-				for end := s.now + 5*second; s.now < end; s.runUntil(s.now + 20*ms) {
-					all := s.oneIn(40)
-					for operator, m := range s.machines {
-						if m.process.refusing = m.liar == nil && (all || m.process.refusing && !s.oneIn(3) || s.oneIn(20)); s.oneIn(150) {
-							s.Cut(operator)
-						}
-					}
-					calls = append(calls, s.send(1+s.random.IntN(2), nil))
-				}
-				for _, m := range s.machines {
-					m.process.refusing = false
-				}
-			})
+			calls := tradeThroughRefusals(t, seed, func(s *streamer) []*ticket { return []*ticket{s.send(1+s.random.IntN(2), nil)} })
 			if ordered := len(slices.DeleteFunc(slices.Clone(calls), func(c *ticket) bool { return !c.ordered() })); ordered < len(calls)/2 {
 				t.Errorf("only %d of %d bundles have receipts", ordered, len(calls))
 			}

@@ -34,7 +34,7 @@ type leg struct {
 	deadline time.Time
 }
 
-// ticket is a bundle that a streamer has signed, and what it was told of it.
+// ticket is a unit that a streamer has signed, and what it was told of it.
 type ticket struct {
 	pool.Item
 	alone    bool
@@ -132,7 +132,10 @@ func (s *streamer) write(operator int) {
 	var load sender.Load
 	s.sender.Take(operator, &load, s.clock())
 	s.deliver()
-	for _, data := range load.Frames {
+	for i, data := range load.Frames {
+		if written := load.Written[i]; written != nil {
+			written(operator)
+		}
 		frame, err := protocol.DecodeClientFrame(slices.Clone(data))
 		if err != nil {
 			s.violate(RuleMessage, "the client writes a malformed frame: %v", err)
@@ -140,11 +143,24 @@ func (s *streamer) write(operator int) {
 		if submit, ok := frame.(*protocol.SubmitBundle); ok && !s.written[submit.Bundle.Header().ID()] {
 			s.written[submit.Bundle.Header().ID()], s.clients.exposed = true, append(s.clients.exposed, submit.Bundle)
 		}
-		l.wire.after(l.lag, func() { l.wire.put(frame) })
+		l.wire.after(l.lag, func() { s.put(l.wire, frame) })
 	}
 	if load.More {
 		s.after(load.Pause, func() { s.write(operator) })
 	}
+}
+
+// put writes a frame, and tells the wire which format 1 calls it has.
+func (s *streamer) put(w *wire, frame protocol.Frame) {
+	if submit, ok := frame.(*protocol.Submit); ok {
+		var items []pool.Item
+		for _, tx := range submit.Txs {
+			id := tx.ID(s.genesis.Network())
+			items = append(items, s.tickets[slices.IndexFunc(s.tickets, func(t *ticket) bool { return t.ID == id })].Item)
+		}
+		w.frames = append(w.frames, items)
+	}
+	w.put(frame)
 }
 
 func (s *streamer) sweep() {
@@ -177,11 +193,17 @@ func (s *streamer) send(count int, order *ticket) *ticket {
 	s.sender.Link(flight, s.clock())
 	t.Item = s.judge.madeBundle(slices.Clone(flight.Sign()))
 	s.sender.Signed(flight, s.clock())
-	if s.tickets = append(s.tickets, t); !s.sweeping {
+	s.keep(t)
+	return t
+}
+
+// keep has the judge check a call that has been given to the sender.
+func (s *streamer) keep(t *ticket) {
+	s.tickets = append(s.tickets, t)
+	if !s.sweeping {
 		s.sweeping = true
 		s.after(sender.SweepEvery, s.sweep)
 	}
-	return t
 }
 
 // trade sends orders in bursts, and cancels some.

@@ -9,12 +9,17 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater/client"
 	"tidewater/protocol"
 )
 
 // outcomeLimit is how long the Go client may take to end a transaction: max_expiry_ms plus Config.Patience.
 const outcomeLimit = 40 * time.Second
+
+// openRequests is how many of its calls the trader gives the Go client at once. All are of one account, so they wait in line.
+const openRequests = 3
 
 // request is a transaction that went through the product's Go client, and what the client said of it.
 type request struct {
@@ -49,11 +54,13 @@ func (t *traffic) trade(ctx context.Context, d *rand.Rand) error {
 	streamed, streamDice := make(chan error, 1), dice(d.Uint64(), 0)
 	go func() { streamed <- t.tradeOnStream(ctx, streamDice, c) }()
 	// Most calls are close enough together for a slip in the order to show.
-	for sleep(ctx, pick[time.Duration](d, 0, 0, 1, 40)*time.Millisecond) {
-		r := &request{sent: t.many(d, "traded", 1)[0]}
+	key, open := pick(d, t.keys...), semaphore.NewWeighted(openRequests)
+	for sleep(ctx, pick[time.Duration](d, 0, 0, 1, 40)*time.Millisecond) && open.Acquire(ctx, 1) == nil {
+		r := &request{sent: t.sign(d, key, "traded", lifetime, d.IntN(200), nil)}
 		t.leaving([]*sent{r.sent}, nil)
 		t.with(func() { t.requests = append(t.requests, r) })
 		if err := c.Send(client.Batch{Txs: []protocol.Tx{r.body}, Done: func(outcomes []client.Outcome) {
+			defer open.Release(1)
 			t.with(func() {
 				r.outcomes, r.position, r.err = r.outcomes+len(outcomes), outcomes[0].Entry.Position, outcomes[0].Err
 				r.marked = outcomes[0].OutOfOrder
@@ -102,8 +109,8 @@ func (e *evidence) judgeBursts(v *verdict, placed map[hash]entry) {
 	}
 }
 
-// judgeRequests checks the outcomes that the Go client reported. The witness
-// plays nothing that may swap its calls, so a mark excuses no swap.
+// judgeRequests checks the outcomes that the Go client reported. It keeps
+// an account's order whatever happens, so a mark excuses no swap.
 func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
 	var top *request
 	for _, r := range e.requests {

@@ -101,5 +101,5 @@ func main() {
 		line.FatalIfErrorf(pprof.StartCPUProfile(file))
 		defer pprof.StopCPUProfile()
 	}
-	line.FatalIfErrorf(line.Run(&target{client.Config{Genesis: genesis, Relays: c.Via, Certificates: client.NewCertificateCache(genesis)}}))
+	line.FatalIfErrorf(line.Run(&target{client.Config{Genesis: genesis, Relays: c.Via, Unordered: true, Certificates: client.NewCertificateCache(genesis)}}))
 }
