@@ -355,7 +355,7 @@ func TestAdviceNeedsOneMoreThanCanLie(t *testing.T) {
 			heard = s.hearSubmit(streams[advisers-1]).Txs[0].Nonce()
 		}
 		certificate, receipts := s.receipt(marker.IDs[0], 1)
-		streams[advisers-1].say(&protocol.Advice{Rate: 1e-9}, certificate, receipts)
+		streams[advisers-1].say(&protocol.Advice{Rate: 1e-9}, &protocol.Tally{Submits: nonce}, certificate, receipts)
 		check(t, take(s, s.outcomes).Err)
 		nonce++
 		s.send(member, nonce, 10)
