@@ -66,7 +66,7 @@ func (n *node) runReplica(ctx context.Context) {
 		if tick {
 			events = append(events, n.replica.Tick)
 		}
-		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
+		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep(), OpenFor: n.desk.OpenFor()}
 		n.door.Pulse()
 		now.Clock = n.desk.Take(n.clock.Now)
 		now.Trail = n.clock.Now() - now.Clock

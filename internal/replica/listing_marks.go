@@ -2,17 +2,60 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
+
+// reopening follows the makers' way back after a spell in which this operator refused cancels, whatever the cause.
+// A mark releases takers, so the lane makes none until a cancel that was kept going through that spell has come.
+type reopening struct {
+	refused time.Duration // when the spell ended
+	empty   time.Duration // when the feed was last empty, so that no maker had anything to cancel
+	// proven is when it could first prove never for each cancel that expired before it came again, or zero.
+	proven time.Duration
+}
+
+// over takes each final block's horizon, and reports whether the makers are back.
+func (r *reopening) over(now Moment, horizon protocol.Stamp) bool {
+	if r.refused <= r.empty {
+		return true
+	}
+	resent := r.refused + advice.ResendWithin
+	switch {
+	case horizon < now.trueClock()-protocol.SpanOf(now.Since-resent):
+		r.proven = 0
+	case r.proven < resent:
+		r.proven = now.Since
+	}
+	return r.proven >= resent && now.Since >= r.proven+advice.ReplaceWithin
+}
+
+// noteRefusing is called in each pass.
+func (ls *listing) noteRefusing() {
+	openFor, r := ls.now.OpenFor, &ls.own.reopening
+	if !ls.reporting() {
+		openFor = 0
+	}
+	r.refused = max(r.refused, ls.now.Since-openFor)
+}
 
 // notePublished renews the own lane's marks, once a final block is executed.
 func (ls *listing) notePublished(o *ledger.Ordered) {
 	ls.relay.published = ls.now.Clock
+	marks := lane.Marks{Lost: ls.own.lost}
+	if ls.execution.result().Size == 0 {
+		ls.own.reopening.empty = ls.now.Since
+	}
+	if back := ls.own.reopening.over(ls.now, o.Horizon); back {
+		marks.Seen = o.Watermark
+	}
 	if o.Rules.Marks {
-		ls.own.writer.Mark(lane.Marks{Lost: ls.own.lost, Seen: o.Watermark}, ls.now.trueClock())
+		ls.own.writer.Mark(marks, ls.now.trueClock())
 	}
 }
 

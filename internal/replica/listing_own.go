@@ -22,7 +22,8 @@ type ownLane struct {
 	granted     int            // the room that the last final block left it
 	sealed      protocol.Stamp // the sealTime of the last segment
 	lost        protocol.Stamp // its lane.Marks.Lost
-	synced      atomic.Uint64  // the height of the last that is durable, and so has been sent
+	reopening   reopening
+	synced      atomic.Uint64 // the height of the last that is durable, and so has been sent
 	// rekey holds until the lane has moved to the seat's key. If unbroken, this process was writing it at the seam.
 	rekey, unbroken bool
 }

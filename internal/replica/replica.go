@@ -125,6 +125,8 @@ type Moment struct {
 	Trail protocol.Stamp
 	// InStep says that Clock agrees with the peers', and will never fall again.
 	InStep bool
+	// OpenFor is how long the doors have taken cancels without a break.
+	OpenFor time.Duration
 }
 
 func (m Moment) trueClock() protocol.Stamp { return m.Clock + m.Trail }
@@ -160,6 +162,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 		r.succeed()
 	}
 	r.listing.arrive(arrivals)
+	r.listing.noteRefusing()
 	for _, event := range events {
 		event()
 	}

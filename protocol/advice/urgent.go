@@ -1,6 +1,18 @@
 package advice
 
-import "tidewater/protocol"
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Operators hold takers back after an outage for as long as these need, so a client that keeps to them gets its cancel in first.
+const (
+	// ResendWithin is the longest that a client leaves a refused cancel before it sends it again.
+	ResendWithin = 3 * time.Second
+	// ReplaceWithin is how long it may take to get the proof that a cancel has expired, and to place another.
+	ReplaceWithin = 2 * time.Second
+)
 
 // A bundle is urgent, as a cancel is, if the last four bits of its expiry in milliseconds are set. In an overload its
 // connection's share goes to such bundles first. The expiry is signed, so the mark passes through any relay and any release.

@@ -1,0 +1,59 @@
+package desk
+
+import (
+	"sync"
+	"time"
+
+	"tidewater/internal/door/deskapi"
+)
+
+// opening knows since when the node has taken cancels without a break. Takers wait for that: see
+// journal/takers-after-a-stall.md. So whatever refuses every cancel must make the node unready.
+type opening struct {
+	mu             sync.Mutex
+	since, checked time.Duration
+	doors          int
+}
+
+// note takes one look at the node. A lost door is a break, since its clients must find another,
+// and so is a long gap between two looks.
+func (o *opening) note(now time.Duration, ready bool, doors int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !ready {
+		doors = 0
+	}
+	if o.doors == 0 || doors < o.doors || now-o.checked > deskapi.MaxHold {
+		o.since = now
+	}
+	o.checked, o.doors = now, doors
+}
+
+func (o *opening) length(now time.Duration) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.doors == 0 || now-o.checked > deskapi.MaxHold {
+		return 0
+	}
+	return now - o.since
+}
+
+// OpenFor returns how long the node has been ready, with all its doors taking frames.
+func (d *Desk) OpenFor() time.Duration { return d.opening.length(d.config.Now()) }
+
+func (d *Desk) noteOpening() {
+	now := d.config.Now()
+	d.opening.note(now, d.Unready() == "", d.merge.leased(now))
+}
+
+// leased counts the doors whose leases hold.
+func (m *merge) leased(now time.Duration) (doors int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, q := range m.queues {
+		if q.heard && !q.left && now < q.complete+q.offset+deskapi.LeaseTerm {
+			doors++
+		}
+	}
+	return doors
+}

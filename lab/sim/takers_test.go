@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/replica"
+	"tidewater/lab/venue"
+	"tidewater/protocol"
+)
+
+// stalls each stop a network of five for a while, in their own way.
+var stalls = map[string]func(w *world, length time.Duration){
+	"leaders stall": func(w *world, length time.Duration) { // lanes go on, and the next leader hides one
+		end := w.now + length
+		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus && w.now < end }
+		next := (w.status(0).Consensus.Leader + 1) % w.Operators
+		w.machines[next].process.replica.Author = lingerer{world: w}
+		w.after(length+10*second, func() { w.machines[next].process.replica.Author = replica.Faithful{} })
+	},
+	"blackout": func(w *world, length time.Duration) { w.afflict(Fault{Kind: Kill, Who: everyone, For: length}) },
+	"blackout, and one stays down": func(w *world, length time.Duration) {
+		w.afflict(Fault{Kind: Kill, Who: everyone[1:], For: length})
+		w.afflict(Fault{Kind: Kill, Who: everyone[:1], For: length + 15*second})
+	},
+	"two restart": func(w *world, length time.Duration) { w.afflict(Fault{Kind: Kill, Who: everyone[:2], For: length}) },
+	"all pause":   func(w *world, length time.Duration) { w.afflict(Fault{Kind: Pause, Who: everyone, For: length}) },
+	"split":       func(w *world, length time.Duration) { w.afflict(Fault{Kind: Partition, Who: everyone[:2], For: length}) },
+	"not ready": func(w *world, length time.Duration) { // agreement goes on
+		for _, m := range w.machines[:w.Operators] {
+			p := m.process
+			p.refusing = true
+			w.after(length, func() { p.refusing = false })
+		}
+	},
+}
+
+func (w *world) afflict(f Fault) {
+	for _, operator := range f.Who {
+		w.machines[operator].suffer(f, nil)
+	}
+}
+
+// keepCancelling cancels an order, and does so again whenever that fails, until a receipt comes.
+func (s *streamer) keepCancelling(order *ticket, ordered func(protocol.Entry)) {
+	var cancel *ticket
+	var look func()
+	look = func() {
+		switch {
+		case cancel != nil && cancel.outcomes == nil:
+		case cancel != nil && cancel.outcomes[0].Err == nil:
+			ordered(cancel.outcomes[0].Entry)
+			return
+		default:
+			cancel = s.send(1, order)
+		}
+		s.after(50*ms, look)
+	}
+	look()
+}
+
+// cancelInAStall sends a taker just before a stall, and its maker's cancel some time into it, by the real client.
+// It returns when the cancel was ordered and when the taker was released, both counted from the stall's end.
+// The cancel is not raced if the taker was final, and had served its delay, before the cancel was sent.
+func cancelInAStall(t *testing.T, seed uint64, stall func(*world, time.Duration), length, into time.Duration) (ordered, released time.Duration, raced bool) {
+	t.Helper()
+	s := story(length + 25*second)
+	s.Seed, s.Tick, s.Delay = seed, 50*ms, 40*ms
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
+		w.runUntil(2 * second)
+		maker, other := w.newStreamer(w.clients.key), w.newStreamer(w.clients.key)
+		w.runUntil(3 * second)
+		quote := maker.send(1, nil)
+		w.runUntil(4 * second)
+		taker := other.send(1, nil)
+		w.runUntil(w.now + 50*ms + w.upTo(150*ms))
+		end := w.now + length
+		stall(w, length)
+
+		var cancel *protocol.Entry
+		w.after(into, func() {
+			position, final := w.judge.positions[taker.ID]
+			raced = !final || w.trueTime() < w.judge.sequence[position].Time+protocol.SpanOf(venue.Delay) || w.judge.head.Result.Time < w.trueTime()-2*protocol.Second
+			maker.keepCancelling(quote, func(e protocol.Entry) { cancel, ordered = &e, w.now-end })
+		})
+		for done := false; !done || cancel == nil; w.runUntil(w.now + 50*ms) {
+			if w.now > end {
+				other.send(1, nil) // other traders come back at once
+			}
+			position, placed := w.judge.positions[taker.ID]
+			lost := taker.outcomes != nil && taker.outcomes[0].Err != nil
+			if !done && (lost || placed && w.judge.head.Result.Settled() >= w.judge.sequence[position].Time+protocol.SpanOf(venue.Delay)) {
+				done, released = true, w.now-end
+			}
+			if w.now > end+20*second {
+				w.violate("takers go on", "20 s after the stall, the taker is released: %v, and the cancel is %v", done, cancel)
+			}
+		}
+		position, placed := w.judge.positions[taker.ID]
+		if raced = raced && placed && released > into-length; !raced {
+			return
+		}
+		if k := w.judge.sequence[position]; cancel.Settled() >= k.Time+protocol.SpanOf(venue.Delay) {
+			t.Errorf("seed %d: the taker was released %v after the stall, before a cancel that was first sent %v into it", seed, released, into)
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(seed, outcome.Violation)
+	}
+	return ordered, released, raced
+}
+
+func TestNoStallReleasesATakerBeforeACancelThatItsMakerKeptSending(t *testing.T) {
+	t.Parallel()
+	lengths, seeds := []time.Duration{second, 4 * second, 15 * second, 2 * time.Minute}, uint64(1)
+	if *study {
+		lengths, seeds = append(lengths, 2500*ms, 3*second, 6*second, 9*second, 40*second, 5*time.Minute), 6
+	}
+	for name, stall := range stalls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			races := 0
+			for _, length := range lengths {
+				var cancels, takers []time.Duration
+				for seed := range seeds {
+					for _, into := range []time.Duration{10 * ms, length * 3 / 4} {
+						if ordered, released, raced := cancelInAStall(t, seed+1, stall, length, into); raced {
+							cancels, takers = append(cancels, ordered), append(takers, released)
+						}
+					}
+				}
+				races += len(takers)
+				t.Logf("after %v, in %d races: cancels %s, takers %s", length, len(takers), rangeOf(cancels), rangeOf(takers))
+			}
+			if races < len(lengths)/2 {
+				t.Errorf("only %d cancels raced a taker", races)
+			}
+		})
+	}
+}
+
+func rangeOf(waits []time.Duration) string {
+	if len(waits) == 0 {
+		return "none"
+	}
+	return fmt.Sprint(slices.Min(waits).Round(100*ms), " to ", slices.Max(waits).Round(100*ms))
+}
