@@ -8,11 +8,10 @@ import (
 // Entry is one position of the feed, and one leaf of its Merkle tree.
 type Entry struct {
 	Position uint64 `json:"position"`
-	// Batch is the number of its batch, except just after a long stall. Compare two with BatchStep.
-	Batch uint64 `json:"batch"`
-	Time  Stamp  `json:"time"`
-	ID    ID     `json:"id"`
-	Ref   Ref    `json:"ref"`
+	Batch    uint64 `json:"batch"`
+	Time     Stamp  `json:"time"`
+	ID       ID     `json:"id"`
+	Ref      Ref    `json:"ref"`
 }
 
 // EntrySize is the size of an Entry's binary form.

@@ -16,9 +16,8 @@ type settledVectors struct {
 }
 
 type settledEntry struct {
-	Batch   uint64 `json:"batch"`
-	Time    Stamp  `json:"time"`
-	Settled int64  `json:"settled_ms"`
+	Time    Stamp `json:"time"`
+	Settled int64 `json:"settled_ms"`
 }
 
 type settledBlock struct {
@@ -27,15 +26,11 @@ type settledBlock struct {
 	Settled int64    `json:"settled_ms"`
 }
 
-func entryAt(batch uint64, watermark, settled Stamp) Entry {
-	return Entry{Batch: EntryBatch(batch, Overdue(watermark, settled)), Time: EntryTime(watermark, settled)}
-}
-
 func makeSettledVectors() *settledVectors {
 	v := &settledVectors{CaughtUp: new(CaughtUp).AppendFrame(nil)}
-	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, ShortLag, ShortLag + Millisecond, 60 * Second, LongLag} {
-		entry := entryAt(1<<40+7, sampleExpiry+4321, sampleExpiry-lag)
-		v.Entries = append(v.Entries, settledEntry{entry.Batch, entry.Time, int64(entry.Settled() / Millisecond)})
+	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, 9999 * Millisecond, 60 * Second} {
+		entry := Entry{Time: EntryTime(sampleExpiry+4321, sampleExpiry-lag)}
+		v.Entries = append(v.Entries, settledEntry{entry.Time, int64(entry.Settled() / Millisecond)})
 	}
 	var plain Result
 	plain.SetSettled(sampleExpiry - 237*Millisecond)
@@ -49,26 +44,17 @@ func makeSettledVectors() *settledVectors {
 
 func TestEntriesGiveTheSettledTimeAndTheirTimesNeverFall(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	watermark, settled, batch := sampleExpiry, sampleExpiry-LongLag/2/Second*Second, uint64(1<<40-1000)
-	last := Entry{Batch: batch, Time: sampleExpiry}
+	watermark, settled, last := sampleExpiry, Stamp(0), sampleExpiry
 	for range 100_000 {
 		watermark += Stamp(random.Int64N(int64([]Stamp{1, Millisecond, 30 * Millisecond, 12 * Second}[random.IntN(4)])))
-		step := random.Uint64N(2)
-		batch += step
-		entry := entryAt(batch, watermark, settled)
-		if entry.Time < last.Time || entry.Time <= watermark || entry.Time >= watermark+2*Millisecond {
-			t.Fatalf("the time is %d after %d, at the watermark %d", entry.Time, last.Time, watermark)
+		entry := Entry{Time: EntryTime(watermark, settled)}
+		if entry.Time < last || entry.Time <= watermark || entry.Time >= watermark+2*Millisecond {
+			t.Fatalf("the time is %d after %d, at the watermark %d", entry.Time, last, watermark)
 		}
-		if entry.Settled() != settled || BatchStep(last.Batch, entry.Batch) != step || entry.Batch >= 1<<53 {
-			t.Fatalf("%+v after %+v gives %d, not %d", entry, last, entry.Settled(), settled)
+		if want := max(settled, watermark.WholeMilliseconds()-9999*Millisecond); entry.Settled() != want {
+			t.Fatalf("the entry gives %d, not %d", entry.Settled(), want)
 		}
-		// An entry of an earlier edition has only its time.
-		if old, want := (Entry{Batch: batch, Time: entry.Time}), max(settled, watermark.WholeMilliseconds()-9999*Millisecond); old.Settled() != want {
-			t.Fatalf("the time alone gives %d, not %d", old.Settled(), want)
-		}
-		if last = entry; random.IntN(4) == 0 {
-			settled = max(settled, (watermark - Stamp(random.Int64N(int64(300*Millisecond)))).WholeMilliseconds())
-		}
+		last, settled = entry.Time, max(settled, (watermark-Stamp(random.Int64N(int64(300*Millisecond)))).WholeMilliseconds())
 	}
 }
 

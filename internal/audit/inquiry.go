@@ -90,7 +90,7 @@ func (q *inquiry) note(s *sighting) {
 		s.shape = q.clashes.shape(q.f)
 		q.draw(s)
 	}
-	q.shared, q.last = q.shared || q.last != nil && protocol.BatchStep(q.last.batch, s.batch) == 0, s
+	q.shared, q.last = q.shared || q.last != nil && q.last.batch == s.batch, s
 	if s.shape == staggered {
 		q.Staggered++
 		q.senders.add(s.account).more.Staggered++
@@ -137,7 +137,7 @@ func (q *inquiry) findGains(sample []*sighting) {
 		strays[i] = q.clashes.strays(len(s.stamps))
 	}
 	for i, winner := range sample {
-		for j := i + 1; j < len(sample) && protocol.BatchStep(winner.batch, sample[j].batch) == 0; j++ {
+		for j := i + 1; j < len(sample) && sample[j].batch == winner.batch; j++ {
 			loser := sample[j]
 			if !q.leads(loser, winner, leastLead) || q.planting(loser.account) { // what is planted is there to lose
 				continue

@@ -76,7 +76,7 @@ func (m *metrics) observe(t replica.Trace) {
 		m.valvePositions.Add(float64(len(t.Entries)))
 	}
 	for i := range t.Entries {
-		if protocol.BatchStep(m.batch, t.Entries[i].Batch) != 0 {
+		if t.Entries[i].Batch != m.batch {
 			if m.batchLength > 1 {
 				m.batchSize.Observe(float64(m.batchLength))
 			}

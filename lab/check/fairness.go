@@ -153,7 +153,7 @@ func (v *verdict) consider(other int) bool {
 		lastOfA, firstOfB = max(lastOfA, a[lane]), min(firstOfB, b[lane])
 	}
 	v.leaders, v.lead = v.leaders+1, max(v.lead, lead)
-	if other > v.position && protocol.BatchStep(v.rows[v.position].batch, v.rows[other].batch) != 0 {
+	if v.rows[other].batch > v.rows[v.position].batch {
 		v.broken[promiseBatch] = other
 	}
 	if undisputed(a, b, v.unheard[other]) {

@@ -91,7 +91,7 @@ func (c *checker) extend(entry record.Entry) {
 		last = c.rows[c.placed-1]
 	}
 	agreed := protocol.Stamp(entry.Stamp)
-	if protocol.BatchStep(last.batch, entry.Batch) > min(entry.Position, 1) || agreed < last.agreed {
+	if entry.Batch-last.batch > min(entry.Position, 1) || agreed < last.agreed {
 		c.violate(promiseSequence, 1, "position %d has batch %d and time %d after batch %d and time %d",
 			entry.Position, entry.Batch, agreed, last.batch, last.agreed)
 	}
@@ -112,7 +112,7 @@ func (c *checker) measureBatches() {
 	phases := c.report.Phases
 	for from, to := 0, 0; from < c.placed; from = to {
 		var size uint64 // in units
-		for ; to < c.placed && protocol.BatchStep(c.rows[from].batch, c.rows[to].batch) == 0; to++ {
+		for ; to < c.placed && c.rows[to].batch == c.rows[from].batch; to++ {
 			size += one(to == from || !c.rows[to].continues())
 		}
 		class := bits.Len64(size) - 1

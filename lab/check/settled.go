@@ -26,7 +26,7 @@ func (c *checker) judgeSettled() {
 		}
 		r := &c.rows[i]
 		if i < c.placed && told > 0 {
-			settled := (&protocol.Entry{Batch: r.batch, Time: r.agreed}).Settled()
+			settled := (&protocol.Entry{Time: r.agreed}).Settled()
 			if settled < told {
 				c.violate(promiseSequence, 1, "position %d gives a settled time of %v, after one of %v", i, brief(c.at(settled)), brief(c.at(told)))
 			}
@@ -86,9 +86,7 @@ func (c *checker) measureCancels(ctx context.Context) error {
 	if len(duels) == 0 {
 		return nil
 	}
-	book := venue.Run(c.placed, func(position int) protocol.Entry {
-		return protocol.Entry{Batch: c.rows[position].batch, Time: c.rows[position].agreed}
-	}, takers)
+	book := venue.Run(c.placed, func(position int) protocol.Stamp { return c.rows[position].agreed }, takers)
 	lost := 0
 	for _, d := range duels {
 		lost += int(one(book.Beats(d.taker, d.cancel) && c.prompt(d.cancel, d.seen)))

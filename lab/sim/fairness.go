@@ -59,14 +59,13 @@ func (j *judge) eachPair(visit func(low, high protocol.Entry)) {
 func (j *judge) checkBatches() {
 	honest := j.honestReports()
 	j.eachPair(func(low, high protocol.Entry) {
-		step := protocol.BatchStep(low.Batch, high.Batch)
-		if step == 0 {
+		if low.Batch == high.Batch {
 			j.see("pairs in one batch")
 		}
-		if step > high.Position-low.Position {
-			j.violate(RuleSequence, "the batch falls or leaps from position %d to %d", low.Position, high.Position)
+		if low.Batch > high.Batch {
+			j.violate(RuleSequence, "the batch falls from position %d to %d", low.Position, high.Position)
 		}
-		if step > 0 && !slices.ContainsFunc(honest, func(lane stamps) bool { return !before(lane, high.ID, low.ID) }) {
+		if low.Batch < high.Batch && !slices.ContainsFunc(honest, func(lane stamps) bool { return !before(lane, high.ID, low.ID) }) {
 			j.violate(RuleBatches, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.ID, j.reports), high.Position, j.describe(high.ID, j.reports))
 		}
 		if ahead(honest, high.ID, low.ID) {

@@ -34,11 +34,7 @@ func (j *judge) checkTakers(final []stamps) {
 			return
 		}
 		height := heights[covering(taker)-1] + 1 // the taker's, or a lower one
-		hold := settle.ShortHold
-		if j.firstLongHold != 0 && height >= j.firstLongHold {
-			hold = settle.LongHold
-		}
-		if j.firstMarks == 0 || height < j.firstMarks || j.results[heights[covering(cancel)]].Time-taker.Time >= hold {
+		if j.firstMarks == 0 || height < j.firstMarks || j.results[heights[covering(cancel)]].Time-taker.Time >= settle.LongestHold {
 			return
 		}
 		listed := 0

@@ -27,9 +27,7 @@ var stalls = map[string]func(w *world, length time.Duration){
 	},
 	"two restart": func(w *world, length time.Duration) { w.afflict(Fault{Kind: Kill, Who: everyone[:2], For: length}) },
 	"all pause":   func(w *world, length time.Duration) { w.afflict(Fault{Kind: Pause, Who: everyone, For: length}) },
-	"split": func(w *world, length time.Duration) {
-		w.afflict(Fault{Kind: Partition, Who: everyone[:2], For: length})
-	},
+	"split":       func(w *world, length time.Duration) { w.afflict(Fault{Kind: Partition, Who: everyone[:2], For: length}) },
 	"not ready": func(w *world, length time.Duration) { // agreement goes on
 		for _, m := range w.machines[:w.Operators] {
 			p := m.process

@@ -13,15 +13,15 @@ const Delay = 200 * time.Millisecond
 
 // A Venue knows when each taker of one feed took effect.
 type Venue struct {
-	entryAt func(position int) protocol.Entry
-	before  map[int]int // for a taker's position, the first that took effect after it
+	timeAt func(position int) protocol.Stamp
+	before map[int]int // for a taker's position, the first that took effect after it
 }
 
 // Run executes the positions below size. It holds the takers, and applies all else at once.
-func Run(size int, entryAt func(position int) protocol.Entry, takers map[int]bool) *Venue {
-	v, held := &Venue{entryAt, map[int]int{}}, client.Delay[int]{Length: Delay}
+func Run(size int, timeAt func(position int) protocol.Stamp, takers map[int]bool) *Venue {
+	v, held := &Venue{timeAt, map[int]int{}}, client.Delay[int]{Length: Delay}
 	for position := range size {
-		entry := entryAt(position)
+		entry := protocol.Entry{Time: timeAt(position)}
 		for _, taker := range held.Due(entry.Settled()) {
 			v.before[taker] = position
 		}
@@ -40,7 +40,7 @@ func (v *Venue) Beats(taker, cancel int) bool {
 
 // Needed is the least delay, in whole milliseconds, with which a cancel that has a position takes effect before a taker.
 func (v *Venue) Needed(taker, cancel int) time.Duration {
-	gap := new(v.entryAt(cancel)).Settled() - v.entryAt(taker).Time
+	gap := (&protocol.Entry{Time: v.timeAt(cancel)}).Settled() - v.timeAt(taker)
 	if cancel < taker || gap < 0 {
 		return 0
 	}

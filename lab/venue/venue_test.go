@@ -10,9 +10,9 @@ import (
 func TestATakerBeatsJustTheCancelsThatNeedMoreThanItsDelay(t *testing.T) {
 	const start, blocks = 1_800_000_000 * protocol.Second, 400
 	// A block each millisecond, whose settled time trails by 50. The taker's time is rounded up to 101.995 ms.
-	v := Run(blocks, func(position int) protocol.Entry {
+	v := Run(blocks, func(position int) protocol.Stamp {
 		watermark := start + protocol.Stamp(position)*protocol.Millisecond
-		return protocol.Entry{Time: protocol.EntryTime(watermark, watermark-50*protocol.Millisecond)}
+		return protocol.EntryTime(watermark, watermark-50*protocol.Millisecond)
 	}, map[int]bool{100: true, 399: true})
 	for cancel := range blocks {
 		want := time.Duration(max(cancel-151, 0)) * time.Millisecond

@@ -76,7 +76,7 @@ func (s *stamps) judge(v *verdict, g *network) {
 			v.breach(checkReports, "position %d is in fewer than 2f+1 lanes", s.entries[i].Position)
 			continue
 		}
-		nextBatch := i + sort.Search(count-i, func(j int) bool { return batchStep(s.entries[i].Batch, s.entries[i+j].Batch) > 0 })
+		nextBatch := i + sort.Search(count-i, func(j int) bool { return s.entries[i+j].Batch > s.entries[i].Batch })
 		if a := index.find(b, nextBatch, g.f); a >= 0 {
 			breach(checkBatches, a)
 		}

@@ -63,7 +63,7 @@ func (e *evidence) judgeFeed(v *verdict) map[hash]entry {
 			placed[now.ID] = now
 		}
 		before := entries[max(i-1, 0)]
-		if now.Position != e.feed.before.size+uint64(i) || batchStep(before.Batch, now.Batch) > 1 || now.Time < before.Time || now.Position == 0 && batchStep(0, now.Batch) != 0 {
+		if now.Position != e.feed.before.size+uint64(i) || now.Batch-before.Batch > 1 || now.Time < before.Time || now.Position == 0 && now.Batch != 0 {
 			v.breach(checkSame, "%v follows %v", now, before)
 		}
 	}
@@ -100,7 +100,7 @@ func (e *evidence) judgeRoots(v *verdict) {
 		for t.size < now.Size {
 			t.add(e.feed.entries[t.size-first].leaf())
 		}
-		v.require(checkRoots, t.root() == now.Root && batchStep(e.feed.at(now.Size-1).Batch, now.Batches) == 1, "the certificate at height %d is not of this feed", now.Height)
+		v.require(checkRoots, t.root() == now.Root && e.feed.at(now.Size-1).Batch+1 == now.Batches, "the certificate at height %d is not of this feed", now.Height)
 	}
 }
 
@@ -141,7 +141,7 @@ func (e *evidence) judgePairs(v *verdict, placed map[hash]entry) {
 			continue
 		}
 		byPosition := ahead == e.g.n || e.receivers(p.first, p.second.at.Add(-closeClocks)) >= e.g.n-e.g.f
-		v.require(checkPairs, firstOrdered && (a.Position < b.Position || !byPosition && batchStep(b.Batch, a.Batch) == 0),
+		v.require(checkPairs, firstOrdered && a.Batch <= b.Batch && (a.Position < b.Position || !byPosition),
 			"at %v, %d operators had read %v before %v was sent", e.clock(p.second.at), ahead, a, b)
 		if played[p.lead]++; a.Position < b.Position {
 			won[p.lead]++

@@ -169,14 +169,6 @@ type entry struct {
 	Ref      hash   `json:"ref"`
 }
 
-// batchStep returns how many batches later the second batch field is. One with bit 52 has only 20 bits of its number.
-func batchStep(earlier, later uint64) uint64 {
-	if (earlier|later)>>52 == 1 {
-		return (later - earlier) % (1 << 20)
-	}
-	return later - earlier
-}
-
 type result struct {
 	Height     uint64 `json:"height"`
 	Size       uint64 `json:"size"`

@@ -28,7 +28,6 @@ type model struct {
 
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
 	lags, lost                            []protocol.Stamp
-	overdue                               protocol.Stamp
 	sightings                             []settle.Sightings
 
 	time, settledTime protocol.Stamp // of the last block's entries, and after them
@@ -98,21 +97,12 @@ func (m *model) run(step step) {
 	}
 	before := m.rule.Watermark()
 	for ended := false; !ended; {
-		limit, hold, long := order.Missing, 9*second, step.block.Edition > marksEdition
+		limit := order.Missing
 		if bundles {
 			limit = m.settledTime + 9999*ms
 		}
-		if long && m.settledTime == 0 {
-			hold, long = 0, false
-		} else if long {
-			limit += (1<<32 - 1) * ms
-			hold = limit - m.settledTime - second
-		}
 		var outputs []order.Output
 		outputs, ended = m.rule.AdvanceTo(limit, m.frontiers, nil)
-		if m.overdue = 0; long {
-			m.overdue = max(m.rule.Watermark()/ms*ms-m.settledTime-9999*ms, 0)
-		}
 		if m.time = m.rule.Watermark(); bundles {
 			m.time = protocol.EntryTime(m.time, m.settledTime)
 		}
@@ -122,7 +112,7 @@ func (m *model) run(step step) {
 			}
 		}
 		if bundles {
-			m.settledTime = max(m.settledTime, m.settledNow(step.block.Edition, hold)/ms*ms)
+			m.settledTime = max(m.settledTime, m.settledNow(step.block.Edition)/ms*ms)
 		}
 	}
 	if m.horizon = m.rule.Watermark(); bundles {
@@ -131,7 +121,7 @@ func (m *model) run(step step) {
 }
 
 // settledNow returns the settled time after a stage.
-func (m *model) settledNow(edition protocol.Edition, hold protocol.Stamp) protocol.Stamp {
+func (m *model) settledNow(edition protocol.Edition) protocol.Stamp {
 	f, cleared := m.config.Genesis.F(), m.rule.Settled()
 	if edition < marksEdition {
 		return cleared
@@ -147,7 +137,7 @@ func (m *model) settledNow(edition protocol.Edition, hold protocol.Stamp) protoc
 			cleared = min(cleared, backed[f]-1)
 		}
 	}
-	return min(m.rule.Settled(), max(settle.Limit(m.sightings, cleared), slices.Sorted(slices.Values(m.frontiers))[f]-hold))
+	return min(m.rule.Settled(), settle.Limit(m.sightings, cleared, slices.Sorted(slices.Values(m.frontiers))[f]))
 }
 
 func (m *model) keepsUp(lane int) bool {
@@ -189,7 +179,7 @@ func (m *model) place(name protocol.Ref) {
 		if f := m.facts[ref]; f.verdict == pool.Valid && !m.placed[protocol.Ref(f.id)] {
 			m.placed[protocol.Ref(f.id)] = true
 			for call := range f.stub.Tx().Calls() {
-				m.feed = append(m.feed, protocol.Entry{Position: uint64(len(m.feed)), Batch: protocol.EntryBatch(m.batch, m.overdue), Time: m.time, ID: f.id.Call(call), Ref: ref})
+				m.feed = append(m.feed, protocol.Entry{Position: uint64(len(m.feed)), Batch: m.batch, Time: m.time, ID: f.id.Call(call), Ref: ref})
 			}
 		}
 	}
@@ -197,7 +187,7 @@ func (m *model) place(name protocol.Ref) {
 
 func (m *model) closeBatch() {
 	if len(m.feed) > 0 {
-		m.batch = protocol.BatchStep(0, m.feed[len(m.feed)-1].Batch) + 1
+		m.batch = m.feed[len(m.feed)-1].Batch + 1
 	}
 }
 

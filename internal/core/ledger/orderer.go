@@ -80,6 +80,21 @@ type mark struct {
 	contested bool // the next is another copy of it
 }
 
+// stage is a part of a block's output whose entries share a time. Only a block after a long stall has several.
+type stage struct {
+	end  int // in Txs
+	time protocol.Stamp
+}
+
+// timeOf returns the time of the entries of Txs[i].
+func (o *Ordered) timeOf(i int) protocol.Stamp {
+	stages := o.stages
+	for i >= stages[0].end {
+		stages = stages[1:]
+	}
+	return stages[0].time
+}
+
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
 func (o *Ordered) TakesCheckpoint() bool { return o.checkpoint != nil }
 
@@ -192,6 +207,30 @@ func (o *Orderer) Order(in Input) *Ordered {
 	}
 	out.Room, out.endsBatch = o.Room(), out.Rules.Bundles && !o.rule.Owes()
 	return out
+}
+
+// maxDeadline is under protocol.LongestStage, so that each stage moves the settled time.
+const maxDeadline = 9 * protocol.Second
+
+// runStage runs the rule as far as an entry's time can be from the settled time, and reports whether that ended the block.
+func (o *Orderer) runStage(out *Ordered) (ended bool) {
+	limit := order.Missing
+	if out.Rules.SettledTime {
+		limit = o.settled + protocol.LongestStage
+	}
+	o.output, ended = o.rule.AdvanceTo(limit, o.frontiers, o.output[:0])
+	time := o.rule.Watermark()
+	if out.Rules.SettledTime {
+		time = protocol.EntryTime(time, o.settled)
+		o.settled = max(o.settled, min(o.rule.Settled(), o.settledLimit()).WholeMilliseconds())
+		out.settled = o.settled
+	}
+	out.Txs, out.marks = slices.Grow(out.Txs, len(o.output)), slices.Grow(out.marks, len(o.output))
+	for outputs := range slices.Chunk(o.output, warmSpan) {
+		o.emit(outputs, out)
+	}
+	out.stages = append(out.stages, stage{len(out.Txs), time})
+	return ended
 }
 
 // emit moves names from pending to ordered.

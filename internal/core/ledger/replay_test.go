@@ -36,7 +36,7 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 		}
 		var tree protocol.Edge
 		tree.Append(protocol.Leaves(n.feed)...)
-		if r := last.Result; r.Root != tree.Root() || r.Size != tree.Size() || protocol.BatchStep(n.feed[r.Size-1].Batch, r.Batches) != 1 {
+		if r := last.Result; r.Root != tree.Root() || r.Size != tree.Size() || r.Batches != n.feed[r.Size-1].Batch+1 {
 			t.Fatalf("seed %d: result %+v does not describe the feed", seed, r)
 		}
 	}

@@ -150,13 +150,12 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 			if !s.open {
 				s.batches, s.open = s.batches+1, true
 			}
-			stage := in.stageOf(i)
-			batch := protocol.EntryBatch(s.batches-1, stage.overdue)
-			out.addEntry(position, batch, stage.time, &tx.ID, &tx.Ref)
+			time := in.timeOf(i)
+			out.addEntry(position, s.batches-1, time, &tx.ID, &tx.Ref)
 			for call := range later[:calls-1] {
 				position++
 				s.ids.add(&places[1+call], seatOf(position, true))
-				out.addEntry(position, batch, stage.time, &later[call], &tx.Ref)
+				out.addEntry(position, s.batches-1, time, &later[call], &tx.Ref)
 			}
 			units++
 		} else if name := *in.Naming.Of(tx); len(in.Contenders(i)) == 1 && !out.endsWith(in.Naming, name) {

@@ -331,7 +331,7 @@ func (w *world) judge() error {
 			}
 			switch honest := a.listed[w.f:]; {
 			case a.entry == nil && !byAll[i]:
-			case neverLater(honest, b.listed[w.f:]) && (a.entry == nil || protocol.BatchStep(a.entry.Batch, b.entry.Batch) != 0):
+			case neverLater(honest, b.listed[w.f:]) && (a.entry == nil || a.entry.Batch != b.entry.Batch):
 				return fmt.Errorf("promise 3: %s is in an earlier batch than %s", b.ref, a.ref)
 			case neverLater(counted[i], counted[j]):
 				return fmt.Errorf("promise 6: %s is ahead of %s", b.ref, a.ref)

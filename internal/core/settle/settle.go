@@ -12,10 +12,8 @@ import (
 
 // These limits are part of the protocol.
 const (
-	// ShortHold and LongHold are the most by which marks can hold the settled time behind the watermark, before
-	// edition 8 and from it. Each is a little under the lag that an entry can give.
-	ShortHold = 9 * protocol.Second
-	LongHold  = protocol.LongLag - protocol.Second
+	// LongestHold is under protocol.LongestStage, the most by which an entry can say that the settled time trails.
+	LongestHold = 9 * protocol.Second
 	// maxWaiting bounds one lane's sightings. Past it the last is replaced, which can only hold the time longer.
 	maxWaiting = 64
 )
@@ -49,15 +47,15 @@ func (s *Sightings) Pass(until protocol.Stamp) protocol.Stamp {
 	return s.seen
 }
 
-// Limit returns how far the lanes' marks let the settled time go.
+// Limit returns how far the settled time may go in a block with this watermark.
 // All that enough lanes had listed by cleared must have been output.
-func Limit(lanes []Sightings, cleared protocol.Stamp) protocol.Stamp {
+func Limit(lanes []Sightings, cleared, watermark protocol.Stamp) protocol.Stamp {
 	seen := make([]protocol.Stamp, len(lanes))
 	for i := range lanes {
 		seen[i] = lanes[i].Pass(cleared)
 	}
 	slices.Sort(seen)
-	return min(seen[len(seen)/4], cleared)
+	return max(min(seen[len(seen)/4], cleared), watermark-LongestHold)
 }
 
 // Clone returns a copy that shares nothing with lanes.

@@ -265,7 +265,7 @@ class VectorTest(TestCase):
 
     def test_settled_times(self) -> None:
         for vector in SETTLED["entries"]:
-            self.assertEqual(Entry(0, vector["batch"], int(vector["time"]), b"", b"").settled_ms, vector["settled_ms"])
+            self.assertEqual(Entry(0, 0, int(vector["time"]), b"", b"").settled_ms, vector["settled_ms"])
         for vector in SETTLED["certificates"]:
             frame = decode(unhex(SETTLED["caught_up"]), unhex(vector["frame"]))
             self.assertEqual(open_page(GENESIS, frame, vector["size"]).settled_ms, vector["settled_ms"])

@@ -10,7 +10,6 @@ import { foldPath, foldProof, type Leaf, leafHash } from "./tree.js";
 /** One position of the feed. */
 export interface Entry {
   readonly position: number;
-  /** The number of its batch. Just after a long stall it is 2^52 or more, and only its lowest 20 bits are that. */
   readonly batch: number;
   /** The block's agreed time: a decimal count of 100 ns since 1970. */
   readonly time: string;

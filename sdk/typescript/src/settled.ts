@@ -4,18 +4,18 @@ import * as json from "./json.js";
 import type { Entry } from "./proof.js";
 
 const STAMPS_PER_MS = 10_000n;
-/** The most that the digits below one millisecond of an entry's time can give, of the settled time's lag. */
+/**
+ * The most by which the settled time can trail an entry's time. The entry stores that lag in the digits below one
+ * millisecond.
+ */
 const MAX_LAG_MS = 10_000n;
-/** A `batch` from `OVERDUE` up has the rest of a longer lag, in units of `BATCH_NUMBERS`. */
-const OVERDUE = 2 ** 52, BATCH_NUMBERS = 2 ** 20;
 
 /**
  * The settled time before an entry's block, in Unix milliseconds.
  * For an entry from before the network took bundles it promises nothing.
  */
-export function settledBefore({ batch, time }: Pick<Entry, "batch" | "time">): number {
-  const overdue = batch >= OVERDUE ? Math.floor((batch - OVERDUE) / BATCH_NUMBERS) : 0;
-  return Number(BigInt(time) / STAMPS_PER_MS + BigInt(time) % STAMPS_PER_MS - MAX_LAG_MS) - overdue;
+export function settledBefore({ time }: Pick<Entry, "time">): number {
+  return Number(BigInt(time) / STAMPS_PER_MS + BigInt(time) % STAMPS_PER_MS - MAX_LAG_MS);
 }
 
 /** The settled time after a certificate's block, in Unix milliseconds. It is 0 if the block takes a checkpoint, or is from before the network took bundles. */

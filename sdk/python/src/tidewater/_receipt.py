@@ -13,8 +13,6 @@ from ._json import Value, parse
 from ._tree import fold_path, fold_proof
 
 _ENTRY = Struct(">QQQ32s32s")
-# From here up, a batch field has part of the settled time's lag, above the lowest 20 bits of the batch's number.
-_OVERDUE = 1 << 52
 
 
 class Entry(NamedTuple):
@@ -29,8 +27,7 @@ class Entry(NamedTuple):
     @property
     def settled_ms(self) -> int:
         """The settled time before the entry's block, in Unix milliseconds."""
-        overdue = max(self.batch - _OVERDUE, 0) >> 20
-        return sum(divmod(self.time, STAMPS_PER_MS)) - 10_000 - overdue
+        return sum(divmod(self.time, STAMPS_PER_MS)) - 10_000
 
 
 def read_entry(reader: Reader) -> Entry:
