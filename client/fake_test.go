@@ -171,11 +171,12 @@ func (f *fakeNetwork) ordered(id protocol.ID) bool {
 }
 
 // order appends what is waiting, and then txs, as one page, dated by the caller's clock.
-func (f *fakeNetwork) order(txs []protocol.Tx) {
+func (f *fakeNetwork) order(txs []protocol.Tx) { f.orderAt(protocol.StampOf(time.Now()), txs) }
+
+func (f *fakeNetwork) orderAt(now protocol.Stamp, txs []protocol.Tx) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var page fakePage
-	now := protocol.StampOf(time.Now())
 	for _, tx := range append(f.waiting, txs...) {
 		id, ref := tx.Names(f.genesis.Network())
 		if _, repeat := f.positions[id]; !repeat {

@@ -282,6 +282,7 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 // CaughtUp frame.
 func (f *feed) deliver(page *protocol.Proven) {
 	if len(page.Entries) > 0 {
+		page.NoteEditions(f.client.genesis)
 		f.handle(page)
 		f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
 	}

@@ -96,3 +96,24 @@ func TestTrapReadersThatSeeDifferentCertificatesDelayAlike(t *testing.T) {
 		t.Fatalf("a replay differs from the %d effects of a live reader", len(live))
 	}
 }
+
+// The fake network's results are those of an edition before 8.
+func TestTrapOldHistoryReleasesTakersAsItDid(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	stalled := protocol.StampOf(time.Now()).WholeMilliseconds() - protocol.LongestStage
+	f.orderAt(protocol.EntryTime(stalled+protocol.LongestStage, stalled), []protocol.Tx{f.tx(t)})
+	err := f.dial(t, client.Config{}).Follow(within(t), 0, func(page *protocol.Proven) error {
+		takers, entry := client.Delay[bool]{}, page.Entries[0]
+		takers.Add(protocol.Entry{Time: stalled}, true)
+		for range takers.Due((&protocol.Entry{Time: entry.Time}).Settled()) {
+			t.Error("in edition 8 the same entry releases a taker")
+		}
+		for range takers.Due(entry.Settled()) {
+			return errDone
+		}
+		return fmt.Errorf("%+v releases no taker", entry)
+	})
+	if !errors.Is(err, errDone) {
+		t.Fatal(err)
+	}
+}

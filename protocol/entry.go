@@ -12,6 +12,8 @@ type Entry struct {
 	Time     Stamp  `json:"time"`
 	ID       ID     `json:"id"`
 	Ref      Ref    `json:"ref"`
+
+	holdEnded bool // see Proven.NoteEditions
 }
 
 // EntrySize is the size of an Entry's binary form.

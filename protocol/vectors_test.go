@@ -85,7 +85,7 @@ func makeVectors() *vectors {
 		tx := must(SignTx(v.Network, KeyFromSeed(seed), -uint64(i%3)+uint64(i/3), now+Stamp(i)*1001*Millisecond, payload))
 		id, ref := tx.Names(v.Network)
 		v.Transactions = append(v.Transactions, txVector{seed, tx.Account(), tx.Nonce(), int64(tx.Expiry() / Millisecond), hex.EncodeToString(payload), tx, id, ref})
-		entries, txs = append(entries, Entry{uint64(i), uint64(i / 2), now, id, ref}), append(txs, tx)
+		entries, txs = append(entries, Entry{Position: uint64(i), Batch: uint64(i / 2), Time: now, ID: id, Ref: ref}), append(txs, tx)
 	}
 	changed := func(at int) Tx { return slices.Concat(txs[1][:at], Tx{txs[1][at] + 1}, txs[1][at+1:]) }
 	v.InvalidTransactions = []invalidTx{

@@ -26,7 +26,7 @@ func (c *checker) judgeSettled() {
 		}
 		r := &c.rows[i]
 		if i < c.placed && told > 0 {
-			settled := (&protocol.Entry{Time: r.agreed}).Settled()
+			settled := (&protocol.Entry{Time: r.agreed}).Settled().WholeMilliseconds()
 			if settled < told {
 				c.violate(promiseSequence, 1, "position %d gives a settled time of %v, after one of %v", i, brief(c.at(settled)), brief(c.at(told)))
 			}

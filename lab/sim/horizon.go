@@ -17,9 +17,10 @@ type horizons struct {
 	horizon  map[uint64]protocol.Stamp
 	outputAt map[protocol.ID]uint64
 	// firstBundles is the first height whose rules take bundles, or zero.
-	firstBundles uint64
-	firstMarks   uint64 // the same for marks
-	crossover    ledger.Crossover
+	firstBundles  uint64
+	firstMarks    uint64 // the same for marks
+	firstLongHold uint64 // and for their long hold
+	crossover     ledger.Crossover
 	// claims has, for each size of the feed, the highest horizon that a desk had
 	// at that size.
 	claims map[uint64]protocol.Stamp
@@ -46,6 +47,9 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	j.crossover = max(j.crossover, o.Crossover)
 	if o.Rules.Bundles && j.firstBundles == 0 {
 		j.firstBundles = height
+	}
+	if o.Rules.LongHold && j.firstLongHold == 0 {
+		j.firstLongHold = height
 	}
 	if o.Rules.Marks && j.firstMarks == 0 {
 		j.firstMarks = height

@@ -34,7 +34,11 @@ func (j *judge) checkTakers(final []stamps) {
 			return
 		}
 		height := heights[covering(taker)-1] + 1 // the taker's, or a lower one
-		if j.firstMarks == 0 || height < j.firstMarks || j.results[heights[covering(cancel)]].Time-taker.Time >= settle.LongestHold {
+		if j.firstLongHold != 0 && height >= j.firstLongHold {
+			if !protocol.Releases(cancel.Settled()) {
+				return
+			}
+		} else if j.firstMarks == 0 || height < j.firstMarks || j.results[heights[covering(cancel)]].Time-taker.Time >= settle.ShortHold {
 			return
 		}
 		listed := 0

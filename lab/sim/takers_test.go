@@ -27,7 +27,9 @@ var stalls = map[string]func(w *world, length time.Duration){
 	},
 	"two restart": func(w *world, length time.Duration) { w.afflict(Fault{Kind: Kill, Who: everyone[:2], For: length}) },
 	"all pause":   func(w *world, length time.Duration) { w.afflict(Fault{Kind: Pause, Who: everyone, For: length}) },
-	"split":       func(w *world, length time.Duration) { w.afflict(Fault{Kind: Partition, Who: everyone[:2], For: length}) },
+	"split": func(w *world, length time.Duration) {
+		w.afflict(Fault{Kind: Partition, Who: everyone[:2], For: length})
+	},
 	"not ready": func(w *world, length time.Duration) { // agreement goes on
 		for _, m := range w.machines[:w.Operators] {
 			p := m.process
@@ -41,6 +43,15 @@ func (w *world) afflict(f Fault) {
 	for _, operator := range f.Who {
 		w.machines[operator].suffer(f, nil)
 	}
+}
+
+// released reports whether a venue that has read all that is final has released a taker.
+func (j *judge) released(taker protocol.ID) bool {
+	position, placed := j.positions[taker]
+	due := func(settled protocol.Stamp) bool {
+		return protocol.Releases(settled) && settled >= j.sequence[position].Time+protocol.SpanOf(venue.Delay)
+	}
+	return placed && (due(j.head.Result.Settled()) || due(new(j.sequence[j.head.Result.Size-1]).Settled()))
 }
 
 // keepCancelling cancels an order, and does so again whenever that fails, until a receipt comes.
@@ -92,9 +103,8 @@ func cancelInAStall(t *testing.T, seed uint64, stall func(*world, time.Duration)
 			if w.now > end {
 				other.send(1, nil) // other traders come back at once
 			}
-			position, placed := w.judge.positions[taker.ID]
 			lost := taker.outcomes != nil && taker.outcomes[0].Err != nil
-			if !done && (lost || placed && w.judge.head.Result.Settled() >= w.judge.sequence[position].Time+protocol.SpanOf(venue.Delay)) {
+			if !done && (lost || w.judge.released(taker.ID)) {
 				done, released = true, w.now-end
 			}
 			if w.now > end+20*second {
@@ -105,7 +115,8 @@ func cancelInAStall(t *testing.T, seed uint64, stall func(*world, time.Duration)
 		if raced = raced && placed && released > into-length; !raced {
 			return
 		}
-		if k := w.judge.sequence[position]; cancel.Settled() >= k.Time+protocol.SpanOf(venue.Delay) {
+		timeAt := func(position int) protocol.Stamp { return w.judge.sequence[uint64(position)].Time }
+		if book := venue.Run(int(cancel.Position)+1, timeAt, map[int]bool{int(position): true}); book.Beats(int(position), int(cancel.Position)) {
 			t.Errorf("seed %d: the taker was released %v after the stall, before a cancel that was first sent %v into it", seed, released, into)
 		}
 	})

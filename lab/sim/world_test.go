@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/core/rules/rulestest"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
-	"tidewater/lab/venue"
 	"tidewater/lab/workload"
 	"tidewater/protocol"
 )
@@ -172,8 +171,8 @@ func TestStudy(t *testing.T) {
 	}
 }
 
-// takerWaits sends takers one at a time, and returns how long a venue took to release each, sorted.
-func (w *world) takerWaits(count int) (waits []time.Duration) {
+// takerWaits sends takers one at a time, and returns how long a venue took to release each, sorted. Another call comes after each gap.
+func (w *world) takerWaits(count int, gap time.Duration) (waits []time.Duration) {
 	a := ambush{world: w}
 	for _, m := range w.machines {
 		if m.process != nil {
@@ -183,8 +182,11 @@ func (w *world) takerWaits(count int) (waits []time.Duration) {
 	for range count {
 		taker, sent := w.fresh(5*second), w.now
 		a.send(taker)
-		for due := a.entryOf(taker).Time + protocol.SpanOf(venue.Delay); w.judge.head.Result.Settled() < due; {
-			w.runUntil(w.now + ms)
+		for next := sent + gap; !w.judge.released(taker.ID); w.runUntil(w.now + ms) {
+			if w.now >= next {
+				a.send(w.fresh(5 * second))
+				next += gap
+			}
 		}
 		waits = append(waits, w.now-sent)
 	}
@@ -196,7 +198,7 @@ func TestStudyOfTakers(t *testing.T) {
 	if !*study {
 		t.Skip("needs -study")
 	}
-	for _, edition := range []int{6, 7} {
+	for _, edition := range []int{6, 7, 8} {
 		for _, dead := range []int{0, 5} {
 			w := worldwide(t)
 			for _, m := range w.machines {
@@ -207,7 +209,9 @@ func TestStudyOfTakers(t *testing.T) {
 				w.machines[operator].end(Kill, time.Hour)
 			}
 			w.waits(3 * second)
-			t.Logf("edition %d, %d dead: %v", edition, dead, w.takerWaits(5))
+			for _, gap := range []time.Duration{20 * ms, 200 * ms, 500 * ms, time.Hour} {
+				t.Logf("edition %d, %d dead, a call every %v: %v", edition, dead, gap, w.takerWaits(5, gap))
+			}
 		}
 	}
 }

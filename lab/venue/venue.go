@@ -40,7 +40,12 @@ func (v *Venue) Beats(taker, cancel int) bool {
 
 // Needed is the least delay, in whole milliseconds, with which a cancel that has a position takes effect before a taker.
 func (v *Venue) Needed(taker, cancel int) time.Duration {
-	gap := (&protocol.Entry{Time: v.timeAt(cancel)}).Settled() - v.timeAt(taker)
+	settled := func(position int) protocol.Stamp { return (&protocol.Entry{Time: v.timeAt(position)}).Settled() }
+	told := cancel
+	for told > taker && !protocol.Releases(settled(told)) {
+		told--
+	}
+	gap := settled(told) - v.timeAt(taker)
 	if cancel < taker || gap < 0 {
 		return 0
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/settle"
@@ -35,19 +33,6 @@ func (o *Orderer) backsAbove(lane int) protocol.Stamp {
 		return 0
 	}
 	return o.lost[lane]
-}
-
-// settledLimit returns how far the settled time may go after a stage.
-func (o *Orderer) settledLimit() protocol.Stamp {
-	if o.lost == nil {
-		return order.Missing
-	}
-	o.stamps = o.stamps[:0]
-	for lane := range o.lost {
-		o.stamps = append(o.stamps, o.backsAbove(lane))
-	}
-	watermark := slices.Sorted(slices.Values(o.frontiers))[o.config.Genesis.F()]
-	return settle.Limit(o.sightings, o.rule.Cleared(o.stamps), watermark)
 }
 
 // hasKey reports whether a pending unit is sure to be output, unless it dies first. No mark changes that.

@@ -21,6 +21,7 @@ const (
 	hasHorizon   = 4
 	hasMarks     = 8
 	hasCrossover = 16
+	hasHold      = 32
 
 	checkpointTag = "tidewater/checkpoint"
 )
@@ -67,6 +68,9 @@ func HashCheckpoint(data []byte) (sum protocol.Hash) {
 	digest.Write([]byte(checkpointTag))
 	digest.Write(data)
 	digest.Sum(sum[:0])
+	if len(data) > 0 && (data[0]-1)&hasHold != 0 {
+		copy(sum[len(sum)-len(protocol.HoldMark):], protocol.HoldMark)
+	}
 	return sum
 }
 
@@ -97,6 +101,7 @@ func (c *Checkpoint) Result() protocol.Result {
 //	next grace, time since, and each lane's lag     8 each
 //	with hasMarks: each lane's loss and sightings   8, and see settle.Sightings
 //	with hasCrossover: the crossover                8
+//	with hasHold: the last output's time            8
 //	with hasNaming: the naming, and the copies      8; 4 and that many
 //	the order's snapshot                            the rest
 func (c *Checkpoint) encode() {
@@ -139,6 +144,10 @@ func (c *Checkpoint) encode() {
 		b[0] += hasCrossover
 		b = binary.BigEndian.AppendUint64(b, uint64(c.crossover))
 	}
+	if c.lastOutput != 0 {
+		b[0] += hasHold
+		b = binary.BigEndian.AppendUint64(b, uint64(c.lastOutput))
+	}
 	if c.naming != 0 {
 		b[0] += hasNaming
 		b = binary.BigEndian.AppendUint64(b, uint64(c.naming))
@@ -154,7 +163,7 @@ func (c *Checkpoint) encode() {
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
 	parts := r.Uint8() - 1
-	if parts > hasBars|hasNaming|hasHorizon|hasMarks|hasCrossover || parts&(hasMarks|hasCrossover) != 0 && parts&hasHorizon == 0 {
+	if parts > hasBars|hasNaming|hasHorizon|hasMarks|hasCrossover|hasHold || parts&(hasMarks|hasCrossover|hasHold) != 0 && parts&hasHorizon == 0 {
 		r.Fail(fmt.Errorf("version %d is unknown", parts+1))
 	}
 	stamp := func() protocol.Stamp {
@@ -198,6 +207,11 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	if parts&hasCrossover != 0 {
 		if c.crossover = Crossover(stamp()); c.crossover == 0 {
 			r.Fail(errors.New("its crossover is zero"))
+		}
+	}
+	if parts&hasHold != 0 {
+		if c.lastOutput = stamp(); c.lastOutput == 0 {
+			r.Fail(errors.New("its last output has no time"))
 		}
 	}
 	if parts&hasNaming != 0 {

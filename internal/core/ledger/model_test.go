@@ -28,6 +28,7 @@ type model struct {
 
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
 	lags, lost                            []protocol.Stamp
+	heldSince, told                       protocol.Stamp // the last output's time in edition 8, and what a certificate gives
 	sightings                             []settle.Sightings
 
 	time, settledTime protocol.Stamp // of the last block's entries, and after them
@@ -96,15 +97,26 @@ func (m *model) run(step step) {
 		}
 	}
 	before := m.rule.Watermark()
-	for ended := false; !ended; {
+	held, base := step.block.Edition > marksEdition, max(m.settledTime, before-9*second)
+	for ended := false; !ended; base = max(base, m.rule.Settled()) {
 		limit := order.Missing
-		if bundles {
+		if held {
+			limit = base/ms*ms + 9998*ms
+		} else if bundles {
 			limit = m.settledTime + 9999*ms
 		}
 		var outputs []order.Output
 		outputs, ended = m.rule.AdvanceTo(limit, m.frontiers, nil)
+		if held && len(outputs) > 0 && m.mayTell() {
+			m.settledTime = max(m.settledTime, m.rule.Watermark()/ms*ms-9998*ms)
+		}
 		if m.time = m.rule.Watermark(); bundles {
 			m.time = protocol.EntryTime(m.time, m.settledTime)
+		}
+		if held && len(outputs) > 0 {
+			if m.heldSince, m.told = m.time, m.settledTime; m.time%ms == 0 {
+				m.told = 0
+			}
 		}
 		for _, output := range outputs {
 			if m.place(m.rule.Ref(output.Slot)); output.Closes {
@@ -115,10 +127,16 @@ func (m *model) run(step step) {
 			m.settledTime = max(m.settledTime, m.settledNow(step.block.Edition)/ms*ms)
 		}
 	}
+	if m.mayTell() {
+		m.told = m.settledTime
+	}
 	if m.horizon = m.rule.Watermark(); bundles {
 		m.holdHorizon(min(m.horizon-before, 200*ms))
 	}
 }
+
+// mayTell reports whether no taker of edition 8 still has part of a delay of 200 ms to serve.
+func (m *model) mayTell() bool { return m.heldSince == 0 || m.settledTime >= m.heldSince+200*ms }
 
 // settledNow returns the settled time after a stage.
 func (m *model) settledNow(edition protocol.Edition) protocol.Stamp {
@@ -137,7 +155,11 @@ func (m *model) settledNow(edition protocol.Edition) protocol.Stamp {
 			cleared = min(cleared, backed[f]-1)
 		}
 	}
-	return min(m.rule.Settled(), settle.Limit(m.sightings, cleared, slices.Sorted(slices.Values(m.frontiers))[f]))
+	limit := settle.Limit(m.sightings, cleared)
+	if edition == marksEdition {
+		limit = max(limit, slices.Sorted(slices.Values(m.frontiers))[f]-9*second)
+	}
+	return min(m.rule.Settled(), limit)
 }
 
 func (m *model) keepsUp(lane int) bool {
@@ -260,8 +282,8 @@ func (n *node) follow(m *model, s step) *Sealed {
 	switch {
 	case !slices.Equal(n.feed[from:], m.feed[from:]):
 		n.tb.Fatalf("block %d adds %v, and in the model %v", s.block.Height, n.feed[from:], m.feed[from:])
-	case sealed.Checkpoint == nil && sealed.Result.Settled() != m.settledTime:
-		n.tb.Fatalf("block %d has the settled time %d, and in the model %d", s.block.Height, sealed.Result.Settled(), m.settledTime)
+	case sealed.Checkpoint == nil && sealed.Result.Settled() != m.told:
+		n.tb.Fatalf("block %d has the settled time %d, and in the model %d", s.block.Height, sealed.Result.Settled(), m.told)
 	case sealed.Horizon != m.horizon:
 		n.tb.Fatalf("block %d has the horizon %d, and in the model %d", s.block.Height, sealed.Horizon, m.horizon)
 	case !maps.EqualFunc(outOfTurn, m.outOfTurn, sameRefs):

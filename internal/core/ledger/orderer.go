@@ -80,21 +80,6 @@ type mark struct {
 	contested bool // the next is another copy of it
 }
 
-// stage is a part of a block's output whose entries share a time. Only a block after a long stall has several.
-type stage struct {
-	end  int // in Txs
-	time protocol.Stamp
-}
-
-// timeOf returns the time of the entries of Txs[i].
-func (o *Ordered) timeOf(i int) protocol.Stamp {
-	stages := o.stages
-	for i >= stages[0].end {
-		stages = stages[1:]
-	}
-	return stages[0].time
-}
-
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
 func (o *Ordered) TakesCheckpoint() bool { return o.checkpoint != nil }
 
@@ -128,6 +113,7 @@ type orderState struct {
 	naming      Naming
 	crossover   Crossover
 	settled     protocol.Stamp
+	lastOutput  protocol.Stamp // the time of the last output's entries, or zero until the rules take the long hold
 	horizonState
 	// These are nil until the rules take marks.
 	lost      []protocol.Stamp // each lane's highest Marks.Lost
@@ -185,9 +171,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.rule.SetOwesAll(!out.Rules.ByID)
 	o.rule.SetUncapped(!out.Rules.CapsFloor)
 	o.rule.SetHasty(!out.Rules.PatientEdges)
-	for ended := false; !ended; {
-		ended = o.runStage(out)
-	}
+	o.runStages(out)
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
 	out.Overdue = out.Watermark-o.rule.Settled() > params.Deadline
 	counted := min(out.Watermark-before, out.Rules.LongestStep(params.Tick))
@@ -207,30 +191,6 @@ func (o *Orderer) Order(in Input) *Ordered {
 	}
 	out.Room, out.endsBatch = o.Room(), out.Rules.Bundles && !o.rule.Owes()
 	return out
-}
-
-// maxDeadline is under protocol.LongestStage, so that each stage moves the settled time.
-const maxDeadline = 9 * protocol.Second
-
-// runStage runs the rule as far as an entry's time can be from the settled time, and reports whether that ended the block.
-func (o *Orderer) runStage(out *Ordered) (ended bool) {
-	limit := order.Missing
-	if out.Rules.SettledTime {
-		limit = o.settled + protocol.LongestStage
-	}
-	o.output, ended = o.rule.AdvanceTo(limit, o.frontiers, o.output[:0])
-	time := o.rule.Watermark()
-	if out.Rules.SettledTime {
-		time = protocol.EntryTime(time, o.settled)
-		o.settled = max(o.settled, min(o.rule.Settled(), o.settledLimit()).WholeMilliseconds())
-		out.settled = o.settled
-	}
-	out.Txs, out.marks = slices.Grow(out.Txs, len(o.output)), slices.Grow(out.marks, len(o.output))
-	for outputs := range slices.Chunk(o.output, warmSpan) {
-		o.emit(outputs, out)
-	}
-	out.stages = append(out.stages, stage{len(out.Txs), time})
-	return ended
 }
 
 // emit moves names from pending to ordered.

@@ -90,10 +90,13 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 		Height: in.Block.Height, Size: s.edge.Size(), Root: out.Span.Root(),
 		Batches: s.batches, Time: in.Watermark, Floor: in.floor,
 	}
-	if in.checkpoint != nil {
+	switch {
+	case in.checkpoint != nil:
 		out.Checkpoint = s.finishCheckpoint(*in.checkpoint, in.Pending)
 		out.Result.Checkpoint = out.Checkpoint.Hash()
-	} else {
+	case in.Rules.LongHold:
+		out.Result.SetHeldSettled(in.settled)
+	default:
 		out.Result.SetSettled(in.settled)
 	}
 	return out

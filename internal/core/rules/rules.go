@@ -42,6 +42,8 @@ type Rules struct {
 	Admits bool
 	// OneHorizon sets the ledger's Crossover, so that format 1 lives and dies by the horizon too. It needs Bundles.
 	OneHorizon bool
+	// LongHold lets marks hold the settled time back for any time, where they could for only 9 s. It needs Marks.
+	LongHold bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition, or zero.
 	DataVersion int
@@ -83,6 +85,7 @@ var Known = Book{
 		Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, Marks: true, CapsFloor: true, CapsTick: true, Admits: true,
 		PatientEdges: true,
 		OneHorizon:   true,
+		LongHold:     true,
 		DataVersion:  7,
 	},
 }

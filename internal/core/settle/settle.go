@@ -12,8 +12,12 @@ import (
 
 // These limits are part of the protocol.
 const (
-	// LongestHold is under protocol.LongestStage, the most by which an entry can say that the settled time trails.
-	LongestHold = 9 * protocol.Second
+	// ShortHold is the most by which marks could hold the settled time behind the watermark before edition 8.
+	// It is under protocol.LongestStage, the most by which an entry can say that the settled time trails.
+	ShortHold = 9 * protocol.Second
+	// Served is how far the settled time must be past the last entry before a certificate gives more than that entry
+	// did. It is the manual's delay, so a venue on an idle feed waits no longer for it.
+	Served = 200 * protocol.Millisecond
 	// maxWaiting bounds one lane's sightings. Past it the last is replaced, which can only hold the time longer.
 	maxWaiting = 64
 )
@@ -47,15 +51,15 @@ func (s *Sightings) Pass(until protocol.Stamp) protocol.Stamp {
 	return s.seen
 }
 
-// Limit returns how far the settled time may go in a block with this watermark.
+// Limit returns how far the lanes' marks let the settled time go.
 // All that enough lanes had listed by cleared must have been output.
-func Limit(lanes []Sightings, cleared, watermark protocol.Stamp) protocol.Stamp {
+func Limit(lanes []Sightings, cleared protocol.Stamp) protocol.Stamp {
 	seen := make([]protocol.Stamp, len(lanes))
 	for i := range lanes {
 		seen[i] = lanes[i].Pass(cleared)
 	}
 	slices.Sort(seen)
-	return max(min(seen[len(seen)/4], cleared), watermark-LongestHold)
+	return min(seen[len(seen)/4], cleared)
 }
 
 // Clone returns a copy that shares nothing with lanes.

@@ -17,7 +17,7 @@ from tidewater._errors import CODES, code_of
 from tidewater._genesis import Committee
 from tidewater._json import Value
 from tidewater._never import Statement, assemble, shortfall
-from tidewater._page import open_page, open_receipts
+from tidewater._page import note_edition, open_page, open_receipts
 from tidewater._tree import fold_path, fold_proof
 from tidewater._unit import Unit, read_bundle, read_transaction, verify_call
 
@@ -265,12 +265,26 @@ class VectorTest(TestCase):
 
     def test_settled_times(self) -> None:
         for vector in SETTLED["entries"]:
-            self.assertEqual(Entry(0, 0, int(vector["time"]), b"", b"").settled_ms, vector["settled_ms"])
+            self.assertEqual(Entry(0, 0, int(vector["time"]), b"", b"").settled_ms, 0 if vector["holds"] else vector["settled_ms"])
         for vector in SETTLED["certificates"]:
             frame = decode(unhex(SETTLED["caught_up"]), unhex(vector["frame"]))
             self.assertEqual(open_page(GENESIS, frame, vector["size"]).settled_ms, vector["settled_ms"])
             self.assertEqual(verdict(open_page, GENESIS, frame, vector["size"] - 1), "bad_proof")
             self.assertEqual(Page([], vector["size"] - 1, frame.certificate).settled_ms, 0)
+
+    def test_only_an_entry_of_edition_8_holds_takers(self) -> None:
+        held = next(vector for vector in SETTLED["entries"] if vector["holds"])
+        blocks = [
+            (decode(unhex(SETTLED["caught_up"]), unhex(vector["frame"])).certificate, vector["edition_8"]) for vector in SETTLED["certificates"]
+        ]
+        for seam, first_holds in blocks:
+            genesis = Genesis(json.dumps(VECTORS["genesis"]))
+            genesis.committees.append(Committee(genesis.committees[0].keys, [], seam))
+            for certificate, second_holds in blocks:
+                for position, holds in (seam.size - 1, first_holds), (seam.size, second_holds):
+                    entry = Entry(position, 0, int(held["time"]), b"", b"")
+                    noted = note_edition(genesis, entry, certificate)
+                    self.assertEqual((noted, noted.settled_ms), (entry, 0 if holds else held["settled_ms"]))
 
     def test_a_delay_gives_each_item_once_its_length_is_settled(self) -> None:
         delay: Delay[str] = Delay(200)

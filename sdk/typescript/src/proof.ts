@@ -3,7 +3,7 @@ import { type Certificate, parseCertificate, verifyCertificate } from "./certifi
 import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import * as json from "./json.js";
-import { settledAfter } from "./settled.js";
+import { noteEditions, settledAfter } from "./settled.js";
 import { type BundledCall, Transaction } from "./transaction.js";
 import { foldPath, foldProof, type Leaf, leafHash } from "./tree.js";
 
@@ -42,6 +42,8 @@ export function marked(receipt: Receipt, mark: "outOfOrder" | "reachedTooFew"): 
 export interface FeedEntry extends Entry {
   /** In either format, it has the `account`, `nonce`, `payload` and `expiry`. */
   readonly transaction: Transaction | BundledCall;
+  /** For `settledBefore`. It is set on some entries that followed a long stall before edition 8. */
+  readonly holdEnded?: true;
 }
 
 /** Verified entries at consecutive positions. */
@@ -167,7 +169,7 @@ export async function openPage(genesis: Genesis, proven: Proven, from: number): 
   });
   if (proven.transactions.length > entries.length) throw new TidewaterError("bad_proof", "the page has more transactions than entries");
   await verifyEntries(genesis, proven);
-  return pageOf(entries, from, certificate);
+  return pageOf(noteEditions(genesis.committees, entries, certificate), from, certificate);
 }
 
 /** @internal Verifies the certificate of a block that must end at `from`, and gives it as a page with no entries. */

@@ -1,7 +1,7 @@
 // Whatever every honest operator had received by the settled time has a position. The settled time never falls.
 import type { Certificate } from "./certificate.js";
 import * as json from "./json.js";
-import type { Entry } from "./proof.js";
+import type { Entry, FeedEntry } from "./proof.js";
 
 const STAMPS_PER_MS = 10_000n;
 /**
@@ -10,17 +10,42 @@ const STAMPS_PER_MS = 10_000n;
  */
 const MAX_LAG_MS = 10_000n;
 
+/** From edition 8 on, this ends the hash of each checkpoint. It is "holds8". */
+const HOLD_MARK = "686f6c647338";
+
+const hasLongestLag = (time: string) => time.endsWith("0000");
+const settledField = (checkpoint: string) => (/^0*$/.test(checkpoint.slice(16)) ? BigInt(`0x${checkpoint.slice(0, 16)}`) : undefined);
+
 /**
- * The settled time before an entry's block, in Unix milliseconds.
- * For an entry from before the network took bundles it promises nothing.
+ * The settled time before an entry's block, in Unix milliseconds. It is 0 while takers are held after a long stall.
+ * Pass an entry that `follow` gave. For one from before the network took bundles it promises nothing.
  */
-export function settledBefore({ time }: Pick<Entry, "time">): number {
+export function settledBefore({ time, holdEnded }: Pick<FeedEntry, "time" | "holdEnded">): number {
+  if (hasLongestLag(time) && !holdEnded) return 0;
   return Number(BigInt(time) / STAMPS_PER_MS + BigInt(time) % STAMPS_PER_MS - MAX_LAG_MS);
 }
 
-/** The settled time after a certificate's block, in Unix milliseconds. It is 0 if the block takes a checkpoint, or is from before the network took bundles. */
+/**
+ * The settled time after a certificate's block, in Unix milliseconds. It is 0 if the block takes a checkpoint, holds takers
+ * after a long stall, or is from before the network took bundles.
+ */
 export function settledAfter({ result: { checkpoint } }: Certificate): number {
-  return /^0*$/.test(checkpoint.slice(16)) ? Number(BigInt(`0x${checkpoint.slice(0, 16)}`) / STAMPS_PER_MS) : 0;
+  return Number(((settledField(checkpoint) ?? 0n) + 1n) / STAMPS_PER_MS);
+}
+
+/** @internal Reports whether a block is of edition 8 or later, in which an entry's longest lag means that takers are held. */
+export function holdsTakers({ result: { checkpoint } }: Certificate): boolean {
+  const field = settledField(checkpoint);
+  return field === undefined ? checkpoint.endsWith(HOLD_MARK) : field % STAMPS_PER_MS !== 0n;
+}
+
+/** @internal Marks the verified entries whose longest lag is from before edition 8. The edition changes only with the committee. */
+export function noteEditions(committees: readonly { readonly seam?: Certificate }[], entries: FeedEntry[], certificate: Certificate): FeedEntry[] {
+  return entries.map((entry) => {
+    if (!hasLongestLag(entry.time)) return entry;
+    const ofItsTerm = committees.find(({ seam }) => seam && entry.position < seam.result.size)?.seam ?? certificate;
+    return holdsTakers(ofItsTerm) ? entry : { ...entry, holdEnded: true };
+  });
 }
 
 /** An item of a `Delay`, with its entry's `time`. */

@@ -5,19 +5,28 @@ import { fromHex } from "../dist/bytes.js";
 import { Decoder } from "../dist/frames.js";
 import { Delay, Genesis, settledAfter, settledBefore } from "../dist/index.js";
 import { openCaughtUp, pageOf } from "../dist/proof.js";
+import { noteEditions } from "../dist/settled.js";
 import { settledVectors, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis), { entries, certificates, caught_up, ...unknown } = settledVectors;
 
 test("entries and certificates give the same settled times as in Go", async () => {
   assert.deepEqual(unknown, {});
-  assert.deepEqual(entries.map(settledBefore), entries.map(({ settled_ms }) => settled_ms));
-  for (const { frame, size, settled_ms } of certificates) {
+  assert.deepEqual(entries.map(settledBefore), entries.map(({ settled_ms, holds }) => (holds ? 0 : settled_ms)));
+  for (const { frame, size, settled_ms, edition_8 } of certificates) {
     const decoder = new Decoder(genesis);
     assert.throws(() => decoder.decode(fromHex(caught_up)), { code: "malformed" });
     decoder.decode(fromHex(frame));
     const { certificate } = decoder.decode(fromHex(caught_up));
     assert.equal(settledAfter(certificate), settled_ms);
+    // A term's seam tells the edition of its entries, and the page's own certificate that of the last term.
+    const later = { result: { checkpoint: edition_8 ? "00".repeat(32) : `${"00".repeat(7)}01${"00".repeat(24)}` } };
+    for (const [committees, given, position, holding] of [
+      [[{}], certificate, 0, edition_8], [[{}, { seam: certificate }], later, size - 1, edition_8], [[{}, { seam: certificate }], later, size, !edition_8],
+    ]) {
+      const noted = noteEditions(committees, entries.map(({ time }) => ({ position, time })), given);
+      assert.deepEqual(noted.map(settledBefore), entries.map((entry) => (entry.holds && holding ? 0 : entry.settled_ms)));
+    }
     assert.deepEqual(await openCaughtUp(genesis, certificate, size), { entries: [], next: size, certificate, settled: settled_ms });
   }
 });

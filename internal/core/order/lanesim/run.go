@@ -123,7 +123,7 @@ func (t *Traffic) Run(o *order.Order) func() Outcome {
 		}
 		limit := order.Missing
 		if !t.Unheld {
-			limit = settle.Limit(sightings, o.Cleared(lost), o.Watermark())
+			limit = settle.Limit(sightings, o.Cleared(lost))
 		}
 		settled = max(settled, min(o.Settled(), limit).WholeMilliseconds())
 		blockEnds = append(blockEnds, len(outputs))

@@ -33,8 +33,13 @@ class Certificate(NamedTuple):
 
     @property
     def settled_ms(self) -> int:
-        """The settled time after the block, in Unix milliseconds. It is 0 if the block takes a checkpoint."""
-        return 0 if any(self.checkpoint[8:]) else int.from_bytes(self.checkpoint[:8]) // STAMPS_PER_MS
+        """The settled time after the block, in Unix milliseconds. It is 0 if the block takes a checkpoint, or holds takers after a long stall."""
+        return 0 if any(self.checkpoint[8:]) else (int.from_bytes(self.checkpoint[:8]) + 1) // STAMPS_PER_MS
+
+    @property
+    def holds_takers(self) -> bool:
+        """Says whether the block is of edition 8 or later, which holds takers through a stall of any length."""
+        return self.checkpoint.endswith(b"holds8") if any(self.checkpoint[8:]) else int.from_bytes(self.checkpoint[:8]) % STAMPS_PER_MS != 0
 
     def may_lead_to(self, end: "Certificate") -> bool:
         """Says whether this one, which has no greater height or size than `end`, can be in one history with it."""

@@ -11,7 +11,7 @@ from ._certificate import Certificate
 from ._errors import bad_proof, malformed
 from ._frames import Kind, Proof
 from ._genesis import Genesis
-from ._receipt import Entry, Receipt, prove, read_entry
+from ._receipt import Entry, EntryBeforeEdition8, Receipt, prove, read_entry
 from ._unit import Transaction, Unit, read_transaction, read_unit
 
 _MAX_ENTRIES = 47_662
@@ -91,7 +91,16 @@ def open_page(genesis: Genesis, frame: Proof, start: int, check_signatures: bool
     for unit in units:
         if check_signatures and unit.ref == unit.id:  # in format 1, the ref vouches for the signature
             unit.check_signatures()
-    return Page(rows, start + len(rows), certificate)
+    return Page([(note_edition(genesis, entry, certificate), call) for entry, call in rows], start + len(rows), certificate)
+
+
+def note_edition(genesis: Genesis, entry: Entry, certificate: Certificate) -> Entry:
+    """Gives a verified entry's longest lag the meaning that it had in its edition. That changes only with the committee."""
+    if entry.time % STAMPS_PER_MS:
+        return entry
+    seams = (committee.seam for committee in genesis.committees)
+    of_its_term = next((seam for seam in seams if seam and entry.position < seam.size), certificate)
+    return entry if of_its_term.holds_takers else EntryBeforeEdition8(*entry)
 
 
 def _read_proven(genesis: Genesis, reader: Reader) -> tuple[list[Entry], list[bytes], list[Unit]]:

@@ -26,8 +26,22 @@ class Entry(NamedTuple):
 
     @property
     def settled_ms(self) -> int:
-        """The settled time before the entry's block, in Unix milliseconds."""
-        return sum(divmod(self.time, STAMPS_PER_MS)) - 10_000
+        """The settled time before the entry's block, in Unix milliseconds. It is 0 while takers are held after a long stall."""
+        return _settled_by_digits(self.time) if self.time % STAMPS_PER_MS else 0
+
+
+class EntryBeforeEdition8(Entry):
+    """An entry whose longest lag is a settled time like any other."""
+
+    __slots__ = ()
+
+    @property
+    def settled_ms(self) -> int:
+        return _settled_by_digits(self.time)
+
+
+def _settled_by_digits(time: int) -> int:
+    return sum(divmod(time, STAMPS_PER_MS)) - 10_000
 
 
 def read_entry(reader: Reader) -> Entry:

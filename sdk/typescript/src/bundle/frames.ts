@@ -4,6 +4,7 @@ import type { Certificate } from "../certificate.js";
 import { TidewaterError } from "../errors.js";
 import type { Genesis } from "../genesis.js";
 import { encodeEntry, ENTRY_SIZE, type FeedEntry, type Page, pageOf, type Proven, verifyEntries } from "../proof.js";
+import { noteEditions } from "../settled.js";
 import { Transaction } from "../transaction.js";
 import { Bundle } from "./bundle.js";
 import { BUNDLE_FORMAT, callId, EXPIRY_LIMIT, inBundle, MAX_BUNDLE_CALLS } from "./header.js";
@@ -89,7 +90,7 @@ export async function openBundlePage(genesis: Genesis, page: BundlePage, from: n
     });
   }).slice(skip, skip + count);
   await verifyEntries(genesis, { certificate, entries: entries.map(encodeEntry), proof });
-  return pageOf(entries, from, certificate);
+  return pageOf(noteEditions(genesis.committees, entries, certificate), from, certificate);
 }
 
 /** Rejects with `bad_signature` unless all of a page's bundles are signed. A bad signature is slow to judge, so it takes a few at a time. */

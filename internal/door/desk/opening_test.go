@@ -1,0 +1,47 @@
+package desk
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/door/deskapi"
+)
+
+func TestEveryBreakInTakingCancelsStartsTheOpeningAnew(t *testing.T) {
+	const look = 100 * time.Millisecond
+	var o opening
+	now := time.Hour
+	for i, step := range []struct {
+		gap   time.Duration
+		ready bool
+		doors int
+		want  time.Duration
+	}{
+		{look, true, 1, 0},
+		{look, true, 2, look},
+		{look, true, 1, 0}, // a door is lost
+		{look, true, 1, look},
+		{look, false, 1, 0},
+		{look, true, 1, 0},
+		{look, true, 0, 0},
+		{look, true, 0, 0},
+		{look, true, 1, 0},
+		{look, true, 1, look},
+		{deskapi.MaxHold + look, true, 1, 0}, // the process stood still
+	} {
+		if now += step.gap; step.gap > deskapi.MaxHold && o.length(now) > 0 {
+			t.Error("a process that has just woken counts as open")
+		}
+		if o.note(now, step.ready, step.doors); o.length(now) != step.want {
+			t.Errorf("step %d: open for %v, not %v", i, o.length(now), step.want)
+		}
+	}
+}
+
+func TestADoorCountsOnlyWhileItsLeaseHolds(t *testing.T) {
+	m := merge{queues: []*queue{{heard: true, complete: time.Second, offset: time.Hour}, {heard: true, left: true, offset: 2 * time.Hour}, {offset: 2 * time.Hour}}}
+	lapses := time.Hour + time.Second + deskapi.LeaseTerm
+	if before, after := m.leased(lapses-1), m.leased(lapses); before != 1 || after != 0 {
+		t.Errorf("%d doors count before the lapse, and %d after it", before, after)
+	}
+}
