@@ -13,7 +13,7 @@ A quorum is q operators: 4 of 5, 7 of 9, or 15 of 21.
 | [A receipt can name a later block](bug-n20-receipt-names-later-block.md) | A certificate gives only the size after its block. | Holds only in part | An edition could sign the size before it too, so a reader could tell. Today a refill could ask other peers just when the times disagree, and keep the lowest. A block with no certificate of its own stays as it is. |
 | [Retired keys forge old receipts and saved proofs of never](bug-retired-keys-forge.md) | The forged bytes are those that the owners could have signed. | Holds offline, for what is already saved | Online, a path to the seam's root, as that entry says. A receipt that saved the path would be safe offline too. |
 | [One start shuts out releases before 5c5849b](bug-earlier-release-passes-over-volumes.md) | A start writes catalogs that they misread, and waiting for a peer is worse. | Holds only in part | Keep the catalogs in memory until a peer answers or the disk is full. That is much work for releases older than the last. |
-| [A leader picks its taker after a stall of 9 s](holding-the-settled-time.md) | An entry cannot say that the settled time trails by 10 s. | Holds | Readers that ignore a time which trails by 9 s were tried. A live reader and a replay then differ. |
+| [A leader picks its taker after a stall of 9 s](holding-the-settled-time.md) | An entry cannot say that the settled time trails by 10 s. | [Cured in edition 8](takers-after-a-stall.md) | Readers that ignore a time which trails by 9 s were tried. A live reader and a replay then differ. |
 | [A needed operator slows down under load](no-operator-to-spare.md) | What is listed already takes k times as long. | Holds only in part: for k without limit | Its sums are right, and its inputs were not checked. A ninth is a trade: refuse a third of the peak while f are out. |
 | [A burst that misses a needed operator](bug-burst-delays-bystanders.md) | It must fetch every body, and nobody knows its rate until its link is full. | Holds only in part: for fetching | Let operators declare a least rate for their links, and admit by that while f are out. |
 | [Junk gets a wallet's first transaction overtaken](bug-unpaid-junk-stalls-the-rollup.md) | A new carrier looks like junk. | Holds only in part: for executors | The gateway can check the sender itself. It could use a carrier that has credit, or send its copies at once amid junk. |

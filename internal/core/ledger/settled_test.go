@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/core/settle"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -144,6 +146,22 @@ func TestTrapALiveReaderAndAReplayReleaseTheSameTakersThroughStalls(t *testing.T
 	if held < 20 {
 		t.Errorf("only %d entries held takers", held)
 	}
+}
+
+// The feed is idle, and a taker has served 500 ms of its second when the stall begins.
+func TestALongStallEndsNoDelayOfOver200Milliseconds(t *testing.T) {
+	s, n := setUpLongHold(t)
+	s.list(s.newBundle(start+20*second, none, 1), start+ms)
+	idle(s, n, start+600*ms)
+	s.see(0, 1, 2, 3, 4)
+	idle(s, n, start+second)
+	s.list(s.newBundle(start+40*second, none, 1), start+20*second)
+	n.final(s.cut(start + 21*second))
+	var ended error
+	if settled := n.feed[1].Settled(); protocol.Releases(settled) && settled >= n.feed[0].Time+second {
+		ended = errors.New("the first entry after the stall releases the taker")
+	}
+	knownbug.Always(t, ended)
 }
 
 func TestAHoldEndsAfter9SecondsBeforeEdition8(t *testing.T) {
