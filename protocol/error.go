@@ -69,13 +69,6 @@ func (c Code) String() string {
 // Retry reports whether the same request to the same node may succeed later.
 func (c Code) Retry() bool { return c.known() && codes[c].retry }
 
-// HoldsBack reports whether, on an ordered stream, a refusal with c makes the
-// node hold the later transactions until the client releases them. Other nodes
-// may have admitted the refused transaction.
-func (c Code) HoldsBack() bool {
-	return c == CodeBusy || c == CodeRateLimited || c == CodeBehind || c == CodeExpiryTooFar
-}
-
 // Final reports whether every honest node gives this answer to the same bytes,
 // now and later. A code that depends on one node's load, clock or history is
 // not final: the transaction may still take a position through the others.

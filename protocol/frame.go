@@ -19,10 +19,6 @@ const QuietParameter = "quiet"
 // several blocks under the last one's certificate.
 const BlocksParameter = "blocks"
 
-// OrderedParameter, set to 1 in the query of StreamPath, asks the node to list no transaction while an earlier
-// one, which it has refused on this stream, may yet be ordered. The client must send Release.
-const OrderedParameter = "ordered"
-
 // NeverParameter, set to 1 in the query of StreamPath, asks for a Never in place of each refusal
 // with CodeExpired for which the node can give one.
 const NeverParameter = "never"
@@ -52,7 +48,7 @@ const (
 	KindSubmit       FrameKind = 1
 	KindWatch        FrameKind = 2
 	KindFollow       FrameKind = 3
-	KindRelease      FrameKind = 4
+	kindRelease      FrameKind = 4 // clients of release 0.6.0 send it
 	KindSubmitBundle FrameKind = 5
 
 	KindHello          FrameKind = 128
@@ -70,11 +66,11 @@ const (
 	KindNever          FrameKind = 140
 	KindCaughtUp       FrameKind = 141
 	KindCutback        FrameKind = 142
-	KindHeld           FrameKind = 143
 	KindTally          FrameKind = 144
+	KindLate           FrameKind = 145
 )
 
-// Frame is a pointer to the type that a FrameKind names, or an *Unknown from a node.
+// Frame is a pointer to the type that a FrameKind names, or an *Unknown.
 type Frame interface {
 	// AppendFrame appends the whole frame, kind included, to b.
 	AppendFrame(b []byte) []byte
@@ -103,10 +99,6 @@ type Watch struct{ IDs []ID }
 // Follow asks for the feed from a position on. It replaces an earlier Follow.
 type Follow struct{ From uint64 }
 
-// Release says that the client has the outcomes of transactions which this node refused
-// on an ordered stream, so that later ones need not wait for them.
-type Release struct{ IDs []ID }
-
 // Hello is a node's first frame.
 type Hello struct {
 	Version uint8
@@ -134,12 +126,12 @@ type Refusal struct {
 // Refusals carries refusals.
 type Refusals struct{ Items []Refusal }
 
-// Held names transactions of an ordered stream that wait behind an earlier one. The node lists
-// them when their turn comes, so what it reads from other clients meanwhile goes first.
-type Held struct{ IDs []ID }
+// Late names units that the node read after their expiry, and so did not admit. It is no outcome: others may have
+// read them in time. Only a stream with NeverParameter gets it.
+type Late struct{ IDs []ID }
 
 // Tally says that the node has read the stream's first Submits frames of the kinds Submit and SubmitBundle, and has
-// admitted all of them but what it refused before this frame. A quiet stream gets one before its first Head, before
+// admitted all of them but what it refused, or named as Late, before this frame. A quiet stream gets one before its first Head, before
 // a later Head if the count has grown, and as soon as it covers the frames that came before a probe.
 type Tally struct{ Submits uint64 }
 
@@ -180,7 +172,7 @@ const MaxDoors = 256
 // lacks its handover should fetch that now: later the old addresses may all be gone.
 type Moved struct{ Epoch uint64 }
 
-// Unknown is a node's frame of a kind that this version does not know. Skip it.
+// Unknown is a node's frame of a kind that this version does not know, or a client's of a retired kind. Skip it.
 type Unknown struct {
 	Kind   FrameKind
 	Fields []byte
@@ -239,10 +231,7 @@ func (s *SubmitBundle) AppendFrame(b []byte) []byte {
 func (w *Watch) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindWatch)), w.IDs) }
 
 // AppendFrame implements Frame.
-func (r *Release) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindRelease)), r.IDs) }
-
-// AppendFrame implements Frame.
-func (h *Held) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindHeld)), h.IDs) }
+func (l *Late) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindLate)), l.IDs) }
 
 func appendIDs(b []byte, ids []ID) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(len(ids)))

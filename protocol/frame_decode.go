@@ -21,8 +21,8 @@ func (r *Reader) clientFrame() Frame {
 		return &SubmitBundle{Receipts: flags&flagReceipts != 0, Forward: flags&flagForward != 0, Bundle: r.Bundle()}
 	case KindWatch:
 		return &Watch{IDs: r.ids(MaxFrameItems)}
-	case KindRelease:
-		return &Release{IDs: r.ids(MaxFrameItems)}
+	case kindRelease:
+		return &Unknown{Kind: kind, Fields: r.Bytes(r.Len())}
 	case KindFollow:
 		return &Follow{From: r.Uint64()}
 	default:
@@ -82,8 +82,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 			items[i] = Refusal{ID: ID(r.Hash()), Code: Code(r.Uint8())}
 		}
 		return &Refusals{Items: items}
-	case KindHeld:
-		return &Held{IDs: r.ids(MaxFrameItems)}
+	case KindLate:
+		return &Late{IDs: r.ids(MaxFrameItems)}
 	case KindTally:
 		return &Tally{Submits: r.Uint64()}
 	case KindHead:

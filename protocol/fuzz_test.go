@@ -54,7 +54,8 @@ func FuzzServerFrame(f *testing.F) {
 		f.Add(frame.Fields.(Frame).AppendFrame(nil))
 	}
 	f.Add([]byte(makeNeverVectors().Frames[0]))
-	f.Add((&Held{IDs: []ID{{1}, {2}}}).AppendFrame(nil))
+	f.Add((&Late{IDs: []ID{{1}, {2}}}).AppendFrame(nil))
+	f.Add((&Tally{Submits: 3}).AppendFrame(nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if frame, err := (&StreamDecoder{certificate: &Certificate{}}).Decode(input); err == nil {
 			sameBytes(t, input, frame.AppendFrame(nil))

@@ -20,6 +20,8 @@ func (w *wire) expectTold(want ...string) {
 		switch frame := frame.(type) {
 		case *protocol.Tally:
 			told = append(told, fmt.Sprint(frame.Submits))
+		case *protocol.Late:
+			told = append(told, fmt.Sprint(len(frame.IDs), " late"))
 		case *protocol.Head:
 			told = append(told, "head")
 		case *protocol.Refusals:
@@ -134,6 +136,19 @@ func TestNoTallyCoversAFrameWithAForgery(t *testing.T) {
 	w.probe()
 	r.run()
 	w.expectTold("head", "bad_signature")
+}
+
+func TestATallyFollowsTheNamesOfWhatCameAfterItsExpiry(t *testing.T) {
+	for options, want := range map[deskapi.Flags][]string{deskapi.Never: {"1 late", "1 late", "head", "2"}, 0: {"head", "2"}} {
+		r := newRig(t, nil)
+		w, past := r.dial(1), r.clock()-20*protocol.Millisecond
+		w.SetOptions(options)
+		w.submit(r.SignUntil(1, 8, past), r.Sign(2, 8))
+		w.send(r.SignBundle(3, 2, past, protocol.ID{}))
+		w.probe()
+		r.lanePasses()
+		w.expectTold(want...)
+	}
 }
 
 func TestADoorCountsNothingThatItsCoreHasNotHeard(t *testing.T) {
