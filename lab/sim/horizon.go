@@ -57,6 +57,7 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	j.outputs[hash] = nil
 	for _, tx := range o.Txs {
 		j.output[tx.ID] = true
+		j.countCrossing(tx.ID, j.results[height-1].Time)
 		if tx.IsBundle() {
 			j.outputs[hash], j.outputAt[tx.ID] = append(j.outputs[hash], tx.ID), height
 		}

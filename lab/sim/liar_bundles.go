@@ -53,6 +53,12 @@ func (l *liar) lieAboutBundles(w *lane.Writer, now protocol.Stamp) {
 		old := known[len(known)-1-l.random.IntN(min(len(known), 40))]
 		list("late", bodyOf(old), pool.Stubs, pool.Bodies)
 	}
+	if sent := l.clients.sent; len(sent) > 0 && l.tells(l.late) {
+		old := sent[len(sent)-1-l.random.IntN(min(len(sent), 40))]
+		l.judge.liarsHad[old.ID] = true
+		l.judge.framed([]pool.Item{old})
+		list("late in format 1", pool.Draft(old), pool.Stubs, pool.Bodies)
+	}
 	if l.tells(l.bodiless) {
 		list("no body", stubOf(l.unheardOf(victim.Header().ID())), pool.Stubs)
 	}
