@@ -106,6 +106,7 @@ func (ls *listing) admit(a *Arrival) {
 	if run.Source == nil {
 		run.Source = source
 	}
+	ls.refuseLapsed(a, run)
 	ls.place(a, run, source)
 	if run == a.run && run.Loc() == 0 && ls.forecast.behind.Load() && ls.forecast.affords(run) {
 		ls.logAhead(run)
@@ -115,8 +116,7 @@ func (ls *listing) admit(a *Arrival) {
 // place lists what is admitted of a frame, or holds it until its turn, or turns it away.
 // A held bundle is neither logged nor awaited before its turn, so the gate's limit covers all that it costs.
 func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
-	// A call that the feed has passed since it was admitted is awaited all the same.
-	skip := func(i int) bool { return !a.admitted(i) || ls.prospectOf(run.Txs[i], run, a.Stamp) == missed }
+	skip := func(i int) bool { return !a.admitted(i) }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
 	case !ls.awaited.fits(a):
 		ls.turnAway(a, run, protocol.CodeBusy)
@@ -160,12 +160,24 @@ func (ls *listing) tooFar(a *Arrival, run *pool.Run) bool {
 	return false
 }
 
+// refuseLapsed takes back the admission of what the lane can no longer stamp by its expiry, since that
+// would not count as received. The desk judged by the time of reading, which the lane may have passed since.
+func (ls *listing) refuseLapsed(a *Arrival, run *pool.Run) {
+	first := ls.own.writer.Next(a.Stamp)
+	a.refuse(run, protocol.CodeBusy, func(i int) bool { return run.Txs[i].Expiry() < first+protocol.Stamp(i) && !run.Txs[i].Done })
+}
+
 // turnAway takes back the door's admission of a frame. The door learns a tick late that the
 // lane has no room, and frames may have waited longer than that.
 func (ls *listing) turnAway(a *Arrival, run *pool.Run, code protocol.Code) {
+	a.refuse(run, code, func(i int) bool { return unlisted(run.Txs[i]) })
+}
+
+// refuse takes back the admission of the transactions that pick chooses.
+func (a *Arrival) refuse(run *pool.Run, code protocol.Code, pick func(int) bool) {
 	var refusals []protocol.Refusal
 	for i, tx := range run.Txs {
-		if a.admitted(i) && unlisted(tx) {
+		if a.admitted(i) && pick(i) {
 			refusals = append(slices.Grow(refusals, len(run.Txs)-i), protocol.Refusal{ID: tx.ID, Code: code})
 			if a.refused == nil {
 				a.refused = make([]bool, len(run.Txs))

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -36,36 +38,24 @@ func (ls *listing) prospectOf(tx *pool.Tx, run *pool.Run, stamp protocol.Stamp) 
 // maxDoubts bounds the transactions in runs that are set aside, which takes about 3 MiB. The sweep takes the rest.
 const maxDoubts = 1 << 14
 
-// doubts are the runs that have left the lines with a transaction that is undecided, or that comes
-// after one of the same account. Anybody can send such a call, so it must delay no other account's relay.
+// doubts are the runs that have left the lines with a transaction that is undecided.
+// Anybody can send such a call, so it must delay no other's relay.
 type doubts struct {
-	runs     []doubt // in the order in which they left
-	txs      int
-	accounts map[protocol.PublicKey]bool // that have a transaction held back
-	due      bool                        // a review is
+	runs []doubt // in the order in which they left
+	txs  int
+	due  bool // a review is
 }
 
 type doubt struct {
-	run      *pool.Run
-	word     int
-	since    protocol.Stamp
-	accounts []protocol.PublicKey
-}
-
-func (q *doubts) block(account protocol.PublicKey) {
-	if q.accounts == nil {
-		q.accounts = map[protocol.PublicKey]bool{}
-	}
-	q.accounts[account] = true
+	run   *pool.Run
+	word  int
+	since protocol.Stamp
 }
 
 func (q *doubts) add(d doubt) {
-	if d.run.Relay&doubted == 0 {
+	if d.run.Relay&doubted == 0 && q.txs < maxDoubts {
 		d.run.Relay |= doubted
 		q.runs, q.txs = append(q.runs, d), q.txs+d.run.Len()
-	}
-	for _, account := range d.accounts {
-		q.block(account)
 	}
 }
 
@@ -78,32 +68,14 @@ func (q *doubts) takeAll() []doubt {
 	return runs
 }
 
-// setAside returns the transactions of a run that must wait, and keeps the run for a review if there are any.
-func (ls *listing) setAside(d doubt, few bool) (held map[*pool.Tx]bool) {
-	q := &ls.relay.doubts
-	fits, patient := q.txs < maxDoubts, few || ls.now.Clock < d.since+protocol.SpanOf(maxTurnWait)
-	d.accounts = nil
-	for _, tx := range d.run.Txs {
-		prospect := ls.prospectOf(tx, d.run, ls.now.Clock)
-		if prospect == missed || prospect == alive && (len(q.accounts) == 0 || !patient) || tx.IsBundle() || !unlisted(tx) || !ls.mayRelay(tx, few) {
-			continue
-		}
-		account := protocol.Tx(tx.Body).Account()
-		if prospect == alive && !q.accounts[account] {
-			continue
-		}
-		if held == nil {
-			held = map[*pool.Tx]bool{}
-		}
-		if held[tx] = true; fits {
-			q.block(account)
-			d.accounts = append(d.accounts, account)
-		}
+// setAside keeps a run for a review if some of it must wait.
+func (ls *listing) setAside(d doubt, few bool) {
+	waits := func(tx *pool.Tx) bool {
+		return unlisted(tx) && ls.prospectOf(tx, d.run, ls.now.Clock) == undecided && ls.mayRelay(tx, few)
 	}
-	if d.accounts != nil {
-		q.add(d)
+	if slices.ContainsFunc(d.run.Txs, waits) {
+		ls.relay.doubts.add(d)
 	}
-	return held
 }
 
 // reviewDoubts relays, in order, what need wait no longer.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -33,14 +34,14 @@ func (l lapse) wantListed(when string, items ...pool.Item) {
 func (l lapse) passExpiry() { l.execution.chain.result.Time = l.old.ID.Expiry() + 1 }
 
 // f of the 2f listers may be liars, and the rest out of the cut.
-func TestAnExpiredCallKeepsItsPlaceInLineUntilItsFateIsKnown(t *testing.T) {
+func TestBeforeTheCrossoverAnExpiredCallIsRelayedOnlyOnceItCannotDie(t *testing.T) {
 	for _, fate := range []string{"pending", "listed by 2f+1", "dead"} {
 		l := newLapse(t)
 		for lister := 1; lister <= 2*l.Genesis.F(); lister++ {
 			l.hear(lister, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
 		}
-		l.wantListed("at first")
-		want := []pool.Item{l.old, l.second}
+		l.wantListed("at first", l.second)
+		want := []pool.Item{l.old}
 		switch fate {
 		case "pending":
 			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
@@ -48,21 +49,10 @@ func TestAnExpiredCallKeepsItsPlaceInLineUntilItsFateIsKnown(t *testing.T) {
 			l.hear(2*l.Genesis.F()+1, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
 		case "dead":
 			l.passExpiry()
-			want = want[1:]
+			want = nil
 		}
 		l.wantListed("once it is "+fate, want...)
 	}
-}
-
-func TestAnExpiredCallHoldsUpWhatTheOrderNeedsOnlyBriefly(t *testing.T) {
-	l := newLapse(t)
-	for lister := 1; lister <= l.Genesis.F()+1; lister++ {
-		l.hear(lister, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
-	}
-	l.now.Clock += protocol.SpanOf(maxTurnWait)
-	l.wantListed("with no block final", l.second)
-	l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
-	l.wantListed("once it is pending", l.old)
 }
 
 // The stranger's expired call comes before the bystander's, in its frame too, and beside a forgery in its name.
@@ -90,20 +80,37 @@ func TestADeadCallIsNotListedWithTheRestOfItsFrame(t *testing.T) {
 	}
 }
 
-func TestACallThatExpiredSinceItsAdmissionIsListedUnlessItIsDead(t *testing.T) {
-	for _, fate := range []string{"undecided", "dead", "pending"} {
-		l := newLapse(t)
-		items := []pool.Item{l.old, l.second}
-		l.read(Frame{Items: items, Refused: []bool{true, true}, Checked: true})
-		want := items
-		switch fate {
-		case "dead":
-			l.passExpiry()
-			want = items[1:]
-		case "pending":
-			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+// The lane has gone past the time of reading, so the first call would get a stamp after its expiry.
+func TestWhatCannotBeStampedByItsExpiryIsRefused(t *testing.T) {
+	for _, crossover := range []ledger.Crossover{0, 1} {
+		for ahead, want := range map[protocol.Stamp]int{-1: 0, 0: 1} {
+			l, client := newLapse(t), new(poster)
+			l.execution.chain.crossover = crossover
+			l.listing.own.writer.Seal(l.old.ID.Expiry()+ahead, make([]uint64, l.Genesis.N()))
+			items := []pool.Item{l.old, l.second}
+			l.read(Frame{Items: items, Client: client})
+			if l.wantListed("past the expiry", items[want:]...); len(client.refusals) != want {
+				t.Errorf("with the lane %d past its expiry, the refusals are %v", ahead, client.refusals)
+			}
 		}
-		l.read(Frame{Stamp: l.now.Clock, Items: items})
-		l.wantListed("if it is "+fate, want...)
 	}
+}
+
+func TestFromTheCrossoverAnExpiredCallIsRelayedAtOnceUntilTheHorizonPassesIt(t *testing.T) {
+	for past, dead := range map[protocol.Stamp]int{0: 0, 1: 1} {
+		l := newLapse(t)
+		l.passExpiry()
+		l.execution.chain.crossover, l.execution.chain.horizon = ledger.Crossover(l.old.ID.Expiry()), l.old.ID.Expiry()+past
+		l.hear(1, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
+		l.wantListed("on one lane's word", []pool.Item{l.old, l.second}[dead:]...)
+	}
+}
+
+func TestWhatLingersBelowTheCrossoverIsRelayedThoughTheHorizonHasPassedIt(t *testing.T) {
+	l := newLapse(t)
+	l.hear(1, pool.Bodies, pool.Draft(l.old))
+	l.passExpiry()
+	l.execution.chain.crossover, l.execution.chain.horizon = ledger.Crossover(l.old.ID.Expiry()+1), l.old.ID.Expiry()+1
+	l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+	l.wantListed("once it is pending", l.old)
 }

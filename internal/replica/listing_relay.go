@@ -245,11 +245,11 @@ func (ls *listing) hearsMost() bool {
 }
 
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
-// An expired call waits among the doubts. since is when the run's turn came.
+// An expired call below the crossover waits among the doubts. since is when the run's turn came.
 func (ls *listing) listRelayed(run *pool.Run, word int, since protocol.Stamp) progress {
 	few := run.Listers.Len() <= ls.Genesis.F()
-	held := ls.setAside(doubt{run: run, word: word, since: since}, few)
-	wanted := func(tx *pool.Tx) bool { return !held[tx] && ls.prospectOf(tx, run, ls.now.Clock) != missed }
+	ls.setAside(doubt{run: run, word: word, since: since}, few)
+	wanted := func(tx *pool.Tx) bool { return ls.prospectOf(tx, run, ls.now.Clock) == alive }
 	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) || !wanted(run.Txs[i]) }
 	if !ls.affordsRun(run, skip) {
 		return refused

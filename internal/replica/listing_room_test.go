@@ -16,6 +16,7 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 		items := make([]pool.Item, pool.MaxRun)
 		for i := range items {
 			count++
+			binary.BigEndian.PutUint16(items[i].Ref[4:], 1000) // its expiry, in milliseconds
 			binary.BigEndian.PutUint64(items[i].Ref[24:], count)
 			items[i].Body = protocol.Unit{0}
 		}

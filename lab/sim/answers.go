@@ -1,6 +1,9 @@
 package sim
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // unanswered names a transaction to which a running operator owes an answer: it
 // admitted the transaction, which has neither a position nor a refusal, or it
@@ -14,4 +17,17 @@ func (j *judge) unanswered(m *machine) string {
 		}
 	}
 	return ""
+}
+
+// checkListedInTime demands that a running operator stamped by its expiry all that it admitted. Promise 4 counts no later report.
+func (j *judge) checkListedInTime(m *machine) {
+	for _, item := range j.clients.units {
+		at, listed := j.reports[m.operator][item.ID]
+		if !listed || at <= item.ID.UnitExpiry() || j.everFaulty(m.operator) {
+			continue
+		}
+		if slices.ContainsFunc(m.process.allWires, func(w *wire) bool { return w.admitted[item.ID] && !w.closed }) {
+			j.violate(RuleInTime, "%v admitted %s", m, j.describe(item.ID, j.reports))
+		}
+	}
 }

@@ -67,6 +67,9 @@ func (w *world) change(index int) {
 	if index == len(w.Changes) {
 		return
 	}
+	if w.Upgrade && w.Changes[index].Edition != 0 {
+		w.after(max(w.Changes[index].At-2*second-w.now, 0), w.straddle)
+	}
 	w.after(max(w.Changes[index].At-w.now, 0), func() {
 		if w.now >= w.Storm {
 			return

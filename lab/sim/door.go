@@ -184,6 +184,9 @@ func (p *process) sent(f *desk.Frame) read {
 		if f.Admitted(i) && !item.ID.InBundle() {
 			w.waiting[item.ID] = true
 		}
+		if _, linked := (pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref}).Tx().After(); f.Admitted(i) && !linked {
+			w.admitted[item.ID] = true
+		}
 	}
 	return read{w, number}
 }
@@ -204,8 +207,10 @@ type wire struct {
 	drafted, listed int // frames count from 1
 	// waiting has the bundles sent and the transactions admitted that the operator has not answered since.
 	waiting map[protocol.ID]bool
-	queued  map[protocol.ID]bool   // bundles that were handed over before they were admitted
-	hear    func(protocol.Refusal) // may be nil
+	queued  map[protocol.ID]bool // bundles that were handed over before they were admitted
+	// admitted has the units that needed no turn, and that the operator has admitted and not taken back.
+	admitted map[protocol.ID]bool
+	hear     func(protocol.Refusal) // may be nil
 	// listen, if set, gets each frame, with the receipts of bundles as Receipts.
 	listen func(protocol.Frame)
 }
@@ -221,7 +226,7 @@ func (p post) Confirm() {
 func (p *process) dial(connection int) *wire { return p.dialHearing(connection, nil) }
 
 func (p *process) dialHearing(connection int, listen func(protocol.Frame)) *wire {
-	w := &wire{process: p, listen: listen, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}, queued: map[protocol.ID]bool{}}
+	w := &wire{process: p, listen: listen, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}, queued: map[protocol.ID]bool{}, admitted: map[protocol.ID]bool{}}
 	var conn door.Conn = w
 	if connection == posters {
 		conn = post{w}
@@ -367,6 +372,9 @@ func (w *wire) refused(refusal protocol.Refusal) {
 	if w.see("refusals: " + refusal.Code.String()); w.waiting[refusal.ID] {
 		w.see("refusals of what was admitted")
 		delete(w.waiting, refusal.ID)
+	}
+	if refusal.Code != protocol.CodeExpired {
+		delete(w.admitted, refusal.ID)
 	}
 	if w.hear != nil {
 		w.hear(refusal)

@@ -24,10 +24,12 @@ func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
 	}
 }
 
-// One of five is deaf and one lies, and the other three list the call 0.2 s after its expiry.
-func TestWhatThreeLanesListAfterItsExpiryInASurgeIsOrdered(t *testing.T) {
+// In these surges, desks once held admitted calls, and more than f lanes listed them after their expiry.
+func TestWhatIsAdmittedInASurgeIsListedByItsExpiryAndOrdered(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, breachOf(t, 505000671, RuleBounded))
+	for _, seed := range []uint64{505000671, 700000806} {
+		mustPass(t, Draw(seed))
+	}
 }
 
 // breachOf plays a seed, which may break only the given rule.

@@ -31,6 +31,7 @@ const (
 	RuleHorizon  = "the horizon rises"
 	RuleStored   = "an operator stores true bodies, before it commits"
 	RuleStamps   = "frames are listed as they were read"
+	RuleInTime   = "what an operator admits is listed by its expiry"
 	RuleRelisted = "the reports that count keep an honest lane's order"
 	RuleCounted  = "what an honest operator lists, the ledger counts"
 	RuleContent  = "only valid transactions, once each"
@@ -255,6 +256,7 @@ func (j *judge) conclude() {
 	}
 	for _, m := range j.honest() {
 		j.readShelf(m.process)
+		j.checkListedInTime(m)
 	}
 	j.checkChains()
 	j.checkClaims()

@@ -170,7 +170,6 @@ func (w *world) begin() {
 			m.book = rules.Known[:len(rules.Known)-1]
 		}
 		w.upgradeOnceBegun(nil)
-		w.after(max(w.Changes[0].At-2*second, 0), w.straddle)
 	}
 	w.change(0)
 }
