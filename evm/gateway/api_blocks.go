@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"tidewater/evm/rollup"
@@ -15,11 +18,18 @@ import (
 
 const maxFeeBlocks, maxFeePercentiles = 1024, 100
 
+var errFutureFees = errors.New("request beyond head block")
+
 type blockAPI struct{ view }
 
 //revive:disable-next-line:var-naming The name is that of the call.
 func (a blockAPI) ChainId() *hexutil.Big  { return (*hexutil.Big)(a.chain.Config().ChainID) }
 func (a blockAPI) GasPrice() *hexutil.Big { return (*hexutil.Big)(a.chain.CurrentHeader().BaseFee) }
+
+func (a blockAPI) BaseFee() *hexutil.Big { return a.GasPrice() }
+
+// BlobBaseFee is the least that Ethereum has, since no block holds a blob.
+func (blockAPI) BlobBaseFee() hexutil.Uint { return params.BlobTxMinBlobGasprice }
 
 // BlockNumber stands still while the gateway is behind. An error would end a program that uses
 // ethers, and so would the refusal of the calls that ethers makes whenever the number rises.
@@ -44,9 +54,12 @@ func (blockAPI) MaxPriorityFeePerGas() hexutil.Uint { return 0 }
 
 // FeeHistory advises no tip either.
 func (a blockAPI) FeeHistory(count math.HexOrDecimal64, newest rpc.BlockNumber, percentiles *[]float64) (object, error) {
-	header, err := needed(a.byNumber(newest))
-	if err != nil {
-		return nil, err
+	if count == 0 {
+		return object{"oldestBlock": hexutil.Uint(0), "gasUsedRatio": nil}, nil
+	}
+	header, err := a.byNumber(newest)
+	if header == nil || err != nil {
+		return nil, cmp.Or(err, errFutureFees)
 	}
 	end := header.Number.Uint64() + 1
 	used := make([]float64, min(uint64(count), end, maxFeeBlocks))
@@ -57,8 +70,9 @@ func (a blockAPI) FeeHistory(count math.HexOrDecimal64, newest rpc.BlockNumber, 
 		}
 		used[i] = float64(header.GasUsed) / rollup.GasLimit
 	}
-	history := object{"oldestBlock": hexutil.Uint64(oldest), "gasUsedRatio": used, "baseFeePerGas": slices.Repeat([]*hexutil.Big{a.GasPrice()}, len(used)+1)}
-	if percentiles != nil {
+	history := object{"oldestBlock": hexutil.Uint64(oldest), "gasUsedRatio": used, "baseFeePerGas": slices.Repeat([]*hexutil.Big{a.GasPrice()}, len(used)+1),
+		"blobGasUsedRatio": make([]float64, len(used)), "baseFeePerBlobGas": slices.Repeat([]hexutil.Uint{a.BlobBaseFee()}, len(used)+1)}
+	if percentiles != nil && len(*percentiles) > 0 {
 		if len(*percentiles) > maxFeePercentiles {
 			return nil, fmt.Errorf("ask for at most %d percentiles", maxFeePercentiles)
 		}
@@ -87,6 +101,30 @@ func (a blockAPI) GetBlockByNumber(number rpc.BlockNumber, full bool) (object, e
 func (a blockAPI) GetBlockByHash(hash common.Hash, full bool) (object, error) {
 	return ofBlock(a, a.byHash, hash, a.contents(full))
 }
+
+func (a blockAPI) GetHeaderByNumber(number rpc.BlockNumber) (object, error) {
+	return ofBlock(a, a.byNumber, number, headerOf)
+}
+
+func (a blockAPI) GetHeaderByHash(hash common.Hash) (object, error) {
+	return ofBlock(a, a.byHash, hash, headerOf)
+}
+
+func headerOf(block *types.Block) (object, error) { return extend(block.Header(), nil) }
+
+func (a blockAPI) GetUncleCountByBlockNumber(number rpc.BlockNumber) (*hexutil.Uint, error) {
+	return ofBlock(a, a.byNumber, number, countUncles)
+}
+
+func (a blockAPI) GetUncleCountByBlockHash(hash common.Hash) (*hexutil.Uint, error) {
+	return ofBlock(a, a.byHash, hash, countUncles)
+}
+
+func countUncles(*types.Block) (*hexutil.Uint, error) { return new(hexutil.Uint), nil }
+
+// No block has an uncle.
+func (blockAPI) GetUncleByBlockNumberAndIndex(rpc.BlockNumber, hexutil.Uint) object { return nil }
+func (blockAPI) GetUncleByBlockHashAndIndex(common.Hash, hexutil.Uint) object       { return nil }
 
 func (a blockAPI) contents(full bool) func(*types.Block) (object, error) {
 	return func(block *types.Block) (_ object, err error) {
@@ -128,6 +166,23 @@ func (a blockAPI) transactionAt(index uint64) func(*types.Block) (object, error)
 			return nil, nil
 		}
 		return describe(a.chain, block.Transactions()[index], block.Header(), index)
+	}
+}
+
+func (a blockAPI) GetRawTransactionByBlockNumberAndIndex(number rpc.BlockNumber, index hexutil.Uint64) (hexutil.Bytes, error) {
+	return ofBlock(a, a.byNumber, number, bytesAt(uint64(index)))
+}
+
+func (a blockAPI) GetRawTransactionByBlockHashAndIndex(hash common.Hash, index hexutil.Uint64) (hexutil.Bytes, error) {
+	return ofBlock(a, a.byHash, hash, bytesAt(uint64(index)))
+}
+
+func bytesAt(index uint64) func(*types.Block) (hexutil.Bytes, error) {
+	return func(block *types.Block) (hexutil.Bytes, error) {
+		if index >= uint64(len(block.Transactions())) {
+			return nil, nil
+		}
+		return block.Transactions()[index].MarshalBinary()
 	}
 }
 

@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -25,8 +23,9 @@ const (
 
 // These have go-ethereum's words, which indexers look for.
 var (
-	errReversedRange = errors.New("invalid block range params")
-	errFutureRange   = errors.New("block range extends beyond current head block")
+	errReversedRange = invalidParams{errors.New("invalid block range params")}
+	errFutureRange   = invalidParams{errors.New("block range extends beyond current head block")}
+	errUnknownBlock  = errors.New("unknown block")
 	errNoFilter      = errors.New("filter not found")
 )
 
@@ -41,18 +40,7 @@ func newLogAPI(v view) logAPI {
 	return logAPI{v, lru.NewCache[rpc.ID, *watch](maxWatches), new(sync.Mutex)}
 }
 
-// watch is an installed filter.
-type watch struct {
-	filter logFilter
-	source netip.Addr
-	// since keeps old logs from a filter for new ones, if it was made while the gateway was behind.
-	since int64
-
-	mu   sync.Mutex
-	next uint64 // the first block that it has not reported
-}
-
-// anyOf is one value or a list of them. An empty one matches all.
+// anyOf is one value or a list of them. An empty one matches all, and so does one that holds a null.
 type anyOf[T interface {
 	comparable
 	Bytes() []byte
@@ -62,7 +50,14 @@ func (a *anyOf[T]) UnmarshalJSON(text []byte) error {
 	if text[0] == '"' {
 		text = slices.Concat([]byte("["), text, []byte("]"))
 	}
-	return json.Unmarshal(text, (*[]T)(a))
+	var values []*T
+	if err := json.Unmarshal(text, &values); err != nil || slices.Contains(values, nil) {
+		return err
+	}
+	for _, value := range values {
+		*a = append(*a, *value)
+	}
+	return nil
 }
 
 func (a anyOf[T]) has(value T) bool { return len(a) == 0 || slices.Contains(a, value) }
@@ -89,10 +84,10 @@ func (f *logFilter) check() error {
 		values += len(topic)
 	}
 	if len(f.Topics) > maxTopics || values > maxValues {
-		return fmt.Errorf("a filter may have %d topics, and name %d values", maxTopics, maxValues)
+		return invalidParams{fmt.Errorf("a filter may have %d topics, and name %d values", maxTopics, maxValues)}
 	}
 	if f.BlockHash != nil && (f.FromBlock != nil || f.ToBlock != nil) {
-		return errors.New("a filter may have a blockHash or a range of blocks, but not both")
+		return invalidParams{errors.New("a filter may have a blockHash or a range of blocks, but not both")}
 	}
 	if numberOr(f.FromBlock, 0) > numberOr(f.ToBlock, math.MaxUint64) {
 		return errReversedRange
@@ -147,9 +142,9 @@ func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, 
 // blocks returns the range that a filter names, if the chain has all of it.
 func (a logAPI) blocks(filter *logFilter) (first, last uint64, err error) {
 	if filter.BlockHash != nil {
-		header, err := needed(a.byHash(*filter.BlockHash))
-		if err != nil {
-			return 0, 0, err
+		header, err := a.byHash(*filter.BlockHash)
+		if header == nil || err != nil {
+			return 0, 0, cmp.Or(err, errUnknownBlock)
 		}
 		return header.Number.Uint64(), header.Number.Uint64(), nil
 	}
@@ -181,72 +176,3 @@ func (a logAPI) GetLogs(filter logFilter) ([]*types.Log, error) {
 	}
 	return logs, err
 }
-
-// NewFilter is what contract.on of ethers needs. Without it, ethers repeats an event for each block of one poll.
-func (a logAPI) NewFilter(ctx context.Context, filter logFilter) (rpc.ID, error) {
-	if filter.BlockHash != nil {
-		return "", errors.New("only eth_getLogs takes a blockHash")
-	}
-	if err := filter.check(); err != nil {
-		return "", err
-	}
-	id, w := rpc.NewID(), &watch{filter: filter, source: sourceOf(ctx), next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)}
-	if (filter.FromBlock == nil || isLatest(*filter.FromBlock)) && a.Behind() != nil {
-		w.since = a.clock().Time().Add(-MaxLag).Unix()
-	}
-	a.add(id, w)
-	return id, nil
-}
-
-// add installs a watch. If there is no room, the address that has most gives up the one that it has left for longest.
-func (a logAPI) add(id rpc.ID, w *watch) {
-	a.adding.Lock()
-	defer a.adding.Unlock()
-	if a.watches.Len() >= maxWatches {
-		counts, oldest, heaviest := map[netip.Addr]int{}, map[netip.Addr]rpc.ID{}, w.source
-		for _, other := range a.watches.Keys() { // oldest first
-			if known, ok := a.watches.Peek(other); ok {
-				oldest[known.source] = cmp.Or(oldest[known.source], other)
-				if counts[known.source]++; counts[known.source] > counts[heaviest] {
-					heaviest = known.source
-				}
-			}
-		}
-		a.watches.Remove(oldest[heaviest])
-	}
-	a.watches.Add(id, w)
-}
-
-// GetFilterChanges gives each log once. What exceeds the limits of eth_getLogs is left for the next call,
-// and so is what a gateway that is behind lacks. After an error, viem would begin again from the latest block.
-func (a logAPI) GetFilterChanges(ctx context.Context, id rpc.ID) (logs []*types.Log, err error) {
-	w, ok := a.watches.Get(id)
-	if !ok {
-		return nil, errNoFilter
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if b, ok := ctx.Value(batchKey{}).(*batch); ok {
-		first := w.next
-		b.undo = append(b.undo, func() { w.rewind(first) })
-	}
-	head := a.chain.CurrentHeader().Number.Uint64()
-	logs, w.next, err = a.scan(&w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, w.next+maxLogBlocks-1))
-	return slices.DeleteFunc(logs, func(log *types.Log) bool { return int64(log.BlockTimestamp) < w.since }), err
-}
-
-func (w *watch) rewind(to uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.next = min(w.next, to)
-}
-
-func (a logAPI) GetFilterLogs(id rpc.ID) ([]*types.Log, error) {
-	w, ok := a.watches.Get(id)
-	if !ok {
-		return nil, errNoFilter
-	}
-	return a.GetLogs(w.filter)
-}
-
-func (a logAPI) UninstallFilter(id rpc.ID) bool { return a.watches.Remove(id) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/big"
@@ -27,7 +28,7 @@ const (
 
 type object = map[string]any
 
-// extend returns the JSON fields of one of go-ethereum's types, and more.
+// extend returns the JSON fields of one of go-ethereum's types, but for those that it lacks, and more.
 func extend(value any, more object) (fields object, err error) {
 	text, err := json.Marshal(value)
 	if err != nil {
@@ -36,6 +37,7 @@ func extend(value any, more object) (fields object, err error) {
 	if err := json.Unmarshal(text, &fields); err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(fields, func(_ string, value any) bool { return value == nil })
 	maps.Copy(fields, more)
 	return fields, nil
 }
@@ -52,6 +54,28 @@ type transactionAPI struct{ g *Gateway }
 // SendRawTransaction waits for the outcome, since its answer is the one place where every wallet shows an error.
 func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (common.Hash, error) {
 	return inBatch(ctx, raw, a.sendAndWait)
+}
+
+// SendRawTransactionSync (EIP-7966) gives the receipt. It waits as long as any send, whatever time the wallet names.
+func (a transactionAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, _ *json.RawMessage) (object, error) {
+	hash, err := a.SendRawTransaction(ctx, raw)
+	if err != nil {
+		return nil, err
+	}
+	header, err := a.g.chain.HeaderOfTransaction(hash)
+	if header == nil || err != nil {
+		return nil, cmp.Or[error](err, noOutcomeYet(hash))
+	}
+	return a.receipt(header, hash)
+}
+
+// noOutcomeYet gives a wallet the hash to wait for.
+type noOutcomeYet common.Hash
+
+func (noOutcomeYet) ErrorCode() int   { return 4 }
+func (e noOutcomeYet) ErrorData() any { return common.Hash(e) }
+func (noOutcomeYet) Error() string {
+	return fmt.Sprintf("the gateway has kept the transaction, but has no outcome after %v", longestWait)
 }
 
 func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Hash, error) {
@@ -118,12 +142,27 @@ func (a transactionAPI) GetTransactionByHash(ctx context.Context, hash common.Ha
 	return describe(a.g.chain, tx, header, index)
 }
 
+func (a transactionAPI) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (hexutil.Bytes, error) {
+	header, tx, err := a.g.locatePatiently(ctx, hash)
+	if header != nil && err == nil {
+		tx, _, err = a.g.chain.Transaction(header, hash)
+	}
+	if tx == nil || err != nil {
+		return nil, err
+	}
+	return tx.MarshalBinary()
+}
+
 // GetTransactionReceipt gives null for a transaction that failed, as Ethereum does. An error would end a program that uses ethers.
 func (a transactionAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (object, error) {
 	header, _, err := a.g.locatePatiently(ctx, hash)
 	if header == nil || err != nil {
 		return nil, err
 	}
+	return a.receipt(header, hash)
+}
+
+func (a transactionAPI) receipt(header *types.Header, hash common.Hash) (object, error) {
 	tx, index, err := a.g.chain.Transaction(header, hash)
 	if err != nil {
 		return nil, err
@@ -159,9 +198,10 @@ func describe(chain *rollup.Chain, tx *types.Transaction, header *types.Header, 
 	if err != nil {
 		return nil, err
 	}
-	more := object{"from": from, "gasPrice": (*hexutil.Big)(tx.GasPrice()), "blockHash": nil, "blockNumber": nil, "transactionIndex": nil}
+	more := object{"from": from, "to": tx.To(), "gasPrice": (*hexutil.Big)(tx.GasPrice()), "blockHash": nil, "blockNumber": nil, "blockTimestamp": nil, "transactionIndex": nil}
 	if header != nil {
 		more["blockHash"], more["blockNumber"], more["transactionIndex"] = header.Hash(), (*hexutil.Big)(header.Number), hexutil.Uint64(index)
+		more["blockTimestamp"] = hexutil.Uint64(header.Time)
 		more["gasPrice"] = (*hexutil.Big)(new(big.Int).Add(header.BaseFee, tx.EffectiveGasTipValue(header.BaseFee)))
 	}
 	return extend(tx, more)

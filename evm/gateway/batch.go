@@ -18,6 +18,9 @@ type batch struct {
 
 type batchKey struct{}
 
+// sendParams has the methods that send, and how many parameters each takes at most.
+var sendParams = map[string]int{"eth_sendRawTransaction": 1, "eth_sendRawTransactionSync": 2}
+
 // sendsIn returns the transactions that a batch sends.
 func sendsIn(body []byte) (sends [][]byte) {
 	var calls []json.RawMessage
@@ -25,10 +28,14 @@ func sendsIn(body []byte) (sends [][]byte) {
 	for _, text := range calls {
 		var call struct {
 			JSONRPC, Method string
-			Params          []hexutil.Bytes
+			Params          []json.RawMessage
 		}
-		if json.Unmarshal(text, &call) == nil && call.JSONRPC == "2.0" && call.Method == "eth_sendRawTransaction" && len(call.Params) == 1 {
-			sends = append(sends, call.Params[0])
+		if json.Unmarshal(text, &call) != nil || call.JSONRPC != "2.0" || len(call.Params) == 0 || len(call.Params) > sendParams[call.Method] {
+			continue
+		}
+		var raw hexutil.Bytes
+		if json.Unmarshal(call.Params[0], &raw) == nil {
+			sends = append(sends, raw)
 		}
 	}
 	return sends

@@ -200,7 +200,7 @@ func TestACallMayGiveNullForWhatItLeavesOut(t *testing.T) {
 	if err := json.Unmarshal([]byte(`{"to": null, "gas": null, "value": null, "input": null, "data": "0x60015ff3"}`), &args); err != nil {
 		t.Fatal(err)
 	}
-	if code, err := (stateAPI{newRig(t).Gateway}).Call(t.Context(), args, nil); err != nil || len(code) != 1 {
+	if code, err := (callAPI{newRig(t).Gateway}).Call(t.Context(), args, nil, nil, nil); err != nil || len(code) != 1 {
 		t.Fatalf("got %v, %v", code, err)
 	}
 }
@@ -267,16 +267,16 @@ func TestChecksAndSimulationsEachHaveACapOfTheirOwn(t *testing.T) {
 		t.Cleanup(cancel)
 		return ctx
 	}
-	api, slots := stateAPI{r.Gateway}, fill(r.checking)
+	api, slots := callAPI{r.Gateway}, fill(r.checking)
 	_, err := r.submit(soon(), r.transfer(alice, 0))
 	r.wantError(err, "not sent: the gateway is too busy")
-	must(api.Call(t.Context(), callArgs{}, nil))
+	must(api.Call(t.Context(), callArgs{}, nil, nil, nil))
 	r.checking.Release(slots)
 
 	fill(r.simulating)
-	_, err = api.Call(soon(), callArgs{}, nil)
+	_, err = api.Call(soon(), callArgs{}, nil, nil, nil)
 	r.wantError(err, "too busy")
-	_, err = api.EstimateGas(soon(), callArgs{}, nil)
+	_, err = api.EstimateGas(soon(), callArgs{}, nil, nil, nil)
 	r.wantError(err, "too busy")
 	must(r.submit(t.Context(), r.transfer(alice, 0)))
 	_, err = r.submit(t.Context(), r.transfer(must(crypto.GenerateKey()), 0))

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -116,7 +118,7 @@ func TestWhatHasAHashIsSentOnceAndInOrderAfterEachCrash(t *testing.T) {
 
 func TestWhatWasCalledSkippedIsNotSentAfterACrash(t *testing.T) {
 	for _, bySend := range []bool{false, true} {
-		withFakeTime(t, func(t *testing.T, r *rig) {
+		withFakeTime(t, func(_ *testing.T, r *rig) {
 			s := r.hashGiven(0)
 			skip := func() {
 				r.Saved(1, []rollup.Outcome{{Hash: s.tx.Hash(), Account: s.account, Skipped: core.ErrInsufficientFunds}})
@@ -135,7 +137,7 @@ func TestWhatWasCalledSkippedIsNotSentAfterACrash(t *testing.T) {
 }
 
 func TestAFullDiskGivesItsCauseAndNoHash(t *testing.T) {
-	withFakeTime(t, func(t *testing.T, r *rig) {
+	withFakeTime(t, func(_ *testing.T, r *rig) {
 		r.disk.failure = syscall.ENOSPC
 		r.wantError(<-r.call(r.transfer(alice, 0)), "unknown: it has no outcome yet, and the gateway cannot keep it: no space left")
 	})
@@ -147,6 +149,16 @@ func TestWhatIsExecutedInTimeCostsNoSync(t *testing.T) {
 		r.Saved(1, []rollup.Outcome{{Hash: (<-r.sent).tx.Hash()}})
 		if err := <-answer; err != nil || r.disk.syncs > 0 {
 			t.Fatalf("it took %d syncs: %v", r.disk.syncs, err)
+		}
+	})
+}
+
+func TestASendThatWantsAReceiptGetsTheHashOfWhatIsKept(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		tx := r.transfer(alice, 0)
+		answer := r.post(rpcCall(fmt.Sprintf(`eth_sendRawTransactionSync "0x%x",1000`, must(tx.MarshalBinary())))).Body.String()
+		if !strings.Contains(answer, `"code":4`) || !strings.Contains(answer, tx.Hash().Hex()) || len(r.disk.synced) != 1 {
+			t.Fatalf("with %d kept, it gives %s", len(r.disk.synced), answer)
 		}
 	})
 }

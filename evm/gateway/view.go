@@ -18,8 +18,10 @@ import (
 const MaxLag = 8 * time.Second
 
 var (
-	errBehind  = fmt.Errorf("the gateway is over %v behind, or the network has stopped; try again later, or use another gateway", MaxLag)
+	errBehind = fmt.Errorf("the gateway is over %v behind, or the network has stopped; try again later, or use another gateway", MaxLag)
+	// These have go-ethereum's words, which indexers look for.
 	errNoBlock = errors.New("header not found")
+	errNoHash  = errors.New("header for hash not found")
 )
 
 // view finds the blocks that callers name. Blocks are final, so one that it has is always good. But
@@ -104,10 +106,13 @@ func (v view) byEither(at *rpc.BlockNumberOrHash) (*types.Header, error) {
 	return v.latest()
 }
 
-// needed makes an error of a block that is not in the chain.
-func needed(header *types.Header, err error) (*types.Header, error) {
-	if header == nil && err == nil {
-		return nil, errNoBlock
+// needed is byEither, but makes an error of a block that is not in the chain.
+func (v view) needed(at *rpc.BlockNumberOrHash) (*types.Header, error) {
+	switch header, err := v.byEither(at); {
+	case header != nil || err != nil:
+		return header, err
+	case at.BlockHash != nil:
+		return nil, errNoHash
 	}
-	return header, err
+	return nil, errNoBlock
 }

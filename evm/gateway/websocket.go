@@ -81,7 +81,7 @@ func (g *Gateway) serveSocket(server http.Handler, w http.ResponseWriter, upgrad
 	defer cancel()
 	s := &socket{conn: conn, drop: cancel}
 	go s.keepPinging(ctx)
-	heads := &subscriptions{view: g.view, socket: s, ends: map[rpc.ID]context.CancelFunc{}}
+	subscribed := &subscriptions{view: g.view, socket: s, ends: map[rpc.ID]context.CancelFunc{}}
 	head := upgrade.WithContext(ctx)
 	head.Method, head.Header = http.MethodPost, http.Header{"Content-Type": {"application/json"}}
 	for {
@@ -96,7 +96,7 @@ func (g *Gateway) serveSocket(server http.Handler, w http.ResponseWriter, upgrad
 		}
 		go func() {
 			defer r.release()
-			if heads.serve(ctx, r) {
+			if subscribed.serve(ctx, r) {
 				return
 			}
 			if answer, err := r.run(server, head); err != nil {

@@ -37,6 +37,8 @@ func wallet(i int) *ecdsa.PrivateKey { return must(crypto.ToECDSA(crypto.Keccak2
 // venue is a real gateway and executor. The test is the network between them.
 type venue struct {
 	t       *testing.T
+	dir     string
+	config  rollup.Config
 	chain   *rollup.Chain
 	gateway *gateway.Gateway
 	rpc     *ethclient.Client
@@ -44,14 +46,19 @@ type venue struct {
 }
 
 func newVenue(t *testing.T) *venue {
-	config := rollup.Config{ChainID: 7, BaseFee: 10, RationFrom: new(uint64), Alloc: types.GenesisAlloc{}}
+	config := rollup.Config{ChainID: 7, BaseFee: 7, RationFrom: new(uint64), Alloc: types.GenesisAlloc{}} // Ethereum too would never lower that fee
 	for i := range wallets {
 		config.Alloc[crypto.PubkeyToAddress(wallet(i).PublicKey)] = types.Account{Balance: big.NewInt(1e9)}
 	}
-	v := &venue{t: t, chain: must(rollup.Open(t.TempDir(), config, protocol.Hash{})), sent: make(chan []protocol.Call, 1024)}
+	v := &venue{t: t, dir: t.TempDir(), config: config, sent: make(chan []protocol.Call, 1024)}
 	t.Cleanup(func() { v.chain.Close() })
-	v.start()
+	v.open()
 	return v
+}
+
+func (v *venue) open() {
+	v.chain = must(rollup.Open(v.dir, v.config, protocol.Hash{}))
+	v.start()
 }
 
 func (v *venue) start() {

@@ -46,6 +46,11 @@ describe("wallets", { concurrency: true }, () => {
     const block = await wallet.getBlock({ blockHash: receipt.blockHash, includeTransactions: true });
     assert.equal(block.transactions[receipt.transactionIndex].hash, hash);
     assert.deepEqual((await wallet.getFeeHistory({ blockCount: 2, rewardPercentiles: [50] })).reward, [[0n], [0n]]);
+
+    const filter = await wallet.createBlockFilter();
+    const mined = await wallet.sendTransactionSync({ to, value: 1n });
+    assert.ok((await wallet.getFilterChanges({ filter })).includes(mined.blockHash));
+    assert.deepEqual(await wallet.getFilterChanges({ filter }).then((again) => again.filter((hash) => hash === mined.blockHash)), []);
   });
 
   test("ethers", async (t) => {
@@ -94,7 +99,16 @@ describe("wallets", { concurrency: true }, () => {
     await head();
     await contract.set(7n);
     assert.equal((await confirmed).hash, own.hash);
-    await socket.getBalance(to); // by which time it has asked to end the subscription
+
+    const told = [];
+    const watcher = contract.connect(socket);
+    await watcher.on("Set", (value) => told.push(value));
+    await Promise.all(asked);
+    for (const value of [8n, 9n]) await contract.set(value);
+    while (!told.includes(9n)) await sleep(50);
+    assert.deepEqual(told, [8n, 9n]);
+    await watcher.off("Set");
+    await socket.getBalance(to); // by which time it has asked to end its subscriptions
     await Promise.all(asked); // Answers come in any order, and destroy would reject one that is still due.
     await socket.destroy();
 
