@@ -20,7 +20,7 @@ A receipt is marked `ReachedTooFew` unless all but f operators got the call from
 Each has a test in `client/sender/reach_test.go`.
 
 - A refusal can come after the receipt and before the count. The client had forgotten the ID by then, so it now keeps those whose mark is open.
-- `expired` was not taken for a refusal, and is a miss too.
+- A call that a node reads after its expiry is counted, and refused only once the feed has passed that. A client that judged by the count's time would mark calls with short lives falsely, so the node names it at once in a Late frame.
 - A count belongs to one connection. What it covered is settled as that connection ends, or a later count would confirm a lost frame.
 - A copy that was not yet written counted as sent. It now counts only if the position is older than the call, as a repeat's is.
 - A bundle is counted while it waits for its predecessor. So a node that refuses a bundle misses all that were sent behind it before it ended. That can mark a cancel whose own order was admitted, if more than f nodes refused a later bundle of its Stream.

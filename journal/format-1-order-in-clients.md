@@ -24,7 +24,7 @@ The cost is one call for each receipt. In that test a trader offers about 375 ca
 |---|---|
 | The caller is told "refused" or "unknown", or stops waiting | The call may still be ordered, so the turn goes on, in a sequel with no caller. |
 | Nodes give no proof, having pruned, or being one relay | The turn ends once the feed has run for `Patience` and `LanePatience` past the expiry. The horizon has then decided it one way or the other. So one lost call can block its account for 130 s behind a relay that gives no proofs. |
-| A refusal as busy, behind or over the rate | Its proof of never is 12 s away, and the cancel behind it would expire. So it is sent again each second, but only while a call waits. A crowd of lone calls costs an overloaded network nothing more. |
+| A refusal as busy, behind or over the rate | Its proof of never is 12 s away, and the cancel behind it would expire. So it is sent again each second, but only while a call waits. f+1 nodes are asked about it too, since one may have admitted it while the rest go on refusing. A crowd of lone calls costs an overloaded network nothing more. |
 | The same ID again | It shares the turn, or a resend would wait for itself. A badly signed copy frees nothing that a good one holds. |
 | Bytes that have expired | They only ask, and a bulk resend must not queue. Within 1 s of the expiry an operator may still admit them, so they keep their place. |
 | An expiry beyond the cap | It frees the turn, though a liar could send it once it is valid. Otherwise one slip would block the account for hours. |

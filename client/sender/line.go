@@ -37,9 +37,9 @@ type turn struct {
 	copies int // the open items that have it
 	// exposed means that a copy has left, and has ended without proving anything.
 	exposed bool
-	// refused is a copy that operators may admit later. The last was sent at sent.
+	// refused is a copy that operators may admit later.
 	refused *Flight
-	sent    time.Time
+	urged   time.Time // when the ID was last sent or asked about
 }
 
 func (t *turn) attach(it *item) {
@@ -147,9 +147,9 @@ func (s *Sender) noteFailure(it *item, err error) (undecided bool) {
 	case f.wrote == nil, protocol.CodeOf(err) == protocol.CodeBadSignature, it.id.Expiry() > s.furthest(f.born):
 	case refused != nil && passing(refused.Code) && !s.config.EndOnRefusal:
 		s.keepRefused(t, s.copyOf(it))
-		t.exposed, t.sent = true, f.sent
+		t.exposed, t.urged = true, f.sent
 	default:
-		t.exposed = true
+		t.exposed, t.urged = true, f.sent
 	}
 	return t.exposed && t.copies == 1
 }
@@ -269,7 +269,7 @@ func (s *Sender) sweepLines(now time.Time) bool {
 			s.trim(l, now)
 			l.crowded = len(l.waiting) > 0
 			if l.crowded {
-				s.resendRefused(l.turn, now)
+				s.urge(l.turn, now)
 			}
 		}
 		ls.crowded = slices.DeleteFunc(ls.crowded, func(l *line) bool { return !l.crowded })
@@ -277,10 +277,19 @@ func (s *Sender) sweepLines(now time.Time) bool {
 	return len(ls.byAccount) > 0
 }
 
-// resendRefused offers a refused call again. The calls behind it would otherwise wait until its proof of never.
-func (s *Sender) resendRefused(t *turn, now time.Time) {
-	f, clock := t.refused, s.Clock(now)
-	if f == nil || t.id.Expiry() <= clock || now.Sub(t.sent) < refusalGrace {
+// urge asks about a call that is no longer being sent, since one node may have admitted it, and offers it again if
+// it was refused. The calls behind it would otherwise wait until its expiry.
+func (s *Sender) urge(t *turn, now time.Time) {
+	awaited, clock := s.awaited[t.id], s.Clock(now)
+	if !t.exposed || awaited == nil || t.id.Expiry() <= clock || now.Sub(t.urged) < refusalGrace {
+		return
+	}
+	t.urged = now
+	for _, number := range s.Ranked(now)[:s.Vouchers()] {
+		s.links[number].watch(awaited.flight)
+	}
+	f := t.refused
+	if f == nil {
 		return
 	}
 	s.keepRefused(t, nil)

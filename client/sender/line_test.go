@@ -302,6 +302,19 @@ func TestARefusedCallIsSentAgainOnlyWhileAnotherWaitsForIt(t *testing.T) {
 	s.expectNothingKept()
 }
 
+// One node may have admitted it, and the rest may go on refusing.
+func TestARefusedCallIsAskedAboutWhileAnotherWaitsForIt(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		s := newTill(t, Config{EndOnRefusal: ends})
+		s.place(2, stageLifetime)
+		s.expect(0)
+		s.refuseAll(0, protocol.CodeBusy)
+		if s.wait(refusalGrace + 2*protocol.Heartbeat); s.watched < s.Vouchers() || (s.copied == 5) != ends {
+			t.Errorf("with EndOnRefusal %v, it had %d watches and %d copies", ends, s.watched, s.copied)
+		}
+	}
+}
+
 func TestALineHasALimitInCallsAndInBytes(t *testing.T) {
 	for _, size := range []int{0, 4096} {
 		s := newTill(t, Config{})

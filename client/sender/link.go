@@ -117,6 +117,8 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onRefusals(l, frame.Items, now)
 	case *protocol.Tally:
 		s.onTally(l, frame, now)
+	case *protocol.Late:
+		s.onLate(l, frame.IDs)
 	case *protocol.Never:
 		s.onNever(l, frame, now)
 	case *protocol.Error:

@@ -95,8 +95,20 @@ func (it *item) noteReach(l *link) {
 	}
 }
 
-// noteMiss records that l has turned away an ID whose receipt has come already.
-func (s *Sender) noteMiss(id protocol.ID, l *link) {
+// onLate takes the IDs that a node has read after their expiry. It refuses them only once the feed has passed that.
+func (s *Sender) onLate(l *link, ids []protocol.ID) {
+	for _, id := range ids {
+		s.noteMiss(id, s.pending[id], l)
+	}
+}
+
+// noteMiss records that l has turned away an ID, whose receipt may have come already. newest is its newest open item, or nil.
+func (s *Sender) noteMiss(id protocol.ID, newest *item, l *link) {
+	for it := newest; it != nil; it = it.twin {
+		if it.flight.carried.has(l.number) {
+			it.missers.add(l.number)
+		}
+	}
 	for u := s.marking[id]; u != nil; u = u.twin {
 		if u.unsure.has(l.number) && !l.hasRead(u.sent.flight) {
 			u.unsure.remove(l.number)

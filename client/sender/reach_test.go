@@ -123,24 +123,31 @@ func TestAHeartbeatConfirmsNoUnreadCall(t *testing.T) {
 }
 
 func TestWhatANodeTurnsAwayIsNotReachedThoughItIsCounted(t *testing.T) {
-	for _, code := range []protocol.Code{protocol.CodeBusy, protocol.CodeExpired} {
-		for _, late := range []bool{false, true} {
+	for _, answer := range []func(protocol.ID) protocol.Frame{
+		func(id protocol.ID) protocol.Frame {
+			return &protocol.Refusals{Items: []protocol.Refusal{{ID: id, Code: protocol.CodeBusy}}}
+		},
+		func(id protocol.ID) protocol.Frame { return &protocol.Late{IDs: []protocol.ID{id}} },
+	} {
+		for _, afterReceipt := range []bool{false, true} {
 			s := newStage(t, 5, Config{})
 			call := s.calls(1, 1)[0]
 			s.start(call)
 			s.readAll()
-			if !late {
-				s.refuse(call, code, 3, 4)
-			}
-			if !s.markOf(call, func() {
-				if late {
-					s.refuse(call, code, 3, 4)
-				}
+			speak := func() {
 				for node := range s.links {
+					if node >= 3 {
+						s.Hear(node, answer(call.IDs[0]), s.now)
+					}
 					s.confirm(node)
 				}
-			}) {
-				t.Errorf("two nodes said %v (after the receipt: %v), and there is no mark", code, late)
+			}
+			if !afterReceipt {
+				speak()
+				speak = func() {}
+			}
+			if !s.markOf(call, speak) {
+				t.Errorf("two nodes said %+v (after the receipt: %v), and there is no mark", answer(call.IDs[0]), afterReceipt)
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 			}
 		}
 		if turnsAway(refusal.Code) {
-			s.noteMiss(refusal.ID, from)
+			s.noteMiss(refusal.ID, newest, from)
 		}
 		// Copies with one ID may differ in their signatures.
 		ambiguous := refusal.Code == protocol.CodeBadSignature && newest != nil && newest.twin != nil
@@ -53,9 +53,6 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	f := it.flight
 	if f.due = now; f.roaming {
 		s.upset = now
-	}
-	if turnsAway(code) && f.carried.has(from.number) {
-		it.missers.add(from.number)
 	}
 	switch {
 	case code == 0, code == protocol.CodeLimit: // a limit refuses the watch, not the transaction
