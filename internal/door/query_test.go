@@ -22,3 +22,9 @@ func TestNoPartOfAQueryIsIgnored(t *testing.T) {
 		t.Error("a transaction was admitted without the condition in its query")
 	}
 }
+
+func TestTheQueryOfAnEarlierClientIsAccepted(t *testing.T) {
+	if tally := expect[*protocol.Tally](connectTo(t, doortest.Start(t, nil), "?quiet=1&ordered=1&never=1")); tally.Submits != 0 {
+		t.Errorf("a new stream has a tally of %d", tally.Submits)
+	}
+}
