@@ -193,6 +193,11 @@ class ProxiedTest(NetworkCase):
             proxy.to_node = proxy.to_client = lambda _: []
             self.assertEqual((await sent(self.stream))[0].reached_too_few, marked)
 
+    async def test_a_heartbeat_confirms_no_unread_bundle(self) -> None:
+        for proxy, marked in zip(self.nearest[-2:], (False, True), strict=True):
+            proxy.to_node = without(5)  # probes still get their Heads
+            self.assertEqual((await sent(self.client.stream(lifetime_ms=LONG_MS)))[0].reached_too_few, marked)
+
     async def test_a_refused_chain_is_sent_again_and_stops_growing(self) -> None:
         self.refuse_all()
         tickets = [sent(self.stream), sent(self.stream)]
@@ -277,6 +282,11 @@ class ProxiedTest(NetworkCase):
             with self.assertRaises(UnknownOutcomeError) as caught:
                 await wait
             self.assertEqual((caught.exception.ids, caught.exception.code), (ids, "closed"))
+
+    async def test_a_send_is_not_split_to_fill_a_bundle(self) -> None:
+        tickets = [self.stream.send(*[Call(KEY, bytes(3986))] * 40) for _ in range(2)]
+        for ticket in tickets:
+            self.assertEqual({receipt.entry.ref for receipt in await ticket}, {ticket.ids()[0]})
 
     async def test_calls_that_fit_in_a_bundle_are_taken_in_one_send(self) -> None:
         large = Call(KEY, bytes(3986))

@@ -73,7 +73,7 @@ class VectorTest(TestCase):
             [" ".join(file) for file in (VECTORS, BUNDLES, NEVER, SETTLED)],
             [
                 "genesis network transactions invalid_transactions signatures leaves roots statement receipts invalid_receipts "
-                "client_frames server_frames advised_frames invalid_advice codes epochs",
+                "client_frames server_frames advised_frames tallies invalid_advice codes epochs",
                 "bundles invalid_headers invalid_bundles entries receipt certificate frames call_proofs submits",
                 "frames proofs",
                 "entries certificates caught_up",
@@ -183,9 +183,11 @@ class VectorTest(TestCase):
             "Refusals": lambda got, want: (got.items, [(unhex(item["ID"]), item["Code"]) for item in want["Items"]]),
             "Advice": lambda got, want: (round(got.rate, 3), round(want["Rate"] or inf, 3)),
             "Cutback": lambda got, want: (got, frames.Cutback(want["Usual"], want["Rest"])),
+            "Tally": lambda got, want: (got.submits, want["Submits"]),
+            "Late": lambda got, want: ([id.hex() for id in got.ids], want["IDs"]),
             "Error": lambda got, want: (got.code, want["code"]),
         }
-        for vector in VECTORS["server_frames"] + VECTORS["advised_frames"]:
+        for vector in VECTORS["server_frames"] + VECTORS["advised_frames"] + VECTORS["tallies"]:
             self.assertEqual(*checks[vector["kind"]](decode(unhex(vector["bytes"])), vector["fields"]))
         self.assertEqual({verdict(decode, unhex(frame)) for frame in VECTORS["invalid_advice"]}, {"malformed"})
         self.assertEqual({verdict(open_page, GENESIS, decode(SERVER["Page"]), start) for start in (0, 2)}, {"bad_proof"})

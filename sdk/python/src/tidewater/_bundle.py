@@ -75,10 +75,6 @@ def check_id(id: bytes) -> bytes:
     return id
 
 
-def in_bundle(id: bytes) -> bool:
-    return int.from_bytes(id[:6]) >= FORMAT_BIT
-
-
 def expiry_of(id: bytes) -> int:
     """Returns the expiry of an ID of either format, in Unix milliseconds."""
     return int.from_bytes(id[:6]) % FORMAT_BIT

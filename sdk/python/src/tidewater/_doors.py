@@ -19,7 +19,7 @@ from yarl import URL
 
 from ._clock import stopwatch
 from ._errors import TidewaterError, malformed
-from ._frames import MAX_NODE_FRAME, Decoder, DoorList, Frame, Head, Hello
+from ._frames import MAX_NODE_FRAME, Counted, Decoder, DoorList, Frame, Head, Hello
 from ._json import Value, parse
 
 _CONNECT_S = 5
@@ -142,6 +142,7 @@ class Connection:
     def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         self._socket, self._decoder = socket, Decoder()
         self.doors: list[str] = []
+        self.tallies = False  # the node sends Tallies, as one of release 0.6.0 does not
 
     @staticmethod
     async def open(session: aiohttp.ClientSession, url: URL) -> "Connection":
@@ -157,6 +158,7 @@ class Connection:
         while not isinstance(frame := await self.next(), Head):
             if isinstance(frame, DoorList):
                 self.doors = frame.urls
+            self.tallies |= isinstance(frame, Counted)
         self.head = frame
 
     async def next(self) -> Frame:

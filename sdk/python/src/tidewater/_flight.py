@@ -7,6 +7,7 @@ from math import inf
 from ._errors import NotSentError, TidewaterError
 from ._link import Link
 from ._never import NeverError, Statement
+from ._reach import Reach
 from ._receipt import Receipt
 
 Outcome = list[Receipt] | TidewaterError
@@ -22,7 +23,7 @@ class Flight:
         self.made_at = self.tried_at = 0.0
         self.tries = 0
         self.wrote: set[Link] = set()
-        self.hearers: set[Link] = set()  # those that an earlier copy reached
+        self.reach = Reach()  # a bundle gets its own as it is sent
         self.queued: set[Link] = set()
         self.watchers: set[Link] = set()  # those that owe the receipts
         self.first_asked: list[Link] = []
@@ -62,11 +63,6 @@ class Flight:
     def needed(self) -> bool:
         """It is a cancel, others follow it, or calls were offered since its last copy. Only then is another copy worth its cost in an overload."""
         return self.chain is not None and (self is not self.chain.last or self.chain.asked_at > self.tried_at)
-
-    def note_reach(self, link: Link) -> None:
-        """Records that a node was reached, if it was, before the copy that it has is replaced or forgotten."""
-        if link in self.wrote and link not in self.queued and link not in self.refusals and link.head_at >= self.tried_at:
-            self.hearers.add(link)
 
     async def wait(self) -> list[Receipt]:
         await self.ended.wait()

@@ -31,6 +31,8 @@ class Kind(IntEnum):
     NEVER = 140
     CUTBACK = 142
     CAUGHT_UP = 141
+    TALLY = 144
+    LATE = 145
 
 
 @dataclass
@@ -71,6 +73,20 @@ class Cutback:
 
 
 @dataclass
+class Counted:
+    """A Tally: how many of the connection's bundles the node has admitted or refused."""
+
+    submits: int
+
+
+@dataclass
+class Late:
+    """The node read these after their expiry."""
+
+    ids: list[bytes]
+
+
+@dataclass
 class Advice:
     rate: float
 
@@ -85,7 +101,7 @@ class Moved:
     epoch: int
 
 
-Frame = Hello | Head | Proof | Refusals | Advice | Cutback | DoorList | Moved | Statement | TidewaterError | None
+Frame = Hello | Head | Proof | Refusals | Counted | Late | Advice | Cutback | DoorList | Moved | Statement | TidewaterError | None
 
 
 def submit_frame(bundle: bytes, receipts: bool) -> bytes:
@@ -142,6 +158,10 @@ class Decoder:
                 return DoorList(reader.items(lambda: reader.take(reader.number(4)).decode(errors="replace")))
             case Kind.MOVED:
                 return Moved(reader.number(8))
+            case Kind.TALLY:
+                return Counted(reader.number(8))
+            case Kind.LATE:
+                return Late(reader.items(lambda: reader.take(32)))
             case Kind.NEVER:
                 return read_statement(reader)
             case _ if kind < Kind.HELLO:

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from dataclasses import dataclass
 from itertools import islice
 from math import inf
 from random import uniform
@@ -10,7 +11,7 @@ from typing import Protocol
 from ._clock import BREAK_MS, Reading, stopwatch
 from ._doors import Connection, Doors
 from ._errors import TidewaterError
-from ._frames import MAX_ITEMS, Advice, Cutback, DoorList, Frame, Head, watch_frame
+from ._frames import MAX_ITEMS, Advice, Counted, Cutback, DoorList, Frame, Head, watch_frame
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -53,11 +54,40 @@ class Pace:
         return self._gap_ms < _BUSY_GAP_MS
 
 
+@dataclass(slots=True, eq=False)
+class Tally:
+    """Counts the bundles of one connection."""
+
+    offered: bool = False  # the node sends Tallies
+    written: int = 0
+    probed: int = 0  # how many were written before the last probe, which makes the node count them
+    counted: int = 0  # how many the node has admitted or refused
+
+
+@dataclass(slots=True, eq=False)
+class Copy:
+    """A bundle's frame, by its number on one connection."""
+
+    link: "Link"
+    tally: Tally
+    number: int
+
+    @property
+    def counted(self) -> bool:
+        return self.tally.counted >= self.number
+
+    @property
+    def stands(self) -> bool:
+        """A Tally of its frame may still come."""
+        return self.tally.offered and self.link.tally is self.tally
+
+
 class Link:
     def __init__(self, doors: Doors, pace: Pace) -> None:
         self.doors, self._pace = doors, pace
         self.shed_at = -inf  # when it last said busy
         self.head: Head | None = None  # set while it is connected
+        self.tally = Tally()  # each connection has its own
         self.clock = Reading(self.refresh)
         self.ready_at = self.avoided_until = self.rest_until = 0.0
         self.problem = "no answer"  # why the last connection ended
@@ -67,7 +97,7 @@ class Link:
         self.head_at = self._heard_at = self._spoke_at = self._paused_at = 0.0
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
-        self._probe_due = self._confirming = False
+        self._probe_due = False
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
@@ -91,19 +121,20 @@ class Link:
         """It answers when it should."""
         return self.head is not None and self._overdue_ms <= _LATE_MS + self.doors.connect_ms
 
-    def confirms(self, sent_at: float) -> bool:
-        """It has sent a Head since then. An overloaded node's word of a few seconds ago will do, since a crowd's questions would add to its load."""
-        return self.head_at >= sent_at or self.strained
+    def number_copy(self) -> Copy:
+        """Counts the bundle that is written next."""
+        self.tally.written += 1
+        return Copy(self, self.tally, self.tally.written)
 
-    def ask_to_confirm(self) -> None:
-        """Asks for that Head. Unlike `probe`, it sets the connection no deadline."""
-        if not self._confirming:
-            self._confirming = self._probe_due = True
+    def ask_for_tally(self, number: int) -> None:
+        """Asks the node to count the frame of that number. Unlike `probe`, it sets the connection no deadline."""
+        if self.tally.offered and self.tally.probed < number:
+            self._probe_due = True
             self.wake.set()
 
     @property
     def confirm_ms(self) -> float:
-        """How long a receipt waits for it."""
+        """How long a receipt waits for that Tally."""
         return _MOVE_MS + min(self.doors.connect_ms, _MAX_TRIP_MS)
 
     def advice(self, now: float) -> float:
@@ -187,6 +218,7 @@ class Link:
 
     async def _serve(self, connection: Connection, listener: Listener) -> float:
         """Returns how long the connection lived."""
+        self.tally = Tally(connection.tallies)
         began, writer = stopwatch(), asyncio.create_task(self._write(connection, listener))
         try:
             async with asyncio.timeout(None) as self._cut:
@@ -203,6 +235,7 @@ class Link:
             lived_ms, patience_ms = stopwatch() - began, self._patience_ms
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
             self.head, self._cut, self._advice, self._cutback = None, None, inf, Cutback()
+            self.tally = Tally()
             self.asks.clear()
             self.clock.end_doubt()
             self._end_silence()
@@ -220,7 +253,9 @@ class Link:
                 if not self.ready:
                     self.ready_at = now
                 self.clock.hear(frame.clock_ms, frame.ready)
-                self.head, self.head_at, self._heard_at, self._confirming = frame, now, now, False
+                self.head, self.head_at, self._heard_at = frame, now, now
+            case Counted(submits):
+                self.tally.counted = min(submits, self.tally.written)
             case Advice(rate):
                 self._advice, self._heard_at = rate, now
             case Cutback():
@@ -237,7 +272,7 @@ class Link:
                     del self.asks[id]
                 await connection.send(watch_frame(ids))
             elif self._probe_due:
-                self._probe_due = False
+                self._probe_due, self.tally.probed = False, self.tally.written
                 await connection.send(watch_frame([]))
             elif frame := listener.next_frame(self):
                 self._unanswered += 1

@@ -74,8 +74,11 @@ class Outbox:
                     flight.queued.remove(link)
                 flight.wrote.add(link)
                 flight.refusals.pop(link, None)
-                if not self._nodes.pace.busy and not link.strained:  # a busy client gets Heads unasked
-                    link.ask_to_confirm()
+                copy = link.number_copy()
+                flight.reach.copies.append(copy)
+                # A busy client gets Tallies unasked. A node that may well refuse is asked only once there is a receipt.
+                if not self._nodes.pace.busy and not link.strained:
+                    link.ask_for_tally(copy.number)
                 return submit_frame(flight.data, link in flight.watchers)
         return None
 
@@ -95,7 +98,6 @@ class Outbox:
         self._backlogs.pop(link, None)
         self._cancels.pop(link, None)
         for flight in self.flights.values():
-            flight.note_reach(link)
             flight.queued.discard(link)
             flight.watchers.discard(link)
         self.flush()

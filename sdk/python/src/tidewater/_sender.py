@@ -7,16 +7,18 @@ from ._bytes import STAMPS_PER_MS
 from ._clock import BREAK_MS, stopwatch
 from ._errors import NotSentError, UnknownOutcomeError
 from ._flight import Flight, Outcome
-from ._frames import Frame, Head, Kind, Moved, Proof, Refusals
+from ._frames import Counted, Frame, Head, Kind, Late, Moved, Proof, Refusals
 from ._link import BEAT_MS, HEARTBEAT_MS, Link
 from ._never import NeverError, Statement, assemble
 from ._nodes import Nodes
 from ._outbox import Outbox
 from ._page import open_receipts
-from ._reach import Marks
+from ._reach import Marks, Reach
 from ._receipt import Receipt
 from ._restraint import Restraint
 from ._sweep import Sweep
+
+_LOOKUP_CODES = ("limit", "pruned", "not_held", "timeout")  # these refuse a Watch, and not a copy
 
 
 class Sender:
@@ -32,6 +34,8 @@ class Sender:
         twins = self._by_id.setdefault(flight.id, [])
         if twins:  # two streams can make the very same bundle, and then neither is unsent if the other has left
             flight.wrote = twins[0].wrote
+        if flight.chain:
+            flight.reach = next((twin.reach for twin in twins if twin.chain), None) or Reach(flight.before.reach if flight.before else None)
         twins.append(flight)
         self.outbox.add(flight)
         if self.nodes.closed:
@@ -42,10 +46,12 @@ class Sender:
     def end(self, flight: Flight, outcome: Outcome) -> None:
         if flight.outcome is None:
             self._retire(flight, outcome)
+            flight.reach.inherit(self.nodes.links)  # a later bundle is judged by this one, but needs none before it
             flight.ended.set()
 
     def _retire(self, flight: Flight, outcome: Outcome) -> None:
         flight.outcome, flight.data = outcome, b""
+        flight.reach.end()
         del self.outbox.flights[flight.turn]
         self._by_id[flight.id].remove(flight)
         if not self._by_id[flight.id]:
@@ -77,6 +83,7 @@ class Sender:
         match frame:
             case Head():
                 nodes.measure_clock()
+            case Counted():
                 self._marks.settle()
             case Proof(Kind.BUNDLE_RECEIPTS | Kind.RECEIPTS) as proof:
                 self._take_receipts(link, await nodes.verified(link, lambda: open_receipts(nodes.genesis, proof, self._by_id)))
@@ -85,8 +92,13 @@ class Sender:
                 self._take_statement(link, statement)
             case Refusals(items):
                 for id, code in items:
+                    if code not in _LOOKUP_CODES:
+                        self._note_miss(link, id)
                     for flight in self._by_id.get(id, ()):
                         self._take_refusal(link, flight, code)
+            case Late(ids):
+                for id in ids:
+                    self._note_miss(link, id)
             case Moved(epoch):
                 await nodes.moved(link, epoch)
 
@@ -105,7 +117,7 @@ class Sender:
     def _deliver(self, source: Link, flight: Flight, receipts: list[Receipt]) -> None:
         self.restraint.receipt(flight)
         self._retire(flight, receipts)
-        self._marks.add(flight, source, receipts)
+        self._marks.add(flight.reach, receipts, flight.ended)
         # A node that was asked later has beaten the first. They may only have lost a race, but then it is as good a choice.
         if source in flight.watchers and source not in flight.first_asked and flight.late:
             for slow in flight.first_asked:
@@ -125,6 +137,11 @@ class Sender:
                 flight.statements[statement.operator] = statement
             if proof := assemble(self.nodes.genesis, flight.id, statement.epoch, flight.statements.values()):
                 self.end(flight, NeverError(proof, flight.refusal))
+
+    def _note_miss(self, link: Link, id: bytes) -> None:
+        reach = next((flight.reach for flight in self._by_id.get(id, ()) if flight.chain), None) or self._marks.by_id.get(id)
+        if reach:
+            reach.refused(link)
 
     def _take_refusal(self, link: Link, flight: Flight, code: str) -> None:
         """A refusal is only advice, since another operator may have taken the bundle."""

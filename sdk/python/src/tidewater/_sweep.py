@@ -2,7 +2,6 @@
 
 from math import inf
 
-from ._bundle import in_bundle
 from ._clock import stopwatch
 from ._errors import NotSentError, TidewaterError, UnknownOutcomeError
 from ._flight import Chain, Flight
@@ -77,8 +76,6 @@ class Sweep:
         else:
             due = rested and (flight.needed or not flight.shed)
         if flight.refusal != "not_enabled" and (due or age > _RESEND_MS) and self._restraint.pay_resend(flight):
-            for link in flight.wrote:
-                flight.note_reach(link)
             flight.tries, flight.tried_at = flight.tries + 1, self._now
             self._outbox.queue(flight, self._connected)
 
@@ -107,7 +104,7 @@ class Sweep:
         flight.passed_at = min(flight.passed_at, self._now) if passed and self._clock - self._final <= MAX_LAG_MS else inf
         if (waited := self._now - flight.passed_at) > _PATIENCE_MS:
             held_ms = _LANE_PATIENCE_MS if flight.chain else flight.expiry + _LANE_PATIENCE_MS - (self._final - waited)
-            if flight.refusal == "pruned" or not in_bundle(flight.id) or waited > _PATIENCE_MS + held_ms:
+            if flight.refusal == "pruned" or waited > _PATIENCE_MS + held_ms:
                 why = f"; they say {flight.refusal}" if flight.refusal else ""
                 return UnknownOutcomeError("timeout", f"its expiry is past, but the nodes give neither a receipt nor a proof that it has none{why}")
         # A statement may be a liar's, so it is worth two rounds.
