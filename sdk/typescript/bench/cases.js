@@ -2,7 +2,7 @@
 import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.js";
 
 export async function measure(file) {
-  const results = {}, genesis = Genesis.parse(file), client = await Client.connect(genesis);
+  const results = {}, genesis = Genesis.parse(file), client = await Client.connect(genesis, { unordered: true });
   const time = async (name, count, work) => {
     const began = performance.now(), value = await work();
     results[name] = Math.round((10_000 * (performance.now() - began)) / count) / 10;

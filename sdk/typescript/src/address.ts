@@ -49,7 +49,7 @@ export class Address {
   /** The stream's URL. Only a browser needs the login in it, as its WebSocket takes no headers. */
   streamUrl(options: { login: boolean; settled?: boolean }): string {
     const login = options.login && this.#login ? `${this.#login}@` : "";
-    return `${this.url.replace(/^http(s?):\/\//, (_, secure: string) => `ws${secure}://${login}`)}/v1/stream?quiet=1&ordered=1&never=1${options.settled ? "&settled=1" : ""}`;
+    return `${this.url.replace(/^http(s?):\/\//, (_, secure: string) => `ws${secure}://${login}`)}/v1/stream?quiet=1&never=1${options.settled ? "&settled=1" : ""}`;
   }
 }
 

@@ -170,7 +170,7 @@ export class Chain {
   #joinTwin(parcel: Parcel, lifeMs: number): boolean {
     const { linked } = this.sender, twin = linked.get(parcel.id);
     if (twin) {
-      parcel.left = twin.left;
+      parcel.left = twin.left?.finally(() => (parcel.reach = twin.reach));
       void twin.ended.then((outcome) => { this.end(parcel, outcome); });
       return true;
     }

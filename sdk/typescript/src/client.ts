@@ -8,6 +8,7 @@ import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
 import * as json from "./json.js";
 import { Key, type Signer } from "./keys.js";
+import { Lines } from "./lines.js";
 import { lookUp } from "./lookup.js";
 import { type Link, Nodes } from "./nodes.js";
 import { nextNonce } from "./nonce.js";
@@ -17,14 +18,14 @@ import { Sender } from "./sender.js";
 import { Stream, type StreamOptions } from "./stream.js";
 import { Transaction } from "./transaction.js";
 import { Turns } from "./turns.js";
-import { sleep } from "./wait.js";
+import { sleep, unlessAborted } from "./wait.js";
 
 const LIFETIME_MS = 10_000, STREAM_LIFETIME_MS = 2000;
 /** How long `connect` waits for the slowest nodes once it has enough. */
 const STRAGGLERS_MS = 1000;
 
 export interface CallOptions {
-  /** Ends the wait. It cannot take back a transaction that has been sent. */
+  /** Ends the wait. It takes back no transaction, whether that has been sent or waits for its turn. */
   signal?: AbortSignal;
 }
 
@@ -50,6 +51,12 @@ export interface ClientOptions extends CallOptions {
    * same bytes again, or to pass refusals on. See journal/bug-format-1-ends-on-a-refusal.md.
    */
   endOnRefusal?: boolean;
+  /**
+   * Has `submit` send each transaction at once, and not after its account's last one has an outcome. It is off because two
+   * calls can then swap, which the receipt's `outOfOrder` only reports. Turn it on if their order does not matter, as when
+   * you pass on other people's transactions. To send fast and in order, use a stream. See journal/format-1-order-in-typescript.md.
+   */
+  unordered?: boolean;
 }
 
 export interface SignOptions {
@@ -81,6 +88,7 @@ export interface NodeStatus {
 export class Client {
   readonly #nodes: Nodes;
   readonly #sender: Sender;
+  readonly #lines: Lines | undefined;
   readonly #submits = new Turns();
   readonly #keys = new Turns();
   readonly #accounts = new Turns();
@@ -92,7 +100,9 @@ export class Client {
       patienceMs: json.whole(options.patienceMs ?? 10_000, "patienceMs"),
       ignoreAdvice: options.ignoreAdvice ?? false,
       endOnRefusal: options.endOnRefusal ?? false,
+      unordered: options.unordered ?? false,
     });
+    this.#lines = options.unordered ? undefined : new Lines(this.#nodes, this.#sender);
     this.#nodes.start(this.#sender);
   }
 
@@ -129,7 +139,7 @@ export class Client {
    * with a `NeverError` soon after the expiry. It sends no transaction. Use it after an error that leaves the outcome open.
    * It rejects with an `UnknownOutcomeError` if it is aborted, if the client is closed or full, or if the nodes have given
    * neither answer `patienceMs` after the network passed the expiry, as when they have pruned that part of the feed.
-   * A failed operator can hold up the proof for a bundle's ID, so that gets up to 2 minutes more.
+   * A failed operator can hold up the proof, so that gets until 2 minutes after the expiry.
    */
   async outcome(id: string, options: CallOptions = {}): Promise<Receipt> {
     id = json.hex(id, "the ID", 32);
@@ -156,9 +166,10 @@ export class Client {
   }
 
   /**
-   * Sends a transaction to every operator, and resolves with its verified receipt. Calls made together share a frame.
-   * Every connection carries the transactions in the order of the calls, through resends and reconnections.
-   * Nothing is sent again behind a later call of its account: see the error's `overtaken`, and the receipt's `outOfOrder`.
+   * Sends a transaction to every operator, and resolves with its verified receipt.
+   * An account's transactions take positions in the order of the calls: each is sent once the last has an outcome, unless the
+   * client is `unordered`. Up to 1,024 calls and 1 MiB wait for an account. One that would wait for more than half its life
+   * rejects with `busy` and `notSent`. To send faster, use a stream.
    * If operators refuse it, the call stays open until it has a receipt or a `NeverError`.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
    * In an overload, a call beyond the client's window or the operators' advice rejects at once with `busy` and `notSent`.
@@ -169,7 +180,10 @@ export class Client {
     if (transaction.genesis.network !== this.genesis.network) throw new TidewaterError("wrong_network", "the transaction was signed for another network");
     // Operators close a connection that carries a bad signature, which would delay everything else on it.
     await this.#submits.take(transaction.verify());
-    return this.#sender.submit(transaction, options.signal);
+    if (!this.#lines) return this.#sender.submit(transaction, { signal: options.signal });
+    this.#nodes.checkOpen();
+    options.signal?.throwIfAborted();
+    return unlessAborted(this.#lines.submit(transaction), options.signal);
   }
 
   /** Looks up a receipt. Undefined means that there is none yet, not that there never will be. */
@@ -218,6 +232,7 @@ export class Client {
   /** Ends every connection. Calls in progress reject with `closed`, or with an `UnknownOutcomeError` of that cause. */
   close(): void {
     this.#nodes.close();
+    this.#lines?.close();
     this.#sender.close();
   }
 }

@@ -15,6 +15,17 @@ const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
  */
 const MAX_UNSENT_BYTES = 1 << 20;
 
+/** Counts one connection's frames of calls. */
+export class Tally {
+  /** The node sends Tallies. One of release 0.6.0 does not. */
+  offered = false;
+  written = 0;
+  /** How many were written before the last probe, which makes the node count them. */
+  probed = 0;
+  /** How many the node has admitted or refused. */
+  counted = 0;
+}
+
 /** One connection to a node. */
 export class Connection {
   /** It ended because its reader was slow, through no fault of the node. */
@@ -24,6 +35,7 @@ export class Connection {
   connectMs = 0;
   /** The frames written since the node last spoke. */
   unanswered = 0;
+  readonly tally = new Tally();
   readonly #socket: Socket;
   readonly #decoder: Decoder;
   readonly #unread: Uint8Array[] = [];
@@ -61,6 +73,7 @@ export class Connection {
     while (!this.#head) {
       const frame = await this.next(limitMs);
       if (frame.kind === "doors") this.doors = frame.urls;
+      if (frame.kind === "tally") this.tally.offered = true;
       if (frame.kind === "head") this.#head = frame;
     }
   }
@@ -81,12 +94,11 @@ export class Connection {
     }
   }
 
-  /**
-   * Asks for a Head, unless the node already owes an answer. The Head shows that the door has read all earlier frames.
-   */
+  /** Asks for a Head, unless the node already owes an answer. */
   probe(limitMs: number): void {
     if (this.#timer !== undefined) return;
     this.#expect(limitMs);
+    this.tally.probed = this.tally.written;
     this.send(watchFrame([]));
   }
 

@@ -39,16 +39,13 @@ export class TidewaterError extends Error {
   readonly retry: boolean;
   /** These bytes will never be accepted. Only the client's own checks set it, never a node's word. */
   readonly final: boolean;
-  /** With `no_receipt`: a later call of its account has a position, so the transaction was not sent again. */
-  readonly overtaken: boolean;
   /** The client held the call back, and sent nothing. In format 1, an earlier `submit` may have sent the same bytes. */
   readonly notSent: boolean;
 
-  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean; notSent?: boolean; cause?: unknown } = {}) {
+  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; notSent?: boolean; cause?: unknown } = {}) {
     super(`${code}: ${message}`, options.cause === undefined ? undefined : { cause: options.cause });
     this.retry = !NO_RETRY.includes(code);
     this.final = isFinal(code) && !options.hearsay;
-    this.overtaken = options.overtaken ?? false;
     this.notSent = options.notSent ?? false;
   }
 }

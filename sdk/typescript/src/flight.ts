@@ -2,10 +2,10 @@
 import type { Chain } from "./chain.js";
 import type { ErrorCode, TidewaterError } from "./errors.js";
 import type { Link } from "./nodes.js";
-import type { Account } from "./order.js";
 import type { Parcel } from "./parcel.js";
 import type { Receipt } from "./proof.js";
 import type { Quest } from "./quest.js";
+import type { Reach } from "./reach.js";
 import { type Share, shareOf } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
 
@@ -13,6 +13,8 @@ export interface Caller {
   /** There is a receipt for each call of a bundle, and otherwise one. */
   resolve(receipts: [Receipt, ...Receipt[]]): void;
   reject(error: TidewaterError): void;
+  /** Called as soon as there is a verified receipt, which may then wait for its mark. */
+  placed?: () => void;
 }
 
 /** A stream's bundle, once it is signed. */
@@ -34,9 +36,11 @@ export interface Pending {
   readonly flight: Flight;
   readonly deadline: number;
   /** Its place in the order of all calls. */
-  readonly turn: number;
+  readonly serial: number;
   /** It had expired before it was submitted, so the caller is only asking what became of it. */
   readonly question: boolean;
+  /** Unset for an ID of which this client has sent no copy. */
+  reach?: Reach;
   /** What each node said of the last copy that it was sent. */
   refusals?: Map<Link, ErrorCode>;
   /** The window has been told that it was refused as busy. */
@@ -45,20 +49,10 @@ export interface Pending {
   takers?: Set<Link>;
   /** The last answer of a node that could not tell whether it is ordered. */
   unsure?: ErrorCode;
-  /** The nodes at which its refusal may keep later calls waiting. */
-  holders?: Set<Link>;
-  /** The nodes at which it has waited behind an earlier call. */
-  delayers?: Set<Link>;
-  /** The nodes that an earlier copy reached. */
-  hearers?: Set<Link>;
-  /** Set only if `Order` tracks it: see `Order.join`. */
-  account?: Account;
   /** The nodes that refused to admit their last copy. */
   refusers?: Set<Link>;
-  /** A relay that refused it seems to have admitted a later call of its account. */
-  contested?: boolean;
-  /** Set once a later call has passed it, so that it is not sent again. Lists the nodes that have had a copy. */
-  passed?: Link[];
+  /** For an awaited ID, the refusal that ended its sending. */
+  refusal?: ErrorCode;
 }
 
 /** What one frame carries or asks for, and its latest attempt. */
@@ -78,7 +72,6 @@ export class Flight {
   readonly madeAt = performance.now();
   /** Since when its receipts are expected: it may have waited out an outage. */
   awaitedAt = this.madeAt;
-  firstTurn = 0;
   bytes = 0;
   firstExpiry = Infinity;
   firstDeadline = Infinity;
@@ -87,8 +80,6 @@ export class Flight {
   /** It has been watched anew since it lapsed. */
   rewatched = false;
   attempts = 0;
-  /** A connection that carried it has ended. */
-  cutOff = false;
   /** Some node has refused some of it. */
   refused = false;
   attemptAt = this.madeAt;
@@ -107,14 +98,8 @@ export class Flight {
   readonly looked = new Set<Link>();
   /** When all nodes were last asked for the receipts, and those whose connections still stand. */
   inquiry: { at: number; links: Set<Link> } | undefined;
-  /**
-   * For each node that has had a copy, the serial number of its last copy. `Order` counts copies across all flights.
-   */
-  readonly wrote = new Map<Link, number>();
-  /** When a relay was last the first to refuse one of its transactions. */
-  disputedAt: number | undefined;
-  /** How many of its transactions have `passed` set. */
-  passed = 0;
+  /** The nodes that have had a copy. */
+  readonly wrote = new Set<Link>();
 
   /** How many calls it has open, as the window counts them. */
   get calls(): number {
@@ -128,7 +113,6 @@ export class Flight {
   add(pending: Pending): void {
     const { transaction, expiry, deadline } = pending;
     this.pending.add(pending);
-    this.firstTurn ||= pending.turn;
     this.bytes += (transaction ?? this.bundle)?.bytes.length ?? 0;
     this.firstExpiry = Math.min(this.firstExpiry, expiry);
     this.firstDeadline = Math.min(this.firstDeadline, deadline);

@@ -11,9 +11,9 @@ export const MAX_FRAME_ITEMS = 4096;
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
 export const MAX_DOORS = 256;
 
-const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4, SUBMIT_BUNDLE = 5;
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, SUBMIT_BUNDLE = 5;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, CUTBACK = 142, HELD = 143;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, CUTBACK = 142, TALLY = 144, LATE = 145;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -37,7 +37,8 @@ export type NodeFrame =
   | { kind: "bundleReceipts"; receipts: BundleReceipts }
   | { kind: "bundlePage"; page: BundlePage }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
-  | { kind: "held"; ids: string[] }
+  | { kind: "tally"; submits: number }
+  | { kind: "late"; ids: string[] }
   | { kind: "never"; statement: NeverStatement }
   | { kind: "advice"; rate: number }
   | { kind: "cutback"; usual: number; rest: number }
@@ -68,10 +69,6 @@ export function submitBundleFrame(bundle: Uint8Array, flags: SubmitFlags): Clien
 
 export function watchFrame(ids: readonly string[]): ClientFrame {
   return listFrame([WATCH], ids.map((id) => fromHex(id)));
-}
-
-export function releaseFrame(ids: readonly string[]): ClientFrame {
-  return listFrame([RELEASE], ids.map((id) => fromHex(id)));
 }
 
 export function followFrame(from: number): ClientFrame {
@@ -116,8 +113,10 @@ export class Decoder {
         return { kind: "caughtUp", certificate: this.#lastCertificate() };
       case REFUSALS:
         return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
-      case HELD:
-        return { kind: "held", ids: reader.list(() => toHex(reader.bytes(32))) };
+      case TALLY:
+        return { kind: "tally", submits: reader.number(8) };
+      case LATE:
+        return { kind: "late", ids: reader.list(() => toHex(reader.bytes(32))) };
       case HEAD: {
         const fields = { height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp() }, flags = reader.number(1);
         return { kind: "head", ...fields, ready: (flags & 1) !== 0, slow: (flags & 2) !== 0 };

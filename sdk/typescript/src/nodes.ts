@@ -4,7 +4,7 @@ import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import { type ClientFrame, type Head, type NodeFrame, watchFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
-import { Outage } from "./outage.js";
+import type { Copy } from "./reach.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
 import { type Cutback, NO_CUTBACK } from "./throttle.js";
@@ -70,7 +70,6 @@ export class Link {
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
   #restUntil = 0;
-  #confirming = false;
   /** When the last connection or dial ended. */
   #lostAt = Infinity;
   /** The connections in a row that ended soon, with a probe unanswered. */
@@ -105,18 +104,15 @@ export class Link {
     return this.connection !== undefined && this.connection.overdueMs <= LATE_MS + this.doors.connectMs;
   }
 
-  /** It has sent a Head since then. An overloaded node's word of a few seconds ago will do, since a crowd's questions would add to its load. */
-  confirms(sentAt: number): boolean {
-    return this.headAt >= sentAt || this.strained;
+  /** Asks the node to count the frame of that number. Unlike `refresh`, it sets the connection no deadline. */
+  askForTally(number: number): void {
+    const { connection } = this;
+    if (!connection?.tally.offered || connection.tally.probed >= number) return;
+    connection.tally.probed = connection.tally.written;
+    connection.send(watchFrame([]));
   }
 
-  /** Asks for that Head. Unlike `refresh`, it sets the connection no deadline. */
-  askToConfirm(): void {
-    if (!this.#confirming) this.connection?.send(watchFrame([]));
-    this.#confirming = true;
-  }
-
-  /** How long a receipt waits for it. */
+  /** How long a receipt waits for that Tally. */
   get confirmMs(): number {
     return MOVE_MS + Math.min(this.doors.connectMs, MAX_TRIP_MS);
   }
@@ -138,7 +134,6 @@ export class Link {
 
   hear(head: Head): void {
     this.headAt = this.heardAt = performance.now();
-    this.#confirming = false;
     if (!this.head?.ready) this.readyAt = this.heardAt;
     this.head = head;
     this.clock.hear(Number(head.clock) / STAMPS_PER_MS, head.ready);
@@ -163,13 +158,23 @@ export class Link {
     release();
   }
 
-  /** Writes a frame, and a probe with it if the node has long said nothing, or is to `confirm` it and sends no Heads unasked. */
-  send(frame: ClientFrame, confirm = false): void {
+  /** Writes a frame, and a probe with it if the node has long said nothing. */
+  send(frame: ClientFrame): void {
     const { connection } = this;
     if (!connection) return;
     connection.send(frame);
     if (connection.unanswered >= PROBE_FRAMES || connection.silenceMs > PROBE_AFTER_MS) this.refresh();
-    else if (confirm && !this.pace.busy && !this.strained) this.askToConfirm();
+  }
+
+  /** Writes a frame of calls, and returns its place on the connection. */
+  submit(frame: ClientFrame, confirm: boolean): Copy | undefined {
+    const tally = this.connection?.tally;
+    if (!tally) return undefined;
+    const number = ++tally.written;
+    this.send(frame);
+    // A busy client gets Tallies unasked. A node that may well refuse is asked only once there is a receipt.
+    if (confirm && !this.pace.busy && !this.strained) this.askForTally(number);
+    return { link: this, tally, number };
   }
 
   /** Notes the end of a connection. */
@@ -184,7 +189,7 @@ export class Link {
     return this.head !== undefined && Number(this.head.time) / STAMPS_PER_MS - this.clock.leadMs > performance.now() - ageMs + this.doors.connectMs + ms;
   }
 
-  /** It says that it takes no transactions. Were it sent some, it might refuse one, recover, and take the next. */
+  /** It says that it takes no transactions. */
   get behind(): boolean {
     return this.head !== undefined && (!this.head.ready || performance.now() < this.#restUntil);
   }
@@ -213,8 +218,6 @@ export interface Listener {
   /** A rejection ends the connection, and counts against the node. */
   frame(link: Link, frame: NodeFrame): Promise<void>;
   lost(link: Link): void;
-  /** Some node has sent a Head. */
-  heard?(): void;
 }
 
 /** A connection to each node, kept up until `closing` aborts, and the choice of whom to ask. */
@@ -226,7 +229,6 @@ export class Nodes {
   readonly faulty: number;
   readonly seats: Seats;
   readonly pace = new Pace();
-  readonly lastOutage = new Outage();
   readonly clock: Clock = new Clock(this);
   readonly #closing = new AbortController();
 
@@ -309,7 +311,7 @@ export class Nodes {
 
   /**
    * Operators are coming back after an outage, and more than f are still missing. Those would learn of
-   * transactions from their peers, in any order, and are enough to put a later one first.
+   * transactions only from their peers, so no position would be fair.
    */
   regrouping(): boolean {
     const ready = this.links.filter(({ head }) => head?.ready), settled = performance.now() - REGROUP_MS;
@@ -371,7 +373,6 @@ export class Nodes {
     link.clock.endDoubt();
     link.connection = link.head = undefined;
     [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
-    this.lastOutage.note(this);
     listener.lost(link);
   }
 
@@ -426,8 +427,6 @@ export class Nodes {
         link.connection = connection;
         link.hear(frame);
         this.clock.measure();
-        this.lastOutage.note(this);
-        listener.heard?.();
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {
@@ -437,6 +436,7 @@ export class Nodes {
       } else if (frame.kind === "advice") {
         [link.advice, link.heardAt] = [frame.rate || Infinity, performance.now()];
       } else {
+        if (frame.kind === "tally") connection.tally.counted = Math.min(frame.submits, connection.tally.written);
         await listener.frame(link, frame);
       }
     }

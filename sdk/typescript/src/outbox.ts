@@ -1,11 +1,9 @@
-// Decides which frame goes on which connection. One rule keeps the caller's order: a connection is sent a frame
-// only after every earlier one that is still pending. So a connection that is new or slow starts from the oldest.
+// Decides which frame goes on which connection. Each is sent the open flights oldest first, so that a bundle comes
+// after the one that it follows.
 import { Budget } from "./budget.js";
 import type { Flight } from "./flight.js";
 import { type ClientFrame, MAX_FRAME_ITEMS, submitBundleFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
-import { Order } from "./order.js";
-import { noteReach } from "./reach.js";
 import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP_MS } from "./replay.js";
 
 /** How many operators are asked for the receipts at first. */
@@ -20,7 +18,6 @@ const WATCH_RATE = 5, WATCH_BURST = 25_000, LEAST_WATCH = 10;
 export class Outbox {
   /** In the order of the calls. */
   readonly flights = new Set<Flight>();
-  readonly order: Order;
   /** For each node, the flights that it has yet to be sent, in order. `#backlog` rebuilds a deleted entry. */
   readonly #backlogs = new Map<Link, Set<Flight>>();
   /** How long each node must wait for more of its backlog. A wait shorter than a sweep is added to the next wait. */
@@ -33,9 +30,7 @@ export class Outbox {
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
-  constructor(private readonly nodes: Nodes) {
-    this.order = new Order(this.flights, nodes.relayed);
-  }
+  constructor(private readonly nodes: Nodes) {}
 
   add(flight: Flight): void {
     this.flights.add(flight);
@@ -59,7 +54,6 @@ export class Outbox {
   lost(link: Link): void {
     this.#gathered.delete(link);
     for (const flight of this.flights) {
-      flight.cutOff ||= flight.carriers.has(link);
       this.#recall(flight, link);
       if (flight.watchers.delete(link)) flight.rest = 0;
       flight.inquiry?.links.delete(link);
@@ -100,16 +94,13 @@ export class Outbox {
       if (pause >= SWEEP_MS) continue;
       let rushed: number | undefined, bytes = 0;
       for (const flight of backlog) {
-        // Send it even if it has expired. An operator that read it in time may still get it ordered, and the others
-        // hold back later calls only if they have seen it.
-        const keepsPlace = !relayed && !flight.bundle && flight.wrote.size > 0;
-        const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock && !keepsPlace;
+        const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock;
         if (bytes >= LEAST_REPLAY_BYTES && made >= REPLAY_MS && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) {
           this.#modest ??= isModest([...this.flights]);
           this.#pauses.set(link, pause + pauseAfter(sent, made, this.#modest));
           break;
         }
-        if (!link.connection?.writable || (!lapsed && !this.order.sift(flight))) break;
+        if (!link.connection?.writable) break;
         const replayed = link.readyAt > flight.attemptAt && flight.carriers.size <= this.nodes.faulty;
         if (flight.attempts === 0 || replayed) flight.awaitedAt = performance.now();
         if (flight.attempts === 0) this.#attempt(flight, open);
@@ -118,7 +109,7 @@ export class Outbox {
         backlog.delete(flight);
         flight.carriers.add(link);
         // Ask for the receipts of transactions that are not resent, because an earlier copy may have been ordered.
-        if ((lapsed || flight.passed > 0) && flight.watchers.has(link) && !this.ask(flight, link)) flight.watchers.delete(link);
+        if (lapsed && flight.watchers.has(link) && !this.ask(flight, link)) flight.watchers.delete(link);
         if (lapsed) continue;
         sent.push(flight);
         bytes += flight.bytes;
@@ -156,9 +147,12 @@ export class Outbox {
    * IDs wait for a shared frame, because a failed chain can have hundreds of bundles a second.
    */
   ask(flight: Flight, link: Link, gather = flight.bundle !== undefined && flight.rewatched): boolean {
-    const allowance = this.#allowances.get(link) ?? new Budget(WATCH_RATE);
+    return this.askAbout(Array.from(flight.pending, ({ id }) => id), link, gather);
+  }
+
+  askAbout(ids: string[], link: Link, gather: boolean): boolean {
+    const allowance = this.#allowances.get(link) ?? new Budget(WATCH_RATE), gathered = this.#gathered.get(link);
     this.#allowances.set(link, allowance);
-    const ids = Array.from(flight.pending, ({ id }) => id), gathered = this.#gathered.get(link);
     if (!allowance.take(performance.now(), Math.max(ids.length, gather && gathered ? 0 : LEAST_WATCH), WATCH_BURST)) return false;
     if (!gather) link.send(watchFrame(ids));
     else if (gathered) for (const id of ids) gathered.add(id);
@@ -188,12 +182,17 @@ export class Outbox {
   }
 
   #copy(flight: Flight, link: Link, made: Map<Flight, Frames>, asks: boolean): void {
-    const known = made.get(flight), frames = known?.passed === flight.passed ? known : framesOf(flight, this.nodes.relayed);
+    const frames = made.get(flight) ?? framesOf(flight, this.nodes.relayed);
     if (!frames) return;
     made.set(flight, frames);
-    link.send(asks ? frames.asking : frames.plain, !this.nodes.relayed);
+    const copy = link.submit(asks ? frames.asking : frames.plain, !this.nodes.relayed);
     flight.looked[asks ? "add" : "delete"](link);
-    this.order.copied(flight, link);
+    flight.wrote.add(link);
+    for (const { reach, refusals, refusers } of flight.pending) {
+      if (copy) reach?.add(copy);
+      refusals?.delete(link);
+      refusers?.delete(link);
+    }
   }
 
   /**
@@ -223,27 +222,20 @@ export class Outbox {
   /** Rewinds a flight that the node may have admitted. */
   #recall(flight: Flight, link: Link): void {
     if (!flight.carriers.has(link)) return;
-    for (const pending of flight.pending) {
-      noteReach(link, pending);
-      if (!pending.passed && !pending.refusals?.has(link)) (pending.takers ??= new Set()).add(link);
-    }
+    for (const pending of flight.pending) if (!pending.refusals?.has(link)) (pending.takers ??= new Set()).add(link);
     this.rewind(flight, link);
   }
 }
 
-/**
- * A flight's frame with and without a request for receipts. Both carry the same transactions. `passed` counts those
- * left out.
- */
+/** A flight's frame with and without a request for receipts. */
 interface Frames {
   asking: ClientFrame;
   plain: ClientFrame;
-  passed: number;
 }
 
-function framesOf({ bundle, pending, passed }: Flight, forward: boolean): Frames | undefined {
-  const bodies = [...pending].flatMap(({ passed, transaction }) => (transaction && !passed ? [transaction.bytes] : []));
+function framesOf({ bundle, pending }: Flight, forward: boolean): Frames | undefined {
+  const bodies = [...pending].flatMap(({ transaction }) => transaction?.bytes ?? []);
   if (!bundle && bodies.length === 0) return undefined;
   const frame = (receipts: boolean) => (bundle ? submitBundleFrame(bundle.bytes, { receipts, forward }) : submitFrame(bodies, { receipts, forward }));
-  return { asking: frame(true), plain: frame(false), passed };
+  return { asking: frame(true), plain: frame(false) };
 }

@@ -1,6 +1,7 @@
 import type { CheckedCall } from "./bundle/draft.js";
 import type { ErrorCode, TidewaterError } from "./errors.js";
 import type { Receipt } from "./proof.js";
+import type { Reach } from "./reach.js";
 import type { Share } from "./throttle.js";
 
 /** The receipt of each call, or why there are none. */
@@ -23,6 +24,8 @@ export class Parcel {
   before: Parcel | undefined;
   /** Resolves once the sender has it, or with false if it could not be signed. */
   left: Promise<boolean> | undefined;
+  /** Set once the sender has it. */
+  reach: Reach | undefined;
 
   /** The last refusal that more than f nodes gave. */
   refusal: ErrorCode | undefined;

@@ -24,10 +24,10 @@ export interface Receipt {
   readonly path: readonly string[];
   /** Of the block that gave the position, or of any later one. */
   readonly certificate: Certificate;
-  /** `submit` sets it if the position breaks the order of the client's calls, of whatever accounts. The receipts without it are in that order. */
+  /** Only with `unordered`: `submit` sets it if the position breaks the order of the client's calls, of whatever accounts. The receipts without it are in that order. */
   readonly outOfOrder?: true;
   /**
-   * `submit` sets it if more than f operators could not be reached or refused the transaction. The position is final,
+   * `submit` sets it if more than f operators refused the transaction or did not say that they took it. The position is final,
    * but may not be fair: the rest saw it first, and could delay it. It is never set with `relays`.
    */
   readonly reachedTooFew?: true;

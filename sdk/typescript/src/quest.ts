@@ -1,6 +1,4 @@
 // The search for the proofs of a flight that has expired. The twin of client/sender/never.go.
-import { inBundle } from "./bundle/header.js";
-import { fromHex } from "./bytes.js";
 import type { Pending } from "./flight.js";
 import type { Genesis } from "./genesis.js";
 import { type NeverProof, type NeverStatement, retired, shortfall } from "./never.js";
@@ -13,7 +11,7 @@ const SIGNING_MS = 4000;
 /** While the feed trails the clock by more than this, operators may be unable to sign a statement. */
 const MAX_LAG_MS = 2000;
 /** How long a dead lane can hold up the horizon, together with a liar's. */
-const LANE_PATIENCE_MS = 120_000;
+export const LANE_PATIENCE_MS = 120_000;
 
 export class Quest {
   /** For each ID, the latest statement of each operator. */
@@ -53,12 +51,12 @@ export class Quest {
     return pending.expiry < this.#reached && overMs > 0 && overMs > this.heldMs(nodes, pending);
   }
 
-  /** Returns the time for which a dead lane can hold up the proof for a bundle's ID, or 0 if no proof can come. */
-  heldMs(nodes: Nodes, { id, expiry, flight, refusals, unsure }: Pending): number {
+  /** Returns the time for which a dead lane can hold up the proof, or 0 if no proof can come. */
+  heldMs(nodes: Nodes, { id, expiry, flight, refusals }: Pending): number {
     // Followers give whole proofs, so these are too few operators.
     if (nodes.relayed && this.#statements.has(id)) return 0;
-    if (flight.bundle) return [...refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty ? 0 : LANE_PATIENCE_MS;
-    return inBundle(fromHex(id)) && unsure !== "pruned" ? Math.max(expiry + LANE_PATIENCE_MS - this.#reached, 0) : 0;
+    if ([...refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty) return 0;
+    return flight.bundle ? LANE_PATIENCE_MS : Math.max(expiry + LANE_PATIENCE_MS - this.#reached, 0);
   }
 
   /**

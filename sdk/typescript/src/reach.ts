@@ -1,26 +1,98 @@
 // An operator that does not get a transaction from its client learns of it from the others, when they choose.
 // If more than f are missed, one of them is honest, and the promises on order no longer protect the caller.
 //
-// An operator is reached if it was sent a copy, has sent a Head since, and has neither refused that copy nor held it back.
-// A dead line is as silent as a live one, so the client asks for those Heads, and a receipt waits for them.
-import { BEAT_MS } from "./connection.js";
-import type { Pending } from "./flight.js";
+// An operator is reached if its Tally covers a frame that carried a copy, and it did not turn that copy away.
+// A dead line is as silent as a live one, so the client asks for Tallies, and a receipt waits for them.
+import { BEAT_MS, type Tally } from "./connection.js";
 import type { Link, Nodes } from "./nodes.js";
+
+/** A frame of calls, by its number on one connection. */
+export interface Copy {
+  readonly link: Link;
+  readonly tally: Tally;
+  readonly number: number;
+}
+
+const counted = ({ tally, number }: Copy) => tally.counted >= number;
+
+/** What is known of who got one transaction or bundle. */
+export class Reach {
+  /** The copies that were not refused. */
+  #copies: Copy[] = [];
+  #refusers: Set<Link> | undefined;
+  readonly #sentAt = performance.now();
+  #endedAt = Infinity;
+  /** The operators that lacked an earlier bundle of its chain when this was sent, and when that one ended. */
+  #gates: Map<Link, number> | undefined;
+
+  /** `before` is of the bundle that this one comes after. */
+  constructor(private before?: Reach) {}
+
+  add(copy: Copy): void {
+    this.#copies.push(copy);
+  }
+
+  /** Notes a refusal, or that a copy came too late. That word comes before the Tally that counts the copy. */
+  refused(link: Link): void {
+    this.#copies = this.#copies.filter((copy) => copy.tally !== link.connection?.tally || counted(copy));
+    (this.#refusers ??= new Set()).add(link);
+  }
+
+  /** Notes that later bundles wait for this one no longer. */
+  end(): void {
+    this.#endedAt = Math.min(this.#endedAt, performance.now());
+  }
+
+  /** Takes over the operators at which it had to wait for an earlier bundle, and lets go of those bundles. */
+  inherit(links: readonly Link[]): void {
+    const heirs: [heir: Reach, before: Reach][] = this.before ? [[this, this.before]] : [];
+    for (const [, before] of heirs) if (before.before) heirs.push([before, before.before]);
+    for (const [heir, before] of heirs.reverse()) {
+      const takers = new Set(before.#copies.filter((copy) => counted(copy) || stands(copy)).map(({ link }) => link));
+      for (const link of links) {
+        const until = takers.has(link) ? before.#gates?.get(link) ?? -Infinity : Math.min(before.#endedAt, performance.now());
+        if (until > heir.#sentAt) (heir.#gates ??= new Map()).set(link, until);
+      }
+      heir.before = undefined;
+    }
+  }
+
+  /** Returns the operators that were reached, and for each that may yet say so, a copy to ask about. */
+  audience(): { sure: Set<Link>; unsure: Map<Link, Copy> } {
+    const sure = new Set<Link>(), unsure = new Map<Link, Copy>();
+    for (const copy of this.#copies) {
+      if (this.#gates?.has(copy.link)) continue;
+      if (counted(copy)) sure.add(copy.link);
+      else if (stands(copy) && !sure.has(copy.link)) unsure.set(copy.link, copy);
+    }
+    return { sure, unsure };
+  }
+
+  /** Counts the connected operators that have not been sent a copy. */
+  unwritten(links: readonly Link[]): number {
+    return links.filter((link) => link.connection && !this.#refusers?.has(link) && !this.#copies.some((copy) => copy.link === link)).length;
+  }
+}
+
+/** A Tally of its frame may still come. */
+const stands = ({ link, tally }: Copy) => tally.offered && link.connection?.tally === tally;
 
 /** A receipt that waits to know its mark. */
 interface Unmarked {
-  readonly sentAt: number;
+  readonly id: string;
+  readonly reach: Reach;
   /** The beat in which it came. */
   readonly beat: number;
-  /** How many more operators must confirm it, and those that still may. */
-  lacking: number;
-  readonly unsure: Set<Link>;
+  /** How many operators it must have reached. */
+  readonly needed: number;
   readonly deliver: (tooFew: boolean) => void;
 }
 
 /** Passes receipts on in the order in which they came, each once its mark is known. The twin of client/sender/reach.go. */
 export class Marks {
   readonly #waiting = new Set<Unmarked>();
+  /** A refusal can come after the receipt. */
+  readonly #byId = new Map<string, Reach>();
   #beat = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
 
@@ -30,52 +102,47 @@ export class Marks {
     return this.#waiting.size;
   }
 
-  /** `from` gave the receipt. Without it the sending had ended before, and only what `noteReach` saw counts. */
-  add(pending: Pending, from: Link | undefined, deliver: Unmarked["deliver"]): void {
-    const { relayed, links, faulty } = this.nodes, { flight, hearers } = pending, unsure = new Set<Link>();
-    let lacking = relayed ? 0 : links.length - faulty;
-    for (const link of links) {
-      const sent = from !== undefined && link.connection !== undefined && flight.wrote.has(link) && !turnedDown(pending, link);
-      if (hearers?.has(link) || (sent && (link === from || link.confirms(flight.attemptAt)))) lacking--;
-      else if (sent) unsure.add(link);
-    }
-    if (lacking > 0) for (const link of unsure) link.askToConfirm();
-    this.#waiting.add({ sentAt: flight.attemptAt, beat: this.#beat, lacking, unsure, deliver });
+  /** The receipt of a `repeat` is of an earlier sending, and may come before all the copies are written. */
+  add(id: string, reach: Reach, repeat: boolean, deliver: Unmarked["deliver"]): void {
+    const { relayed, links, faulty } = this.nodes, { sure, unsure } = reach.audience();
+    const needed = relayed ? 0 : links.length - faulty - (repeat ? reach.unwritten(links) : 0);
+    if (sure.size < needed) for (const [link, { number }] of unsure) link.askForTally(number);
+    this.#waiting.add({ id, reach, beat: this.#beat, needed, deliver });
+    this.#byId.set(id, reach);
     if (this.#waiting.size === 1) this.settle();
+  }
+
+  reachOf(id: string): Reach | undefined {
+    return this.#byId.get(id);
   }
 
   /** Passes on the receipts whose operators have answered, or are late. */
   settle(): void {
     for (const receipt of this.#waiting) {
-      for (const link of receipt.unsure) {
-        if (link.confirms(receipt.sentAt)) receipt.lacking--;
-        else if ((this.#beat - receipt.beat) * BEAT_MS > link.confirmMs) link.refresh();
-        else if (link.connection) continue;
-        receipt.unsure.delete(link);
-      }
-      if (receipt.lacking > 0 && receipt.unsure.size >= receipt.lacking && !this.nodes.closed) {
+      const tooFew = this.#judge(receipt);
+      if (tooFew === undefined) {
         this.#timer ??= setInterval(() => { this.#beat++; this.settle(); }, BEAT_MS);
         return;
       }
       this.#waiting.delete(receipt);
-      receipt.deliver(receipt.lacking > 0);
+      if (this.#byId.get(receipt.id) === receipt.reach) this.#byId.delete(receipt.id);
+      receipt.deliver(tooFew);
     }
     clearInterval(this.#timer);
     this.#timer = undefined;
   }
-}
 
-function turnedDown({ refusers, delayers }: Pending, link: Link): boolean {
-  return refusers?.has(link) === true || delayers?.has(link) === true;
-}
-
-/** Records that a node was reached, if it was, before the copy that it has is replaced or forgotten. */
-export function noteReach(link: Link, pending: Pending): void {
-  const { flight } = pending;
-  if (flight.carriers.has(link) && link.headAt >= flight.attemptAt && !turnedDown(pending, link)) (pending.hearers ??= new Set()).add(link);
-}
-
-/** Notes that a transaction waits at a node behind an earlier one. */
-export function noteHeld(link: Link, pending: Pending | undefined): void {
-  if (pending) (pending.delayers ??= new Set()).add(link);
+  /** Returns the mark, or nothing while Tallies that could change it may still come. */
+  #judge({ reach, beat, needed }: Unmarked): boolean | undefined {
+    reach.inherit(this.nodes.links);
+    const { sure, unsure } = reach.audience();
+    if (sure.size >= needed) return false;
+    let awaited = 0;
+    for (const [link, { number }] of unsure) {
+      link.askForTally(number);
+      if ((this.#beat - beat) * BEAT_MS > link.confirmMs) link.refresh();
+      else awaited++;
+    }
+    return sure.size + awaited < needed || this.nodes.closed || undefined;
+  }
 }

@@ -13,12 +13,9 @@ const OUTAGE_CALLS = 10_000;
 const SCOUT_MS = 1000;
 /** Once the oldest call has waited so long, steady accounts are held back too. */
 const STANDSTILL_MS = 3000;
-/** A replay that has been refused as busy so often holds back all new calls. They would only be refused behind it, or pass it. */
-const MAX_STALLS = 2;
 
 /** What new calls must pass at one moment. */
 export interface Outlook {
-  jammed: boolean;
   cutOff: boolean;
   advice: number;
   cutback: Cutback;
@@ -37,7 +34,6 @@ export class Restraint {
   #admittedAt = 0;
   /** No wait before then shows a queue. */
   #cutOffAt = -Infinity;
-  readonly #stalls = new Map<Flight, number>();
 
   /** `flights` are in the order of the calls. */
   constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>, readonly ignoreAdvice: boolean) {
@@ -47,7 +43,7 @@ export class Restraint {
   outlook(): Outlook {
     const { nodes } = this;
     const cutOff = nodes.regrouping() || nodes.links.every(({ connection }) => !connection) || this.#changingDoors();
-    return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), cutback: nodes.cutback(), ...this.#queue() };
+    return { cutOff, advice: nodes.advice(), cutback: nodes.cutback(), ...this.#queue() };
   }
 
   /** Doors that the client is about to leave put more than f nodes out of its reach. Its calls are then in no queue. */
@@ -59,14 +55,14 @@ export class Restraint {
   /** Returns what is not to be sent of a new flight of transactions, while `open` other calls await an outcome. */
   holdBack(flight: Flight, open: number): Pending[] {
     if (this.ignoreAdvice) return [];
-    const outlook = this.outlook(), room = !outlook.jammed && this.#withinWindow(outlook, open, flight.pending.size), now = Math.floor(performance.now());
+    const outlook = this.outlook(), room = this.#withinWindow(outlook, open, flight.pending.size), now = Math.floor(performance.now());
     return [...flight.pending].filter(({ id, transaction }) => transaction && !this.#passes(outlook, room, now, lotOf(id), [shareOf(transaction)]));
   }
 
   /** Reports whether to send a stream's calls, all or none. Liars and a change of leader make calls wait too, so only the operators' word counts. */
-  admits({ jammed, advice, cutback }: Outlook, shares: readonly Share[]): boolean {
+  admits({ advice, cutback }: Outlook, shares: readonly Share[]): boolean {
     const now = Math.floor(performance.now()), throttle = this.#throttle;
-    if (this.ignoreAdvice || jammed) return this.ignoreAdvice;
+    if (this.ignoreAdvice) return true;
     // A quiet client is left to the doors, since it does not hear when a cutback ends.
     if (this.nodes.pace.busy && throttle.cutsBack(now, cutback, Math.random(), shares)) {
       this.nodes.pace.note(); // so that it stays busy
@@ -79,8 +75,7 @@ export class Restraint {
    * Holds back what is beyond the window, or over its account's usual rate plus the advice.
    * Steady accounts pass a window that others have filled, since operators keep their rates, unless nothing is answered at all.
    */
-  #passes({ jammed, advice, waitedMs }: Outlook, room: boolean, now: number, lot: number, shares: readonly Share[]): boolean {
-    if (jammed) return false;
+  #passes({ advice, waitedMs }: Outlook, room: boolean, now: number, lot: number, shares: readonly Share[]): boolean {
     const throttle = this.#throttle;
     throttle.overloaded = this.#window.overloaded;
     const steady = throttle.overloaded && shares.filter((share) => !throttle.steady(now, share)).length === 0 && waitedMs < STANDSTILL_MS;
@@ -118,22 +113,6 @@ export class Restraint {
     if (pending.busy || pending.flight.bundle || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
     pending.busy = true;
     this.#window.busy(performance.now());
-  }
-
-  /** Notes that a flight's replay is widely refused, and is to be sent again. */
-  stalled(flight: Flight): void {
-    this.#forgetStalls();
-    const shed = ({ refusals }: Pending) => [...refusals?.values() ?? []].filter((code) => code === "busy").length > this.nodes.faulty;
-    if ([...flight.pending].some(shed)) this.#stalls.set(flight, (this.#stalls.get(flight) ?? 0) + 1);
-  }
-
-  #forgetStalls(): void {
-    for (const flight of this.#stalls.keys()) if (flight.pending.size === 0 || flight.lapsesAt < this.nodes.now()) this.#stalls.delete(flight);
-  }
-
-  #jammed(): boolean {
-    this.#forgetStalls();
-    return [...this.#stalls.values()].some((stalls) => stalls >= MAX_STALLS);
   }
 
   /** The oldest flights do not count if they show no queue: they have lapsed, or a later one has its receipt. */

@@ -8,15 +8,15 @@ import { type NeverStatement, verifyStatement } from "./never.js";
 import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js";
 import { Outbox } from "./outbox.js";
 import type { Parcel } from "./parcel.js";
-import { marked, openReceipts, type Proven, type Receipt } from "./proof.js";
+import { type Entry, marked, openReceipts, type Proven, type Receipt } from "./proof.js";
 import { Quest } from "./quest.js";
-import { Marks, noteHeld, noteReach } from "./reach.js";
-import { Releases, widelyRefused } from "./releases.js";
+import { Marks, Reach } from "./reach.js";
 import { SWEEP_MS } from "./replay.js";
 import { Restraint } from "./restraint.js";
+import { Swaps } from "./swaps.js";
 import { Sweep, type Swept } from "./sweep.js";
 import type { Transaction } from "./transaction.js";
-import { cannotKnow, verdict } from "./verdict.js";
+import { cannotKnow, verdict, widelyRefused } from "./verdict.js";
 import { onAbort } from "./wait.js";
 
 /** Frames leave this far apart, so that a busy client shares them and an idle one does not wait. */
@@ -25,8 +25,22 @@ const FRAME_GAP_MS = 1;
 const REPEAT_SLACK_MS = 100;
 /** `outcome` waits for an ID that operators would admit within this long. */
 const FAR_MS = 10_000;
-/** The most that the open calls of all streams may hold. */
+/** The most that all open and waiting calls may hold. */
 const MAX_RESERVED_BYTES = 256 << 20;
+/** After these refusals, the same bytes may be admitted a moment later. */
+const PASSING: readonly (ErrorCode | undefined)[] = ["busy", "behind", "rate_limited"];
+
+export interface Limits {
+  maxPending: number;
+  patienceMs: number;
+  ignoreAdvice: boolean;
+  endOnRefusal: boolean;
+  unordered: boolean;
+}
+
+interface Waiting extends Pick<Caller, "placed"> {
+  signal?: AbortSignal | undefined;
+}
 
 function markAll(receipts: Receipt[], mark: "outOfOrder" | "reachedTooFew"): void {
   for (const [index, receipt] of receipts.entries()) receipts[index] = marked(receipt, mark);
@@ -34,33 +48,40 @@ function markAll(receipts: Receipt[], mark: "outOfOrder" | "reachedTooFew"): voi
 
 export class Sender implements Listener, Swept {
   readonly outbox: Outbox;
-  readonly releases = new Releases();
   readonly restraint: Restraint;
   /** The format 1 transactions, and the calls that streams have admitted, that have no outcome. */
   open = 0;
-  /** These are not in the outbox, so they hold back no later call, and ask nothing of the nodes before the expiry. */
+  /** These are not in the outbox, so they are not sent again, and ask nothing of the nodes before the expiry. */
   readonly sequels = new Set<Flight>();
   /** The first parcel of each ID. Two streams can make the very same bundle. */
   readonly linked = new Map<string, Parcel>();
   readonly #marks: Marks;
+  readonly #swaps: Swaps | undefined;
+  /** The format 1 transactions that wait in their accounts' lines. */
+  #waiting = 0;
   #reservedBytes = 0;
   readonly #pending = new Map<string, Pending>();
   /** Awaited IDs are kept apart from `#pending`, because a refusal of the same ID must not end the wait. */
   readonly #awaited = new Map<string, Pending>();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
-  #turns = 0;
+  #serials = 0;
   /** Runs only while something is pending. */
   #timer: ReturnType<typeof setInterval> | undefined;
 
-  constructor(private readonly nodes: Nodes, readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean; endOnRefusal: boolean }) {
+  constructor(private readonly nodes: Nodes, readonly limits: Limits) {
     this.outbox = new Outbox(nodes);
     this.#marks = new Marks(nodes);
+    this.#swaps = limits.unordered ? new Swaps() : undefined;
     this.restraint = new Restraint(nodes, this.outbox.flights, limits.ignoreAdvice);
   }
 
-  submit(transaction: Transaction, signal?: AbortSignal): Promise<Receipt> {
-    return this.#join(() => this.#pending.get(transaction.id) ?? this.#board(transaction.id, transaction.expiry, transaction), signal);
+  submit(transaction: Transaction, waiting: Waiting = {}): Promise<Receipt> {
+    return this.#join(() => {
+      const known = this.#pending.get(transaction.id);
+      if (!known) this.checkRoom(transaction.bytes.length);
+      return known ?? this.#board(transaction.id, transaction.expiry, transaction);
+    }, waiting);
   }
 
   async outcome(id: string, signal?: AbortSignal): Promise<Receipt> {
@@ -69,15 +90,48 @@ export class Sender implements Listener, Swept {
     const asking = clock.settling() ?? (far() ? clock.askTheTime() : undefined);
     if (asking) await asking;
     if (far()) throw new TidewaterError("expiry_too_far", "no operator would admit that ID yet");
-    return this.#join(() => this.#awaited.get(id) ?? this.#board(id, expiryOf(id)), signal);
+    if (!this.#awaited.has(id)) this.checkRoom(0);
+    return this.#await(id, signal);
+  }
+
+  /**
+   * Resolves once a transaction that was sent can take no later position than it has, or the client has closed. One whose
+   * expiry is beyond the cap is not waited for.
+   */
+  async decided({ id, expiry }: Transaction): Promise<void> {
+    // The search gives up with an unknown outcome only once the network is well past the horizon.
+    const ends = (error: unknown) => error instanceof NeverError || error instanceof UnknownOutcomeError;
+    for (let over = expiry > this.#furthest(); !over && !this.nodes.closed;) over = await this.#await(id).then(() => true, ends);
+  }
+
+  /** Refusals that may pass have ended the sending of a transaction. */
+  worthResending(id: string): boolean {
+    return !this.#pending.has(id) && PASSING.includes(this.#awaited.get(id)?.refusal);
+  }
+
+  /** Asks f+1 nodes for the receipt of a refused transaction. Another node may have listed it, and a refusal starts no watch. */
+  lookFor(id: string): void {
+    for (const link of this.nodes.writable().slice(0, this.nodes.faulty + 1)) this.outbox.askAbout([id], link, true);
   }
 
   /** Reports whether there is no room for so many more calls. */
   full(calls: number, bytes: number): boolean {
-    return this.open + this.#awaited.size + this.#marks.size + calls > this.limits.maxPending || this.#reservedBytes + bytes > MAX_RESERVED_BYTES;
+    const held = this.open + this.#waiting + this.#awaited.size + this.#marks.size;
+    return held + calls > this.limits.maxPending || this.#reservedBytes + bytes > MAX_RESERVED_BYTES;
   }
 
-  /** Counts a stream's calls, from before they are signed. Negative numbers give the room back. */
+  /** Throws if there is no room for one more call. */
+  checkRoom(bytes: number): void {
+    if (this.full(1, bytes)) throw notSent("full", "too many calls await an outcome");
+  }
+
+  /** Counts calls that wait in a line. Negative numbers give the room back. */
+  noteWaiting(calls: number, bytes: number): void {
+    this.#waiting += calls;
+    this.#reservedBytes += bytes;
+  }
+
+  /** Counts calls as open, a stream's from before they are signed. Negative numbers give the room back. */
   reserve(calls: number, bytes: number): void {
     this.open += calls;
     this.#reservedBytes += bytes;
@@ -86,8 +140,8 @@ export class Sender implements Listener, Swept {
   /** Sends a bundle whose calls are reserved, and tells its chain the outcome. */
   submitBundle(bundle: SignedBundle): void {
     const { chain, parcel } = bundle, { id, expiry } = parcel, end = chain.end.bind(chain, parcel), caller = { resolve: end, reject: end };
-    const flight = Object.assign(new Flight(), { bundle });
-    const pending = { id, expiry, callers: new Set<Caller>([caller]), flight, deadline: Infinity, turn: ++this.#turns, question: false };
+    const flight = Object.assign(new Flight(), { bundle }), reach = (parcel.reach = new Reach(parcel.before?.reach));
+    const pending = { id, expiry, callers: new Set<Caller>([caller]), flight, deadline: Infinity, serial: ++this.#serials, question: false, reach };
     flight.add(pending);
     this.#pending.set(id, pending);
     this.#launch(flight);
@@ -107,27 +161,22 @@ export class Sender implements Listener, Swept {
 
   async frame(link: Link, frame: NodeFrame): Promise<void> {
     if (frame.kind === "refusals") for (const { id, code } of frame.refusals) this.#refused(link, id, code);
-    else if (frame.kind === "held") for (const id of frame.ids) noteHeld(link, this.#pending.get(id));
+    else if (frame.kind === "late") for (const id of frame.ids) this.#noteMiss(link, id);
+    else if (frame.kind === "tally") this.#marks.settle();
     else if (frame.kind === "receipts") await this.#receipts(link, frame.proven);
     else if (frame.kind === "bundleReceipts" && frame.receipts.bundles.some((id) => this.#wants(id))) await this.#receipts(link, frame.receipts.proven());
     else if (frame.kind === "never") await this.#never(link, frame.statement);
-    if (this.#pending.size > 0 || this.releases.urgent) this.releases.flush();
   }
 
   lost(link: Link): void {
     this.outbox.lost(link);
-    this.releases.lost(link);
-    this.#marks.settle();
-  }
-
-  heard(): void {
     this.#marks.settle();
   }
 
   judge(pending: Pending, behind: Link[], late: boolean): boolean {
     const refusal = verdict(this.nodes, pending, behind, late);
     if (!refusal) return false;
-    this.stopSending(pending, new TidewaterError(refusal.code, refusal.message, { hearsay: true, notSent: pending.flight.wrote.size === 0 }));
+    this.#stopSending(pending, new TidewaterError(refusal.code, refusal.message, { hearsay: true, notSent: pending.flight.wrote.size === 0 }));
     return true;
   }
 
@@ -135,37 +184,29 @@ export class Sender implements Listener, Swept {
    * Any operator that has a transaction's bytes can list them until the expiry. So refusals end only the sending, and the
    * callers go on waiting for the receipt, or for the proof that there will be none. The twin of client/sender/sequel.go.
    */
-  stopSending(pending: Pending, cause: TidewaterError): void {
-    if (this.limits.endOnRefusal || pending.flight.wrote.size === 0 || pending.expiry > this.#furthest()) {
-      this.releases.withdraw(pending);
-      this.fail(pending, cause);
-    } else this.awaitOutcome(pending, new UnknownOutcomeError([pending.id], cause), cause.overtaken ? undefined : cause.code);
+  #stopSending(pending: Pending, cause: TidewaterError): void {
+    if (this.limits.endOnRefusal || pending.flight.wrote.size === 0 || pending.expiry > this.#furthest()) this.fail(pending, cause);
+    else this.awaitOutcome(pending, new UnknownOutcomeError([pending.id], cause), cause.code);
   }
 
   /** Moves the callers to a sequel. They get `unproven` if that brings no outcome. */
-  awaitOutcome(pending: Pending, unproven: TidewaterError, refusal?: TidewaterError["code"]): void {
-    const { id, callers } = pending, { order } = this.outbox;
-    this.releases.withdraw(pending);
-    for (const link of pending.flight.carriers) noteReach(link, pending);
-    const leave = order.linger(pending);
-    this.#forget(pending);
-    (this.#awaited.get(id) ?? this.#awaitInSequel(pending)).callers.add({
-      resolve: ([receipt]) => {
-        if (!order.place(pending, receipt.entry.position)) receipt = marked(receipt, "outOfOrder");
-        leave();
-        this.#resolveMarked(pending, [receipt]);
-      },
+  awaitOutcome(pending: Pending, unproven: TidewaterError, refusal?: ErrorCode): void {
+    const awaited = this.#awaited.get(pending.id) ?? this.#awaitInSequel(pending);
+    this.#retire(pending);
+    awaited.refusal = refusal;
+    awaited.reach ??= pending.reach;
+    awaited.callers.add({
+      resolve: ([receipt]) => { this.#resolveMarked(pending, [receipt], repeats(pending, receipt.entry, this.#leadMs())); },
       reject: (error) => {
-        leave();
         const outcome = error instanceof NeverError ? new NeverError(error.proof, refusal) : unproven;
-        for (const caller of callers) caller.reject(this.nodes.closed ? error : outcome);
+        this.fail(pending, this.nodes.closed ? error : outcome);
       },
     });
   }
 
-  #awaitInSequel({ id, expiry, deadline, turn, question, flight: origin }: Pending): Pending {
+  #awaitInSequel({ id, expiry, deadline, serial, question, flight: origin }: Pending): Pending {
     const flight = (origin.sequel ??= Object.assign(new Flight(), { awaiting: true }));
-    const awaited = { id, expiry, deadline, turn, question, flight, callers: new Set<Caller>() };
+    const awaited = { id, expiry, deadline, serial, question, flight, callers: new Set<Caller>() };
     flight.add(awaited);
     this.sequels.add(flight);
     this.#awaited.set(id, awaited);
@@ -179,15 +220,21 @@ export class Sender implements Listener, Swept {
 
   fail(pending: Pending, error: TidewaterError): void {
     this.#forget(pending);
+    // A later bundle is judged by this one, but needs none before it.
+    pending.reach?.inherit(this.nodes.links);
     for (const caller of pending.callers) caller.reject(error);
   }
 
-  #join(find: () => Pending, signal?: AbortSignal): Promise<Receipt> {
+  #await(id: string, signal?: AbortSignal): Promise<Receipt> {
+    return this.#join(() => this.#awaited.get(id) ?? this.#board(id, expiryOf(id)), { signal });
+  }
+
+  #join(find: () => Pending, { signal, placed }: Waiting): Promise<Receipt> {
     let release: (() => void) | undefined;
     const receipt = new Promise<Receipt>((resolve, reject) => {
       this.nodes.checkOpen();
       signal?.throwIfAborted();
-      const pending = find(), caller: Caller = { resolve: (receipts) => { resolve(receipts[0]); }, reject };
+      const pending = find(), caller: Caller = { resolve: (receipts) => { resolve(receipts[0]); }, reject, placed };
       pending.callers.add(caller);
       if (!signal) return;
       release = onAbort(signal, () => {
@@ -200,7 +247,6 @@ export class Sender implements Listener, Swept {
 
   /** Puts a transaction, or else an awaited ID, in the next frame. */
   #board(id: string, expiry: number, transaction?: Transaction): Pending {
-    if (this.full(1, 0)) throw new TidewaterError("full", `${this.open + this.#awaited.size} transactions are pending`);
     const awaiting = !transaction;
     let flight = this.#boarding;
     if (flight?.awaiting !== awaiting || flight.pending.size === MAX_FRAME_ITEMS || flight.bytes + (transaction?.bytes.length ?? 0) > MAX_FRAME_BYTES) {
@@ -212,11 +258,13 @@ export class Sender implements Listener, Swept {
       else queueMicrotask(depart);
     }
     const life = expiry - this.nodes.now(), waitMs = Math.min(Math.max(life, 0), this.nodes.genesis.maxExpiryMs) + this.limits.patienceMs;
-    const pending = { id, expiry, transaction, callers: new Set<Caller>(), flight, deadline: performance.now() + waitMs, turn: ++this.#turns, question: life < 0 };
+    // A transaction that is sent again after refusals keeps what is known of its earlier copies.
+    const reach = transaction && (this.#awaited.get(id)?.reach ?? new Reach()), deadline = performance.now() + waitMs;
+    const pending = { id, expiry, transaction, reach, callers: new Set<Caller>(), flight, deadline, serial: ++this.#serials, question: life < 0 };
     flight.add(pending);
-    this.outbox.order.join(pending);
+    this.#swaps?.join(pending);
     (awaiting ? this.#awaited : this.#pending).set(id, pending);
-    if (transaction) this.open++;
+    if (transaction) this.reserve(1, transaction.bytes.length);
     return pending;
   }
 
@@ -233,7 +281,6 @@ export class Sender implements Listener, Swept {
   #launch(flight: Flight): void {
     this.nodes.pace.note();
     this.#timer ??= setInterval(() => { this.#sweep(); }, SWEEP_MS);
-    this.releases.flush();
     this.outbox.add(flight);
     this.outbox.flush();
   }
@@ -272,9 +319,7 @@ export class Sender implements Listener, Swept {
     const receipts = await this.nodes.seats.verified(link, () => openReceipts(this.nodes.genesis, proven, wanted));
     this.outbox.answered(link, receipts.length);
     if (Number(receipts[0]?.entry.time ?? 0) / STAMPS_PER_MS > this.nodes.now() + BREAK_MS) this.nodes.refresh(); // The client's clock is behind.
-    // Ignore a relay's clock if it is ahead. Otherwise the relay could make every receipt look like a repeat, which is
-    // never marked `outOfOrder`.
-    const lead = this.nodes.now() - Math.max(this.nodes.skewMs(), 0) - performance.now();
+    const lead = this.#leadMs();
     for (const [index, receipt] of receipts.entries()) {
       const { id, position } = receipt.entry, awaited = this.#awaited.get(id), pending = this.#pending.get(id);
       if (awaited) this.#resolve(awaited, [receipt]);
@@ -284,23 +329,34 @@ export class Sender implements Listener, Swept {
     }
   }
 
-  /** `leadMs` turns this machine's stopwatch into the nodes' time. */
-  #deliver(link: Link, pending: Pending, receipts: [Receipt, ...Receipt[]], leadMs: number): void {
-    const { flight } = pending, { firstAsked, watchers } = flight, [{ entry }] = receipts;
-    // A node that was asked later answered first, so prefer it to the nodes that were asked first.
-    if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
-    const repeat = Number(entry.time) / STAMPS_PER_MS < flight.madeAt + leadMs - REPEAT_SLACK_MS;
-    if (!repeat) this.restraint.receipt(flight, link, receipts.length);
-    if (!repeat && !this.outbox.order.place(pending, entry.position)) markAll(receipts, "outOfOrder");
-    this.#forget(pending);
-    this.#resolveMarked(pending, receipts, link);
+  /**
+   * What turns this machine's stopwatch into the nodes' time. It ignores a relay's clock that is ahead. Otherwise the relay
+   * could make every receipt look like a repeat, which is never marked `outOfOrder`.
+   */
+  #leadMs(): number {
+    return this.nodes.now() - Math.max(this.nodes.skewMs(), 0) - performance.now();
   }
 
-  #resolveMarked(pending: Pending, receipts: [Receipt, ...Receipt[]], from?: Link): void {
-    this.#marks.add(pending, from, (tooFew) => {
+  #deliver(link: Link, pending: Pending, receipts: [Receipt, ...Receipt[]], leadMs: number): void {
+    const { flight } = pending, { firstAsked, watchers } = flight, repeat = repeats(pending, receipts[0].entry, leadMs);
+    // A node that was asked later answered first, so prefer it to the nodes that were asked first.
+    if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
+    if (!repeat) this.restraint.receipt(flight, link, receipts.length);
+    this.#resolveMarked(pending, receipts, repeat);
+  }
+
+  #resolveMarked(pending: Pending, receipts: [Receipt, ...Receipt[]], repeat: boolean): void {
+    const { id, reach, question, callers } = pending;
+    if (!repeat && this.#swaps?.place(pending, receipts[0].entry.position) === false) markAll(receipts, "outOfOrder");
+    this.#forget(pending);
+    const deliver = (tooFew: boolean) => {
       if (tooFew) markAll(receipts, "reachedTooFew");
-      for (const caller of pending.callers) caller.resolve(receipts);
-    });
+      for (const caller of callers) caller.resolve(receipts);
+    };
+    for (const caller of callers) caller.placed?.();
+    // No operator admits what has expired, so such a copy says nothing of the one that was ordered.
+    if (reach && !(repeat && question)) this.#marks.add(id, reach, repeat, deliver);
+    else deliver(false);
   }
 
   #resolve(pending: Pending, receipts: [Receipt, ...Receipt[]]): void {
@@ -324,12 +380,17 @@ export class Sender implements Listener, Swept {
     }
   }
 
+  #noteMiss(link: Link, id: string): void {
+    for (const reach of [this.#pending.get(id)?.reach ?? this.#awaited.get(id)?.reach, this.#marks.reachOf(id)]) reach?.refused(link);
+  }
+
   #refused(link: Link, id: string, code: ErrorCode): void {
     const pending = this.#pending.get(id), awaited = this.#awaited.get(id);
-    this.releases.refused(link, id, code, pending);
-    if (awaited && cannotKnow(code)) awaited.unsure = code;
-    // "limit" refuses only to watch, and other nodes are asked in time.
-    if (!pending?.flight.attempts || code === "limit") return;
+    // That refuses only to watch, and other nodes are asked in time.
+    if (code === "limit") return;
+    if (!cannotKnow(code)) this.#noteMiss(link, id);
+    else if (awaited) (awaited.refusals ??= new Map()).set(link, (awaited.unsure = code));
+    if (!pending?.flight.attempts) return;
     const { flight } = pending, { bundle } = flight;
     if (code.startsWith("expir")) link.refresh(); // for its clock
     if (code === "expired" && !bundle && !flight.looked.has(link)) {
@@ -340,15 +401,12 @@ export class Sender implements Listener, Swept {
     (pending.refusals ??= new Map()).set(link, code);
     [flight.refused, flight.rest] = [true, 0];
     if (code === "busy") this.restraint.busy(pending);
-    // A relay that was silent until the resend may only have kept it waiting.
-    if (code === "busy" && this.nodes.relayed) pending.takers?.delete(link);
     if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;
-    else if (code !== "expired") this.outbox.order.refused(pending, link);
+    else if (code !== "expired" && flight.wrote.has(link)) (pending.refusers ??= new Set()).add(link);
     if (code === "busy") link.shedAt = performance.now();
     if (code === "behind") {
-      // It will take transactions again soon, and this one must then be the first.
+      // It will take transactions again soon, and is then sent this one again.
       link.rest();
-      this.nodes.lastOutage.note(this.nodes);
       this.outbox.rewind(flight, link);
     }
     if (bundle) this.#heed(link, pending, bundle, code);
@@ -367,12 +425,22 @@ export class Sender implements Listener, Swept {
   }
 
   #forget(pending: Pending): void {
+    this.#retire(pending);
+    this.#swaps?.leave(pending);
+    pending.reach?.end();
+  }
+
+  /** Takes it out of its flight, which a sequel may outlast. */
+  #retire(pending: Pending): void {
     const { id, flight, transaction } = pending;
     if (!flight.pending.delete(pending)) return;
     (flight.awaiting ? this.#awaited : this.#pending).delete(id);
-    if (transaction) this.open--;
-    this.outbox.order.leave(pending);
-    this.releases.release(pending);
+    if (transaction) this.reserve(-1, -transaction.bytes.length);
     if (flight.pending.size === 0 && !this.sequels.delete(flight)) this.outbox.remove(flight);
   }
+}
+
+/** An earlier call sent the same transaction, and got it this entry. */
+function repeats({ flight }: Pending, entry: Entry, leadMs: number): boolean {
+  return Number(entry.time) / STAMPS_PER_MS < flight.madeAt + leadMs - REPEAT_SLACK_MS;
 }

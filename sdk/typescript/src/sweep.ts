@@ -3,13 +3,12 @@ import { REFUSALS_MS } from "./chain.js";
 import { notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import type { Flight, Pending, SignedBundle } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
-import { overtaken } from "./order.js";
 import { type Outbox, WATCHERS } from "./outbox.js";
 import type { Parcel } from "./parcel.js";
-import { Quest } from "./quest.js";
-import { type Releases, stalled, widelyRefused } from "./releases.js";
+import { LANE_PATIENCE_MS, Quest } from "./quest.js";
 import { SWEEP_MS } from "./replay.js";
 import type { Restraint } from "./restraint.js";
+import { widelyRefused } from "./verdict.js";
 
 /** After this long without a receipt, the client asks f more nodes, so that at least one is honest. */
 const DOUBT_MS = 1000;
@@ -27,7 +26,6 @@ const REST_PARTS = 16, MAX_REST = 4;
 /** What a sweep needs of the sender. */
 export interface Swept {
   readonly outbox: Outbox;
-  readonly releases: Releases;
   readonly restraint: Restraint;
   readonly open: number;
   readonly limits: { endOnRefusal?: boolean };
@@ -35,7 +33,6 @@ export interface Swept {
   /** Reports whether refusals have ended a transaction. */
   judge(pending: Pending, behind: Link[], late: boolean): boolean;
   fail(pending: Pending, error: TidewaterError): void;
-  stopSending(pending: Pending, cause: TidewaterError): void;
   awaitOutcome(pending: Pending, unproven: TidewaterError): void;
 }
 
@@ -46,7 +43,6 @@ export class Sweep {
   readonly #writable: Link[];
   readonly #behind: Link[];
   readonly #resendMs: number;
-  readonly #blocking = new Set<Flight>();
   readonly #mended = new Set<Parcel>();
   readonly #shedding: boolean;
   readonly #oldest: Flight | undefined;
@@ -62,7 +58,7 @@ export class Sweep {
   }
 
   run(): void {
-    const { outbox, releases, restraint } = this.sender, due: Flight[] = [], blocking = this.#blocking;
+    const { outbox, restraint } = this.sender, due: Flight[] = [];
     for (const flight of outbox.flights) {
       const age = this.#now - flight.attemptAt;
       if (flight.rest-- <= 0) this.#visit(flight, age);
@@ -70,24 +66,21 @@ export class Sweep {
       if (flight.resendable && flight.attempts > 0 && flight.pending.size > 0 && this.#resendDue(flight, age)) due.push(flight);
     }
     for (const flight of this.sender.sequels) {
-      if (this.#now > flight.firstDeadline) for (const pending of flight.pending) if (this.#now > pending.deadline) this.sender.fail(pending, unanswered(pending));
+      if (this.#now > flight.firstDeadline) this.#endOverdue(flight);
       if (flight.pending.size > 0) this.#seekProofs(flight);
     }
     // Only Heads show that the network has passed an expiry.
     if (this.#seeking && !this.#shedding) this.nodes.refresh();
-    for (const flight of blocking) restraint.stalled(flight);
-    if (blocking.size > 0) outbox.retry([...blocking], () => true);
     if (due.length > 0) outbox.retry(due, (flight) => restraint.payResend(flight));
-    releases.flush();
     outbox.flush(true);
   }
 
   #visit(flight: Flight, age: number): void {
     const { outbox, restraint } = this.sender, { faulty, links } = this.nodes, lapsed = flight.lapsesAt < this.#clock;
-    flight.rest = flight.cutOff && flight.refused ? 0 : Math.min(Math.floor(age / REST_PARTS / SWEEP_MS), MAX_REST);
+    flight.rest = Math.min(Math.floor(age / REST_PARTS / SWEEP_MS), MAX_REST);
     flight.resendable = !lapsed;
     if (flight.bundle ?? flight.awaiting) this.#seekProofs(flight);
-    else if (flight.refused || flight.passed > 0 || this.#behind.length > faulty || this.#now > flight.firstDeadline) this.#review(flight, age);
+    else if (flight.refused || this.#behind.length > faulty || this.#now > flight.firstDeadline) this.#review(flight, age);
     else if (flight.firstExpiry <= this.#clock) flight.resendable = [...flight.pending].some(({ expiry }) => expiry > this.#clock);
     if (!flight.bundle && !flight.awaiting) this.#leaveUnanswered(flight);
     if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed) || this.#spurned(flight, age)) return;
@@ -111,24 +104,25 @@ export class Sweep {
     return age < REFUSALS_MS ? this.#writable.some(shed) : this.#writable.every(shed);
   }
 
-  /** Ends the format 1 transactions that are long expired, widely refused or overtaken. */
+  /** Ends the format 1 transactions that are long expired or widely refused. */
   #review(flight: Flight, age: number): void {
-    const { nodes, sender } = this, { faulty, relayed } = nodes, now = this.#now, clock = this.#clock;
+    const { sender } = this, { faulty } = this.nodes;
     const shunned = this.#behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
     const sought = () => sender.outbox.inquire(flight, this.#writable) > INQUIRY_MS;
     flight.resendable = false;
     for (const pending of flight.pending) {
-      // A relay may stay silent, and gives no promise of order.
-      if (pending.passed || (relayed && age > DOUBT_MS)) sender.releases.release(pending);
       // Nodes that were not sent it may have its receipt.
       const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? this.#behind : [];
-      // If few nodes refused the transaction, it was probably admitted, and its receipt is only late.
-      const doubtful = now - flight.madeAt > this.#resendMs && (pending.refusers?.size ?? 0) > (relayed ? 0 : faulty);
-      if (now > pending.deadline) this.#giveUp(pending);
-      else if (sender.judge(pending, unsent, age > DOUBT_MS)) continue;
-      else if (doubtful && overtaken(pending) && sought()) this.#giveUp(pending);
-      else if (age > DOUBT_MS && flight.lapsesAt >= clock && stalled(nodes, pending)) this.#blocking.add(flight);
-      else flight.resendable ||= pending.unsure !== undefined || pending.expiry > clock;
+      if (this.#now > pending.deadline) sender.fail(pending, this.#noReceipt(pending));
+      else if (!sender.judge(pending, unsent, age > DOUBT_MS)) flight.resendable ||= pending.unsure !== undefined || pending.expiry > this.#clock;
+    }
+  }
+
+  /** Ends the wait for a sequel's outcomes. Once the network has passed an expiry, a dead lane may be holding up the proof. */
+  #endOverdue(sequel: Flight): void {
+    const passed = this.nodes.time();
+    for (const pending of sequel.pending) {
+      if (this.#now > pending.deadline + (pending.expiry < passed ? LANE_PATIENCE_MS : 0)) this.sender.fail(pending, this.#noReceipt(pending));
     }
   }
 
@@ -141,18 +135,10 @@ export class Sweep {
     for (const pending of flight.pending) if (!pending.question && pending.expiry < passed) this.sender.awaitOutcome(pending, this.#noReceipt(pending));
   }
 
-  #giveUp(pending: Pending): void {
-    const error = this.#noReceipt(pending);
-    if (error.overtaken) this.sender.stopSending(pending, error);
-    else this.sender.fail(pending, error);
-  }
-
-  #noReceipt(pending: Pending): TidewaterError {
-    const { unsure, flight } = pending, passed = overtaken(pending);
-    const what = passed ? "not sent again, since a later call of its account is ordered" : "none came in time";
-    const why = unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : "";
-    const message = `${what}; the transaction may still be ordered, so look it up${why}${this.nodes.outage()}`;
-    return new TidewaterError("no_receipt", message, { hearsay: true, overtaken: passed });
+  #noReceipt({ unsure, flight }: Pending): TidewaterError {
+    const why = unsure ? `; a node that could not tell said ${unsure}` : !flight.awaiting && flight.wrote.size === 0 ? "; this call sent nothing" : "";
+    const message = `none came in time; the transaction may still be ordered, so look it up${why}${this.nodes.outage()}`;
+    return new TidewaterError("no_receipt", message, { hearsay: true });
   }
 
   /** Asks for statements once a bundle or an awaited ID has expired. */

@@ -16,6 +16,14 @@ export function onAbort(signal: AbortSignal | undefined, action: () => void): ()
   return () => waiting?.delete(entry);
 }
 
+/** Settles as `work` does, or rejects with the signal's reason if that comes first. */
+export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  if (!signal) return work;
+  return new Promise((resolve, reject) => {
+    work.finally(onAbort(signal, () => { reject(signal.reason as Error); })).then(resolve, reject);
+  });
+}
+
 /** Returns after a time, or as soon as the signal aborts. */
 export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   let wake!: () => void;

@@ -120,10 +120,17 @@ async function connect({ file, connectTimeoutMs }) {
 function start() {
   for (const trader of globalThis.traders) {
     const { client, everyMs } = trader, key = globalThis.app.Key.generate();
-    trader.timer = setInterval(() => trader.receipts.push(client.sign(key, "quote").then(async (transaction) => {
+    // Fast traders need a stream to keep their order.
+    const life = { lifetimeMs: 29_000 }, stream = everyMs < 400 && client.stream(life);
+    const send = async () => {
+      if (!stream) return client.sign(key, "quote", life).then((transaction) => [transaction.id, client.submit(transaction)]);
+      const ticket = stream.send({ signer: key, payload: "quote" });
+      return [(await ticket.ids())[0], ticket.wait().then(([receipt]) => receipt)];
+    };
+    trader.timer = setInterval(() => trader.receipts.push(send().then(async ([id, outcome]) => {
       const sent = performance.now();
-      trader.ids.push(transaction.id);
-      const receipt = await client.submit(transaction);
+      trader.ids.push(id);
+      const receipt = await outcome;
       trader.longestMs = Math.max(trader.longestMs, performance.now() - sent);
       return receipt;
     })), everyMs);

@@ -24,7 +24,7 @@ const bulkTest = (name, body) => test(name, (t) => body(t).finally(async () => {
 }));
 
 async function connect(t, file = network.file, options = {}) {
-  const client = await Client.connect(Genesis.parse(file), { endOnRefusal: true, ...options }); // sequel.test.js has the default
+  const client = await Client.connect(Genesis.parse(file), { endOnRefusal: true, unordered: true, ...options }); // lines.test.js and sequel.test.js have the defaults
   t.after(() => client.close());
   return client;
 }

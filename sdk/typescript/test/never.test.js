@@ -62,12 +62,12 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
   assert.equal(run(2000, (clock) => clock), "given up");
 });
 
-test("a bundle that was sent to operators outwaits a held horizon, unless f+1 have pruned its time", () => {
+test("a bundle or an ID of either format outwaits a held horizon, unless f+1 have pruned its time", () => {
   const quest = new Quest(), id = "80".padEnd(64, "0");
   const held = (relayed, ...codes) => quest.heldMs({ relayed, faulty: 1 }, { id, flight: { bundle: {} }, refusals: new Map(codes.entries()) });
-  const awaited = (expiry, unsure) => quest.heldMs({}, { id, expiry, unsure, flight: {} });
+  const awaited = (expiry, ...codes) => quest.heldMs({ faulty: 1 }, { id: "00".repeat(32), expiry, flight: {}, refusals: new Map(codes.entries()) });
   assert.deepEqual([held(false, "timeout", "pruned"), held(false, "pruned", "pruned"), held(true)], [120_000, 0, 120_000]);
-  assert.deepEqual([awaited(0), awaited(0, "pruned"), awaited(-200_000)], [120_000, 0, 0]);
+  assert.deepEqual([awaited(0), awaited(0, "pruned"), awaited(0, "pruned", "pruned"), awaited(-200_000)], [120_000, 120_000, 0, 0]);
   quest.add(genesis, id, proof.statements[0]);
   assert.deepEqual([held(false), held(true)], [120_000, 0]);
 });

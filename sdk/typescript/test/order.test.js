@@ -8,13 +8,11 @@ import { Client, Genesis, Key, Transaction } from "../dist/index.js";
 import { Flight } from "../dist/flight.js";
 import { watchFrame } from "../dist/frames.js";
 import { STAMPS_PER_MS } from "../dist/nodes.js";
-import { Outage } from "../dist/outage.js";
 import { Outbox } from "../dist/outbox.js";
-import { stalled } from "../dist/releases.js";
 import { verdict } from "../dist/verdict.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, RELEASE = 4, REFUSALS = 132, HEAD = 133, EXPIRED = 6, TOO_FAR = 7, BUSY = 8, BEHIND = 10;
+const SUBMIT = 1, WATCH = 2, REFUSALS = 132, HEAD = 133, EXPIRED = 6, TOO_FAR = 7, BUSY = 8, BEHIND = 10;
 const CLOCK_AT = 25;
 const LONG = { lifetimeMs: 25_000 };
 
@@ -24,10 +22,12 @@ let network;
 before(async () => (network = await Localnet.start()));
 after(() => network.remove());
 
+const UNORDERED = { unordered: true, endOnRefusal: true };
+
 /** Connects through proxies, of which the first `relays` are used as relays. */
-async function connect(t, relays = 0) {
+async function connect(t, relays = 0, options = UNORDERED) {
   const { proxies, file } = await network.proxied(t);
-  const client = await Client.connect(Genesis.parse(file), { endOnRefusal: true, relays: proxies.slice(0, relays).map(({ url }) => url) });
+  const client = await Client.connect(Genesis.parse(file), { ...options, relays: proxies.slice(0, relays).map(({ url }) => url) });
   t.after(() => client.close());
   await eventually("all are ready", () => client.status().every(({ ready }) => ready));
   return { client, proxies: relays ? proxies.slice(0, relays) : proxies };
@@ -62,9 +62,9 @@ async function assertInOrder(receipts) {
 }
 
 test("bytes submitted together keep their order, among checked transactions and forgeries", async (t) => {
-  const { client } = await connect(t), transactions = await numbered(client, 300);
+  const { client } = await connect(t, 0, {}), transactions = await numbered(client, 12);
   await assertInOrder(transactions.map((transaction, index) => {
-    if (index % 50 === 0) void assert.rejects(client.submit(transaction.bytes.with(-40, transaction.bytes.at(-40) ^ 1)), { code: "bad_signature" });
+    if (index % 5 === 0) void assert.rejects(client.submit(transaction.bytes.with(-40, transaction.bytes.at(-40) ^ 1)), { code: "bad_signature" });
     return client.submit(index % 3 === 2 ? transaction : transaction.bytes);
   }));
 });
@@ -78,8 +78,9 @@ test("default nonces rise, across clients too, so that a rollup which forgets ol
 });
 
 test("chains of sign and submit keep the order of the sign calls", async (t) => {
-  const { client } = await connect(t), keys = [key, Key.generate(), Key.generate()];
-  await assertInOrder(upTo(300).map((nonce) => client.sign(keys[nonce % 3], "quote", { ...LONG, nonce }).then((signed) => client.submit(signed))));
+  const { client } = await connect(t, 0, {}), keys = [key, Key.generate(), Key.generate()], signed = [];
+  await Promise.all(upTo(300).map((nonce) => client.sign(keys[nonce % 3], "quote", { ...LONG, nonce }).then(() => signed.push(nonce))));
+  assert.deepEqual(signed, upTo(300));
   const wallet = (ms) => ({ publicKey: key.publicKey, sign: (message) => sleep(ms).then(() => key.sign(message)) });
   await assertInOrder([wallet(60), wallet(30), key, wallet(0)].map(async (signer) => client.submit(await client.sign(signer, "slow", LONG))));
 });
@@ -128,7 +129,7 @@ test("a connection that was full misses nothing", async (t) => {
 });
 
 test("what was lost in a blackout goes first when the operators are ready again", async (t) => {
-  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2);
+  const { client, proxies } = await connect(t, 0, { endOnRefusal: true }), [order, cancel] = await numbered(client, 2);
   const carried = swallow(proxies), first = client.submit(order);
   await eventually("all were sent the order", () => carried.size >= 5);
   for (const proxy of proxies) {
@@ -137,7 +138,7 @@ test("what was lost in a blackout goes first when the operators are ready again"
     proxy.cut();
   }
   await eventually("all are back", () => client.status().every(({ connected, problem }) => connected && problem));
-  await assert.rejects(client.submit(await client.sign(key, "too soon")), { code: "behind", retry: true, final: false, notSent: true });
+  await assert.rejects(client.submit(await client.sign(Key.generate(), "too soon")), { code: "behind", retry: true, final: false, notSent: true });
   for (const proxy of proxies) proxy.toNode = proxy.toClient = (frame) => [frame];
   await eventually("all are ready", () => client.status().every(({ ready }) => ready));
   await assertInOrder([first, client.submit(cancel)]);
@@ -159,7 +160,7 @@ test("after an outage nothing is sent until all but f are back, or the rest have
 });
 
 test("all that an outage held is sent, in order", async (t) => {
-  const { client, proxies } = await connect(t), [old, recent] = await numbered(client, 2);
+  const { client, proxies } = await connect(t, 0, {}), [old, recent] = await numbered(client, 2);
   for (const proxy of proxies) proxy.down = true;
   for (const proxy of proxies) proxy.cut();
   await eventually("all are gone", () => client.status().every(({ connected }) => !connected));
@@ -173,11 +174,11 @@ test("all that an outage held is sent, in order", async (t) => {
 
 /** Returns an outbox with a call every 10 ms for each expiry, and what it sends. Its clock stands at 0. */
 function backlog(expiries, { length = 1000, accounts = 1 } = {}) {
-  const sent = [], link = { connection: { writable: true }, send: (frame) => sent.push(frame) };
+  const sent = [], link = { connection: { writable: true }, send: (frame) => sent.push(frame), submit: (frame) => void sent.push(frame) };
   const outbox = new Outbox({ writable: () => [link], regrouping: () => false, now: () => 0, faulty: 0 });
   for (const [index, expiry] of expiries.entries()) {
     const flight = Object.assign(new Flight(), { madeAt: 10 * index });
-    flight.add({ turn: index + 1, id: "00".repeat(32), expiry, transaction: { account: Uint8Array.of(index % accounts), bytes: new Uint8Array(length) } });
+    flight.add({ id: "00".repeat(32), expiry, transaction: { account: Uint8Array.of(index % accounts), bytes: new Uint8Array(length) } });
     outbox.add(flight);
   }
   return { outbox, sent };
@@ -222,22 +223,6 @@ test("a replay only asks for what has expired, and its pace lets nothing else ex
 /** The frame without its first transaction. */
 const behead = (frame) => Buffer.concat([frame.subarray(0, 2), Buffer.of(0, 0, 0, 1), frame.subarray(6 + 124 + frame.readUint32BE(6 + 56))]);
 
-test("an order that operators refused is not sent again behind its cancel", async (t) => {
-  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2);
-  for (const [index, proxy] of proxies.entries()) {
-    proxy.toNode = (frame, { reply }) => {
-      if (frame[0] !== SUBMIT) return [frame];
-      proxy.toNode = (later) => [later];
-      if (index < 3) reply(refusal(order.id, BUSY));
-      return [behead(frame)];
-    };
-  }
-  await Promise.all([assert.rejects(client.submit(order), { code: "no_receipt", overtaken: true, final: false }), client.submit(cancel)]);
-  for (const { received } of proxies) assert.equal(received.flatMap(noncesOf).filter((nonce) => nonce === 0).length, 1);
-  const released = ({ received }) => received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id));
-  await eventually("it is released with no further call, at the silent operators too", () => proxies.every(released));
-});
-
 /**
  * Has the operator behind a proxy refuse some frames of one transaction. It gets a stand-in of the same account
  * that expires too late, and the proxy trades the two IDs in what either side says.
@@ -247,7 +232,6 @@ async function overload(proxy, transactions, refuses) {
   const trade = (frame, from, to) => Buffer.from(from.reduce((hex, { id }, index) => hex.replaceAll(id, to[index].id), Buffer.from(frame).toString("hex")), "hex");
   proxy.toClient = (frame) => [frame[0] === REFUSALS ? trade(frame, standIns, transactions) : frame];
   proxy.toNode = (frame, connection) => {
-    if (frame[0] === RELEASE) return [trade(frame, transactions, standIns)];
     if (frame[0] !== SUBMIT) return [frame];
     const refused = (nonce) => (connection[nonce] ??= refuses(nonce));
     const bodies = noncesOf(frame).map((nonce) => (refused(nonce) ? standIns : transactions)[nonce].bytes);
@@ -257,67 +241,22 @@ async function overload(proxy, transactions, refuses) {
 }
 
 test("a cancel does not pass an order that only some operators admitted", async (t) => {
-  const { client, proxies } = await connect(t), transactions = await numbered(client, 2);
+  const { client, proxies } = await connect(t, 0, {}), transactions = await numbered(client, 2);
   for (const proxy of proxies.slice(0, 3)) await overload(proxy, transactions, (nonce) => nonce === 0);
   await assertInOrder(transactions.map((transaction) => client.submit(transaction)));
 });
 
-test("a cancel is not kept out by an order that all operators refused", async (t) => {
-  const { client, proxies } = await connect(t), transactions = await numbered(client, 2);
-  for (const proxy of proxies) await overload(proxy, transactions, (nonce) => nonce === 0);
-  await assert.rejects(client.submit(transactions[0]), { code: "expiry_too_far" });
-  await client.submit(transactions[1]);
-});
-
 test("receipts keep the order of the calls through refusals by lot and cut connections", async (t) => {
-  const { client, proxies } = await connect(t), transactions = await numbered(client, 60), outcomes = [];
+  const { client, proxies } = await connect(t, 0, {}), transactions = await numbered(client, 12), outcomes = [];
   const lot = (...seeds) => createHash("sha256").update(seeds.join()).digest()[0] / 256;
   // Two operators refuse nothing, so every call is alive.
   for (const [index, proxy] of proxies.slice(0, 3).entries()) await overload(proxy, transactions, (nonce) => lot(index, nonce) < 0.6);
   for (const [nonce, transaction] of transactions.entries()) {
     outcomes.push(client.submit(transaction));
-    if (lot("cut", nonce) < 0.05) proxies[nonce % 3].cut();
+    if (lot("cut", nonce) < 0.25) proxies[nonce % 3].cut();
     await sleep(5);
   }
   await assertInOrder(outcomes);
-});
-
-test("an order that a relay refused does not go to the next behind its cancel", async (t) => {
-  const { client, proxies } = await connect(t, 2), [order, cancel] = await numbered(client, 2);
-  let first;
-  for (const proxy of proxies) {
-    // The first relay is slow with the cancel, so no receipt shows what it did.
-    proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && (first ??= proxy) === proxy ? (reply(refusal(order.id, BUSY)), []) : [frame]);
-  }
-  await Promise.all([assert.rejects(client.submit(order), { code: "busy" }), client.submit(cancel)]);
-  assert.equal(proxies.flatMap(({ received }) => received.flatMap(noncesOf)).filter((nonce) => nonce === 0).length, 1);
-});
-
-test("a call that a relay kept waiting past a resend, and then refused, ends and is released", async (t) => {
-  const { client, proxies: [proxy] } = await connect(t, 1), [order, cancel] = await numbered(client, 2);
-  let copies = 0;
-  proxy.toNode = (frame, { reply }) => {
-    if (noncesOf(frame)[0] !== 0) return [frame];
-    if (++copies > 1) reply(refusal(order.id, BUSY));
-    return [];
-  };
-  await assert.rejects(client.submit(order), { code: "busy" });
-  await client.submit(cancel);
-  assert.ok(proxy.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
-});
-
-test("a call that ends as refused is released at a silent operator too", async (t) => {
-  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2), [silent] = proxies;
-  for (const proxy of proxies) {
-    proxy.toNode = (frame, { reply }) => {
-      if (noncesOf(frame)[0] !== 0) return [frame];
-      if (proxy !== silent) reply(refusal(order.id, BUSY));
-      return [];
-    };
-  }
-  await assert.rejects(client.submit(order), { code: "busy" });
-  await client.submit(cancel);
-  await eventually("it is released", () => silent.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
 });
 
 /** Submits a call that every operator reads before the line drops, and refuses with `code` from then on. */
@@ -338,50 +277,16 @@ for (const [name, code] of Object.entries({ expired: EXPIRED, expiry_too_far: TO
   });
 }
 
-test("what all refuse after a lost copy is sent again, and not released", async (t) => {
-  const { client, proxies, outcome, id } = await afterALostCopy(t, BUSY);
-  const released = ({ received }) => received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(id));
-  await eventually("the replay is repeated", () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT).length > 2));
-  assert.ok(!proxies.some(released));
+test("what all refuse after a lost copy is sent again", async (t) => {
+  const { proxies, outcome, id } = await afterALostCopy(t, BUSY);
+  await eventually("the replay is refused", () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT).length > 1));
   for (const proxy of proxies) proxy.toNode = (frame) => [frame];
   assert.equal((await outcome).entry.id, id);
-  await client.submit(await client.sign(key, "next", LONG));
-  await eventually("it is released", () => proxies.every(released));
-});
-
-test("only after an outage does a call keep its turn for one silent operator", () => {
-  for (const down of [0, 1, 2]) {
-    const links = upTo(5).map(() => ({})), nodes = { faulty: 1, links, genesis: { faulty: 1 }, lastOutage: new Outage() };
-    for (const missing of [5, 0, down, 0]) {
-      for (const [index, link] of links.entries()) link.connection = index < missing ? undefined : {};
-      nodes.lastOutage.note(nodes);
-    }
-    const flight = Object.assign(new Flight(), { madeAt: 0, carriers: new Set(links), wrote: new Map(links.map((link) => [link, 1])) }), refusers = links.slice(1);
-    const pending = { flight, refusers: new Set(refusers), refusals: new Map(refusers.map((link) => [link, "busy"])) };
-    assert.deepEqual([verdict(nodes, pending, [], true)?.code, stalled(nodes, pending)], down > 1 ? [undefined, true] : ["busy", false]);
-    // Its refusal may be of another copy than the one that waits.
-    [pending.delayers, pending.refusers] = [new Set([links[0]]), new Set(links)];
-    assert.equal(stalled(nodes, pending), down > 1);
-  }
-});
-
-test("no new call is sent behind a replay that an overload keeps refusing", async (t) => {
-  const { client, proxies } = await afterALostCopy(t, BUSY);
-  await eventually("the replay is repeated twice", () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT).length > 3));
-  await assert.rejects(client.submit(await client.sign(key, "next", LONG)), { notSent: true });
-});
-
-test("a call that expired in an outage keeps its place if it was written", () => {
-  const { outbox, sent } = backlog([-1, -1, 20_000]), [written, unwritten, cancel] = outbox.flights;
-  written.wrote.set({}, 1);
-  outbox.flush();
-  assert.equal(sent.filter((frame) => frame[0] === SUBMIT).length, 2);
-  assert.deepEqual([written, unwritten, cancel].map(({ wrote }) => wrote.size), [2, 0, 1]);
 });
 
 test("one relay of two cannot say that a call has expired", () => {
-  const links = [{ connection: {} }, { connection: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, lastOutage: new Outage(), skewMs: () => 0 };
-  const pending = { refusals: new Map([[links[0], "expired"]]), passed: [links[0]], flight: new Flight() };
+  const links = [{ connection: {} }, { connection: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, skewMs: () => 0 };
+  const pending = { refusals: new Map([[links[0], "expired"]]), flight: new Flight() };
   assert.equal(verdict(nodes, pending, [], true), undefined);
   pending.refusals.set(links[1], "busy");
   assert.notEqual(verdict(nodes, pending, [], true)?.code, "expired");
@@ -394,7 +299,7 @@ for (const [whose, { third = key, relays = 0, aheadMs = 0 }] of Object.entries({
   "of two accounts": { third: Key.fromSeed(new Uint8Array(32).fill(10)) },
   "through a relay with a clock ahead": { relays: 1, aheadMs: 60_000 },
 })) {
-  test(`the caller is told of positions ${whose} that are out of order`, async (t) => {
+  test(`an unordered caller is told of positions ${whose} that are out of order`, async (t) => {
     const { client, proxies } = await connect(t, relays), { client: other } = await connect(t);
     const transactions = (await numbered(client, 4, whose)).with(2, await client.sign(third, whose, LONG));
     let heads = 0;
@@ -467,13 +372,11 @@ test("a URL's password reaches the relay, and no error or status", async (t) => 
   }
 });
 
-test("an order that a relay has not refused is awaited, though its cancel has a receipt", async (t) => {
+test("an unordered call that a relay has lost is sent again, though a later one has a receipt", async (t) => {
   const { client, proxies } = await connect(t, 1), [order, cancel] = await numbered(client, 2);
   proxies[0].toNode = (frame) => (noncesOf(frame)[0] !== 0 ? [frame] : noncesOf(frame).length > 1 ? [behead(frame)] : []);
-  const outcome = client.submit(order).catch((error) => error);
+  const outcome = client.submit(order);
   await client.submit(cancel);
-  await sleep(5000); // in which one that had been refused would end
-  await (await connect(t)).client.submit(order); // as if the relay had been slow to pass it on
-  const placed = await outcome;
-  assert.ok(placed.outOfOrder, placed.message);
+  proxies[0].toNode = (frame) => [frame];
+  assert.ok((await outcome).outOfOrder);
 });

@@ -94,7 +94,7 @@ async function judgeVectors(vectors) {
 
 async function trade(file) {
   const { Client, Genesis, Key } = globalThis.app;
-  const client = await Client.connect(Genesis.parse(file)), key = Key.generate();
+  const client = await Client.connect(Genesis.parse(file), { unordered: true }), key = Key.generate();
   const transactions = await Promise.all(Array.from({ length: 100 }, (_, index) => client.sign(key, `order ${index}`)));
   const receipts = await Promise.all(transactions.map((transaction) => client.submit(transaction)));
   const found = await client.transaction(transactions[7].id), feed = [];

@@ -2,19 +2,18 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
-import { Link } from "../dist/nodes.js";
-import { Marks, noteReach } from "../dist/reach.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
-const SUBMIT = 1, BUSY = 8;
+const SUBMIT = 1, SUBMIT_BUNDLE = 5, ADVICE = 135, TALLY = 144, BUSY = 8;
 const key = Key.generate();
 let network;
 before(async () => (network = await Localnet.start()));
 after(() => network.remove());
 
-async function connect(t, { down = 0, relays = 0 }) {
+async function connect(t, { down = 0, relays = 0, old = 0 }) {
   const { proxies, file } = await network.proxied(t);
   for (const proxy of proxies.slice(proxies.length - down)) proxy.down = true;
+  for (const proxy of proxies.slice(proxies.length - old)) proxy.toClient = (frame) => (frame[0] === TALLY ? [] : [frame]);
   const client = await Client.connect(Genesis.parse(file), { relays: proxies.slice(0, relays).map(({ url }) => url) });
   t.after(() => client.close());
   return { client, proxies };
@@ -24,6 +23,8 @@ for (const [name, options, told] of [
   ["a new client that reaches all", {}, undefined],
   ["a client that misses f operators", { down: 1 }, undefined],
   ["a client that chose a relay", { down: 4, relays: 1 }, undefined],
+  ["a client of f operators that send no tallies", { old: 1 }, undefined],
+  ["a client of f+1 operators that send no tallies", { old: 2 }, true],
   ["a client that misses f+1 operators", { down: 2 }, true],
 ]) {
   test(`${name} is ${told ? "" : "not "}told that it reached too few`, { timeout: HANG_MS }, async (t) => {
@@ -50,19 +51,6 @@ test("operators that refuse a transaction are not reached, though the rest seem 
   assert.equal((await receipt).reachedTooFew, true);
 });
 
-test("operators that hold a transaction back are not reached", { timeout: HANG_MS }, async (t) => {
-  const { client, proxies } = await connect(t, {});
-  for (const holders of [1, 2]) {
-    const transaction = await client.sign(key, `held by ${holders}`, { lifetimeMs: 25_000 });
-    for (const proxy of proxies) proxy.toNode = (frame) => (frame[0] === SUBMIT ? [] : [frame]);
-    const receipt = client.submit(transaction), bytes = Buffer.from(transaction.bytes);
-    await eventually("all were sent it", () => proxies.every(({ received }) => received.some((frame) => Buffer.from(frame).includes(bytes))));
-    await Promise.all(proxies.slice(-holders).map((proxy) => proxy.tell(Buffer.from(`8f00000001${transaction.id}`, "hex"))));
-    await network.command("submit", "--signed", bytes.toString("hex"));
-    assert.equal((await receipt).reachedTooFew, holders > 1 || undefined);
-  }
-});
-
 test("lines that have just died silently are not reached", { timeout: HANG_MS }, async (t) => {
   for (const dead of [1, 2]) {
     const { client, proxies } = await connect(t, {});
@@ -72,14 +60,24 @@ test("lines that have just died silently are not reached", { timeout: HANG_MS },
   }
 });
 
-test("operators that confirmed a copy stay reached through an outage", () => {
-  const told = (headAt) => {
-    const links = Array.from({ length: 5 }, () => Object.assign(new Link({ connectMs: 1 }), { headAt }));
-    const pending = { flight: { attemptAt: 1000, carriers: new Set(links) } }, marks = [];
-    for (const link of links) noteReach(link, pending);
-    pending.refusers = new Set(links);
-    new Marks({ relayed: false, links, faulty: 1 }).add(pending, undefined, (tooFew) => marks.push(tooFew));
-    return marks;
-  };
-  assert.deepEqual([told(999), told(1001)], [[true], [false]]);
+for (const strained of [false, true]) {
+  test(`a heartbeat${strained ? " with advice" : ""} confirms no unread call`, { timeout: HANG_MS }, async (t) => {
+    for (const deaf of [1, 2]) {
+      const { client, proxies } = await connect(t, {}), life = { lifetimeMs: 25_000 };
+      await eventually("all are ready", () => client.status().every(({ ready }) => ready));
+      for (const proxy of proxies.slice(-deaf)) {
+        proxy.toNode = (frame) => (frame[0] === SUBMIT || frame[0] === SUBMIT_BUNDLE ? [] : [frame]);
+        if (strained) await proxy.tell(Buffer.of(ADVICE, 0x4b, 0, 0, 0));
+      }
+      const receipts = [await client.submit(await client.sign(key, "unread", life)), await client.stream(life).submit({ signer: key, payload: "unread" })];
+      assert.deepEqual(receipts.map(({ reachedTooFew }) => reachedTooFew), Array(2).fill(deaf > 1 || undefined));
+    }
+  });
+}
+
+test("operators that read a call too late are not reached", { timeout: HANG_MS }, async (t) => {
+  const { client, proxies } = await connect(t, {}), transaction = await client.sign(key, "late", { lifetimeMs: 25_000 });
+  const late = Buffer.from(`9100000001${transaction.id}`, "hex");
+  for (const proxy of proxies.slice(3)) proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && reply(late), [frame]);
+  assert.equal((await client.submit(transaction)).reachedTooFew, true);
 });

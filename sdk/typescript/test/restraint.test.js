@@ -15,7 +15,7 @@ after(() => network.remove());
 
 /** Connects through proxies that keep all frames from the operators. From then on the client's stopwatch moves only by `clock.now`. */
 async function connectStalled(t, options) {
-  const { proxies, file } = await network.proxied(t), client = await Client.connect(Genesis.parse(file), options);
+  const { proxies, file } = await network.proxied(t), client = await Client.connect(Genesis.parse(file), { unordered: true, ...options });
   t.after(() => client.close());
   await eventually("all are ready", () => client.status().every(({ ready }) => ready));
   for (const proxy of proxies) proxy.toNode = () => [];

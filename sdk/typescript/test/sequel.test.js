@@ -4,24 +4,21 @@ import { after, before, test } from "node:test";
 import { Client, Genesis, Key, verifyNever } from "../dist/index.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
-const SUBMIT = 1, RELEASE = 4, BUSY = 8, key = Key.generate();
+const SUBMIT = 1, BUSY = 8, key = Key.generate();
 let network;
 before(async () => (network = await Localnet.start()));
 after(() => network.remove());
 
 /** Has all operators refuse one call, and order the next. */
 async function refuseOne(t, lifetimeMs) {
-  const { proxies, file } = await network.proxied(t), client = await Client.connect(Genesis.parse(file), { patienceMs: HANG_MS });
+  const { proxies, file } = await network.proxied(t), client = await Client.connect(Genesis.parse(file), { patienceMs: HANG_MS, unordered: true });
   t.after(() => client.close());
   await eventually("all are ready", () => client.status().every(({ ready }) => ready));
   const refused = await client.sign(key, "order", { lifetimeMs });
   for (const proxy of proxies) proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && frame.includes(refused.bytes) ? (reply(refusal(refused.id, BUSY)), []) : [frame]);
-  let ended = false;
-  const outcome = client.submit(refused).catch((error) => error).finally(() => (ended = true));
-  const all = (kind) => ended || proxies.every(({ received }) => received.some((frame) => frame[0] === kind));
-  await eventually("it has left", () => all(SUBMIT));
+  const outcome = client.submit(refused).catch((error) => error);
+  await eventually("it has left", () => proxies.every(({ received }) => received.some((frame) => frame[0] === SUBMIT)));
   await client.submit(await client.sign(key, "cancel", { lifetimeMs: 29_000 }));
-  await eventually("it is released", () => all(RELEASE));
   return { client, refused, outcome };
 }
 

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Chain } from "../dist/chain.js";
+import { Tally } from "../dist/connection.js";
 import { Genesis, Key } from "../dist/index.js";
 import { Link, Nodes, Pace, STAMPS_PER_MS } from "../dist/nodes.js";
 import { Sender } from "../dist/sender.js";
@@ -23,7 +24,7 @@ function stage(t, firstLagMs = 0) {
   const hear = (ready = true, lagMs = 0) => {
     const spokeAt = clock.now, stamp = BigInt(Date.now() - lagMs) * BigInt(STAMPS_PER_MS);
     for (const [node, link] of nodes.links.entries()) {
-      link.connection = { overdueMs: 0, writable: true, send: (frame) => frame.length > PROBE_BYTES && written[node].push(frame), probe() {}, get silenceMs() { return clock.now - spokeAt; } };
+      link.connection = { overdueMs: 0, tally: new Tally(), writable: true, send: (frame) => frame.length > PROBE_BYTES && written[node].push(frame), probe() {}, get silenceMs() { return clock.now - spokeAt; } };
       link.doors.connectMs = 0;
       link.hear({ ready, clock: stamp, time: stamp });
     }

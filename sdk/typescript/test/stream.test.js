@@ -11,7 +11,7 @@ import { Quest } from "../dist/quest.js";
 import { WINDOW_FLOOR } from "../dist/window.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, RELEASE = 4, SUBMIT_BUNDLE = 5, BUNDLE_RECEIPTS = 138, NEVER = 140, BUSY = 8, PRUNED = 12, NOT_ENABLED = 17;
+const SUBMIT = 1, WATCH = 2, SUBMIT_BUNDLE = 5, BUNDLE_RECEIPTS = 138, NEVER = 140, BUSY = 8, PRUNED = 12, NOT_ENABLED = 17;
 const LONG = { lifetimeMs: 25_000 }, SHORT = { lifetimeMs: 1000 };
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -59,6 +59,11 @@ describe("streams", { concurrency: 4 }, () => {
     const { client } = await connect(t), stream = client.stream(LONG), large = call(new Uint8Array(3986));
     assert.equal((await stream.submit(Array(65).fill(large))).length, 65);
     await assert.rejects(stream.submit(Array(66).fill(large)), { code: "too_large" });
+  });
+
+  test("a send is not split to fill a bundle", async (t) => {
+    const { client } = await connect(t), stream = client.stream(LONG), calls = Array(40).fill(call(new Uint8Array(3986)));
+    for (const receipts of await Promise.all([stream.submit(calls), stream.submit(calls)])) assert.ok(receipts.every(({ entry }) => entry.ref === receipts[0].entry.id));
   });
 
   test("twins have one outcome, though one's signer fails", async (t) => {
@@ -148,7 +153,6 @@ describe("streams", { concurrency: 4 }, () => {
     const { client, proxies } = await connect(t);
     keep(proxies.slice(1), BUSY);
     assert.equal((await client.stream(LONG).submit(call())).reachedTooFew, true);
-    assert.ok(proxies.every(({ received }) => received.every((frame) => frame[0] !== RELEASE)));
   });
 
   test("a bundle that all refuse is sent again if another waits behind it", async (t) => {
@@ -280,7 +284,7 @@ describe("streams", { concurrency: 4 }, () => {
   });
 
   test("a format 1 transaction's outcome outlasts its refusal", async (t) => {
-    const { client, proxies } = await connect(t, { endOnRefusal: true }), [lost, taken] = await Promise.all([SHORT, LONG].map((life) => client.sign(key, "refused", life)));
+    const { client, proxies } = await connect(t, { endOnRefusal: true, unordered: true }), [lost, taken] = await Promise.all([SHORT, LONG].map((life) => client.sign(key, "refused", life)));
     for (const proxy of proxies) {
       proxy.toNode = (frame, { reply }) => {
         if (frame[0] !== SUBMIT) return [frame];

@@ -9,7 +9,7 @@ const ID = "00".repeat(32);
 
 function flightOf(count) {
   const flight = Object.assign(new Flight(), { attempts: 1, late: true });
-  for (let turn = 1; turn <= count; turn++) flight.add({ id: ID, turn, flight, expiry: 30_000, deadline: 40_000, transaction: { bytes: [] } });
+  for (let serial = 1; serial <= count; serial++) flight.add({ id: ID, serial, flight, expiry: 30_000, deadline: 40_000, transaction: { bytes: [] } });
   return flight;
 }
 
@@ -21,7 +21,7 @@ test("trap: in a stall a sweep reads only refused flights, rests even those, and
   flights[1].refused = true;
   const nodes = { faulty: 1, links: [], now: () => now, writable: () => [], shedding: () => false };
   const outbox = { flights, reroute: nothing, watch: nothing, flush: nothing, retry: (due) => resent.push(due) };
-  const sender = { outbox, sequels: [], releases: { flush: nothing }, judge: ({ flight }) => void judged.push(flight) };
+  const sender = { outbox, sequels: [], judge: ({ flight }) => void judged.push(flight) };
   for (now = 4000; now < 5000; now += 50) {
     if (now === 4100) flights[2].rest = 0;
     new Sweep(nodes, sender, 10_000).run();
@@ -61,7 +61,7 @@ test("other nodes are asked only about a chain's first bundle", (t) => {
   const chain = { inLine: () => true, leads: ({ first }) => first, needs: () => false, mend: () => [] };
   flights.forEach((flight, index) => (flight.bundle = { chain, parcel: { first: index === 0, refusal: "not_enabled" } }));
   const outbox = { flights, reroute: nothing, watch: (_flight, _links, count) => asked.push(count), flush: nothing };
-  new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [], shedding: () => false }, { outbox, sequels: [], releases: { flush: nothing } }, 10_000).run();
+  new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [], shedding: () => false }, { outbox, sequels: [] }, 10_000).run();
   assert.deepEqual(asked, [3, 1]);
 });
 
@@ -72,6 +72,6 @@ test("what has expired is asked about once, though the budget is spent", (t) => 
   const nodes = { faulty: 1, links, now: () => now, writable: () => links, shedding: () => false };
   const outbox = Object.assign(new Outbox(nodes), { reroute: nothing, flush: nothing, retry: nothing });
   outbox.flights.add(Object.assign(flightOf(10), { watchers: new Set([links[0]]) }));
-  for (now = 29_000; now < 35_000; now += 50) new Sweep(nodes, { outbox, sequels: [], releases: { flush: nothing }, restraint: { payWatches: () => false } }, 10_000).run();
+  for (now = 29_000; now < 35_000; now += 50) new Sweep(nodes, { outbox, sequels: [], restraint: { payWatches: () => false } }, 10_000).run();
   assert.equal(frames, 1);
 });

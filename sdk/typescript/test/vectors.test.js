@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { concat, fromHex, Reader, tag, toHex, unsigned } from "../dist/bytes.js";
 import { statement } from "../dist/certificate.js";
 import { nodeCode } from "../dist/errors.js";
-import { Decoder, followFrame, releaseFrame, submitFrame, watchFrame } from "../dist/frames.js";
+import { Decoder, followFrame, submitFrame, watchFrame } from "../dist/frames.js";
 import { Genesis, Key, TidewaterError, Transaction, verifyReceipt } from "../dist/index.js";
 import { openPage, openReceipts } from "../dist/proof.js";
 import { foldPath, foldProof, leafHash } from "../dist/tree.js";
@@ -22,7 +22,7 @@ function decode(bytes, certificate = fromHex(serverFrame("Certificate").bytes)) 
 
 test("every section of the vectors is known here", () => {
   assert.deepEqual(Object.keys(vectors), ["genesis", "network", "transactions", "invalid_transactions", "signatures", "leaves", "roots",
-    "statement", "receipts", "invalid_receipts", "client_frames", "server_frames", "advised_frames", "invalid_advice", "codes", "epochs"]);
+    "statement", "receipts", "invalid_receipts", "client_frames", "server_frames", "advised_frames", "tallies", "invalid_advice", "codes", "epochs"]);
 });
 
 test("the network ID, with and without defaults", () => {
@@ -134,7 +134,6 @@ test("a client's frames", () => {
   const encoders = {
     Submit: ({ Txs, Receipts, Forward }) => submitFrame(Txs.map((tx) => fromHex(tx)), { receipts: Receipts, forward: Forward }),
     Watch: ({ IDs }) => watchFrame(IDs),
-    Release: ({ IDs }) => releaseFrame(IDs),
     Follow: ({ From }) => followFrame(From),
   };
   for (const { kind, bytes, fields } of vectors.client_frames) assert.equal(toHex(encoders[kind](fields)), bytes);
@@ -156,9 +155,11 @@ test("a node's frames", async () => {
     Refusals: (frame, want) => assert.deepEqual(frame.refusals, want.Items.map(({ ID, Code }) => ({ id: ID, code: Code }))),
     Advice: (frame, want) => assert.deepEqual(frame, { kind: "advice", rate: Math.fround(want.Rate) }),
     Cutback: (frame, want) => assert.deepEqual(frame, { kind: "cutback", usual: want.Usual, rest: want.Rest }),
+    Tally: (frame, want) => assert.deepEqual(frame, { kind: "tally", submits: want.Submits }),
+    Late: (frame, want) => assert.deepEqual(frame, { kind: "late", ids: want.IDs }),
     Error: (frame, want) => assert.deepEqual(frame, { kind: "error", ...want }),
   };
-  for (const { kind, bytes, fields } of [...vectors.server_frames, ...vectors.advised_frames]) await checks[kind](decode(fromHex(bytes)), fields);
+  for (const { kind, bytes, fields } of [...vectors.server_frames, ...vectors.advised_frames, ...vectors.tallies]) await checks[kind](decode(fromHex(bytes)), fields);
   for (const bytes of vectors.invalid_advice) assert.throws(() => decode(fromHex(bytes)), { code: "malformed" }, bytes);
 });
 
@@ -186,7 +187,7 @@ test("a page or its certificate with any one byte changed does not verify", asyn
 });
 
 test("a frame that is cut short or runs on is malformed", () => {
-  for (const { kind, bytes } of vectors.server_frames.filter(({ kind }) => kind !== "Error")) {
+  for (const { kind, bytes } of [...vectors.server_frames, ...vectors.tallies].filter(({ kind }) => kind !== "Error")) {
     const frame = fromHex(bytes);
     for (let size = 0; size < frame.length; size++) assert.throws(() => decode(frame.subarray(0, size)), { code: "malformed" }, kind);
     assert.throws(() => decode(concat(frame, Uint8Array.of(0))), { code: "malformed" }, kind);
