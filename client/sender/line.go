@@ -13,9 +13,9 @@ import (
 // position or can get none. An error that proves neither ends the caller's wait, but not the turn.
 
 const (
-	// A line holds at most MaxWaitingCalls and MaxWaitingBytes, besides the call that has the turn.
-	MaxWaitingCalls = 1024
-	MaxWaitingBytes = 1 << 20
+	// A line holds at most maxWaitingCalls and maxWaitingBytes, besides the call that has the turn.
+	maxWaitingCalls = 1024
+	maxWaitingBytes = 1 << 20
 	// No turn counts as longer than longestTurn toward the pace, so that an outage leaves little trace in it.
 	longestTurn = time.Second
 )
@@ -106,7 +106,7 @@ func (s *Sender) wait(l *line, it *item) {
 	if at < 0 {
 		at = len(l.waiting)
 		life := (it.id.Expiry() - it.flight.born).Duration()
-		if at == MaxWaitingCalls || l.bytes+len(it.tx) > MaxWaitingBytes || s.lines.delay(at) > life/2 {
+		if at == maxWaitingCalls || l.bytes+len(it.tx) > maxWaitingBytes || s.lines.delay(at) > life/2 {
 			s.end(it, Outcome{Err: errTooFast})
 			return
 		}
@@ -118,7 +118,7 @@ func (s *Sender) wait(l *line, it *item) {
 	l.waiting[at].flights = append(l.waiting[at].flights, alone)
 	s.count(alone, 1)
 	s.lines.bytes += alone.bytes
-	s.retire(it, errTooFast)
+	s.retire(it, ErrNotSent) // in this flight
 	if !l.crowded {
 		l.crowded, s.lines.crowded = true, append(s.lines.crowded, l)
 	}
@@ -144,7 +144,8 @@ func (s *Sender) noteFailure(it *item, err error) (undecided bool) {
 	case f.sequel != nil: // it has its proof, or the feed has passed the last time at which it could be ordered
 		s.endTurn(t)
 		return false
-	case f.wrote == nil, protocol.CodeOf(err) == protocol.CodeBadSignature, it.id.Expiry() > s.furthest(f.born):
+	case f.wrote == nil, protocol.CodeOf(err) == protocol.CodeBadSignature:
+	case it.id.Expiry() > s.furthest(max(f.born, s.view.time)): // it would hold the line for hours
 	case refused != nil && passing(refused.Code) && !s.config.EndOnRefusal:
 		s.keepRefused(t, s.copyOf(it))
 		t.exposed, t.urged = true, f.sent

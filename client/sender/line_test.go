@@ -229,6 +229,22 @@ func TestACallThatCannotBeOrderedFreesItsTurnAtOnce(t *testing.T) {
 	}
 }
 
+func TestACallIsNotTakenForTooFarByAClockThatStoodStill(t *testing.T) {
+	s := newTill(t, Config{})
+	s.give(s.sign(0, 0, time.Hour))
+	s.give(s.sign(0, 0, time.Hour))
+	s.expect(0)
+	for node := range s.links {
+		later := protocol.StampOf(s.now.Add(time.Hour - stageLifetime))
+		s.Hear(node, &protocol.Head{Ready: true, Time: later, Clock: later}, s.now)
+	}
+	s.refuseAll(0, protocol.CodeBusy)
+	s.readAll()
+	if len(s.left) != 1 {
+		t.Errorf("the calls %v have left", s.left)
+	}
+}
+
 // forge spoils a transaction's signature, which keeps its ID.
 func forge(tx protocol.Tx) protocol.Tx {
 	forged := slices.Clone(tx)
@@ -318,7 +334,7 @@ func TestARefusedCallIsAskedAboutWhileAnotherWaitsForIt(t *testing.T) {
 func TestALineHasALimitInCallsAndInBytes(t *testing.T) {
 	for _, size := range []int{0, 4096} {
 		s := newTill(t, Config{})
-		room := min(MaxWaitingCalls, MaxWaitingBytes/len(s.sign(0, size, stageLifetime)))
+		room := min(maxWaitingCalls, maxWaitingBytes/len(s.sign(0, size, stageLifetime)))
 		for range 1 + room + 1 {
 			s.give(s.sign(0, size, stageLifetime))
 		}

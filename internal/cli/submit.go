@@ -114,7 +114,7 @@ func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx,
 		if receipt, err = session.Submit(ctx, tx); err == nil {
 			return receipt, nil
 		}
-		if !protocol.CodeOf(err).Retry() {
+		if refused, ok := errors.AsType[*client.RefusedError](err); !ok || !refused.Code.Retry() {
 			return session.Await(ctx, id)
 		}
 	}
