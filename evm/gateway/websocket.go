@@ -82,7 +82,7 @@ func (g *Gateway) serveSocket(server http.Handler, w http.ResponseWriter, upgrad
 	s := &socket{conn: conn, drop: cancel}
 	go s.keepPinging(ctx)
 	subscribed := &subscriptions{view: g.view, socket: s, ends: map[rpc.ID]context.CancelFunc{}}
-	head := upgrade.WithContext(ctx)
+	head := upgrade.WithContext(context.WithValue(ctx, http.ServerContextKey, nil)) // or go-ethereum would end each call at the server's WriteTimeout
 	head.Method, head.Header = http.MethodPost, http.Header{"Content-Type": {"application/json"}}
 	for {
 		_, message, err := conn.Reader(ctx)

@@ -40,7 +40,7 @@ func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
 
 // socket connects a wallet to the gateway, until the test ends.
 func (r *rig) socket(t *testing.T, pongs bool) *websocket.Conn {
-	listener, server := make(pipes), &http.Server{Handler: must(r.Handler()), ReadHeaderTimeout: time.Second}
+	listener, server := make(pipes), &http.Server{Handler: must(r.Handler()), ReadHeaderTimeout: time.Second, WriteTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }()
 	conn, _, err := websocket.Dial(t.Context(), "ws://gateway", &websocket.DialOptions{ //nolint:bodyclose // Dial does
 		HTTPClient:     &http.Client{Transport: &http.Transport{DialContext: listener.dial}},
