@@ -262,8 +262,19 @@ func TestAWaitThatEndsSaysThatTheOutcomeIsUnknownAndHowToAsk(t *testing.T) {
 	}
 }
 
+// closed is an operator whose rules admit nothing.
+type closed struct{ desk.Backend }
+
+func (closed) Draft(frames []desk.Frame) desk.Draft {
+	for _, frame := range frames {
+		frame.Client.Refuse([]protocol.Refusal{{ID: frame.Items[0].ID, Code: protocol.CodeNotEnabled}})
+	}
+	return nil
+}
+
 func TestACallThatNoOperatorTakesEndsWithAProofOfThat(t *testing.T) {
-	network, c, s := streamTo(t, startDesks(t, desk.State{}), client.StreamConfig{Lifetime: time.Second})
+	refusing := doortest.Start(t, func(_ *door.Config, config *desk.Config) { config.Backend = closed{config.Backend} })
+	network, c, s := streamTo(t, refusing, client.StreamConfig{Lifetime: time.Second})
 	network.Seal()
 	network.Rotate() // a statement may be the first that the client hears of a committee
 	network.KeepSealing()
