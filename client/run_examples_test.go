@@ -6,12 +6,12 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
 )
 
 // The examples need a network, so they have no Output of their own.
 func TestTheExamplesRun(t *testing.T) {
-	network := startDesks(t, desk.State{})
+	network := doortest.Start(t, nil)
 	network.Settle()
 	network.KeepSealing()
 	t.Chdir(t.TempDir())

@@ -19,13 +19,8 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// startDesks returns real doors and desks, behind which nothing is ordered until the test seals it.
-func startDesks(t *testing.T, state desk.State) *doortest.Sequencer {
-	return doortest.Start(t, func(_ *door.Config, config *desk.Config) { config.Backend.(*doortest.Sequencer).SetState(state) })
-}
-
 func openStream(t *testing.T, config client.StreamConfig) (*doortest.Sequencer, *client.Client, *client.Stream) {
-	return streamTo(t, startDesks(t, desk.State{}), config)
+	return streamTo(t, doortest.Start(t, nil), config)
 }
 
 func streamTo(t *testing.T, network *doortest.Sequencer, config client.StreamConfig) (*doortest.Sequencer, *client.Client, *client.Stream) {
