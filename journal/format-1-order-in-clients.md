@@ -27,7 +27,7 @@ The cost is one call for each receipt. In that test a trader offers about 375 ca
 | A refusal as busy, behind or over the rate | Its proof of never is 12 s away, and the cancel behind it would expire. So it is sent again each second, but only while a call waits. f+1 nodes are asked about it too, since one may have admitted it while the rest go on refusing. A crowd of lone calls costs an overloaded network nothing more. |
 | The same ID again | It shares the turn, or a resend would wait for itself. A badly signed copy frees nothing that a good one holds. |
 | Bytes that have expired | They only ask, and a bulk resend must not queue. Within 1 s of the expiry an operator may still admit them, so they keep their place. |
-| An expiry beyond the cap | It frees the turn, though a liar could send it once it is valid. Otherwise one slip would block the account for hours. |
+| An expiry beyond the cap | It frees the turn, though a liar could send it once it is valid. Otherwise one slip would block the account for hours. The client first judged that by the nodes' clocks, so a relay could free any turn by claiming an earlier time. It now goes by its own clock too. |
 
 Two cases still rest on more than receipts. A relay that lies about the feed's time through a stall of over 130 s ends a turn early. And before edition 8, a call that one lane has listed has no horizon.
 
@@ -53,4 +53,4 @@ Go split a large `Send`, which then was not atomic. It now refuses, as the other
 
 ## Outside checks
 
-Checks that pipeline format 1 from one account through a default Go client now get most calls back as not sent. Their load programs need `Unordered: true`, and nothing else.
+Checks that pipeline format 1 from one account through a default Go client now get most calls back as not sent. Their load programs need `Unordered: true`. The recorded run under eleven faults holds unchanged: 4,375 format 1 receipts with no swap, 67 proofs of never, and 11,688 calls not sent, none of which has a position. Its rules on time count from `Send`, so they report the calls that waited in line.

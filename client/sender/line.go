@@ -145,7 +145,7 @@ func (s *Sender) noteFailure(it *item, err error) (undecided bool) {
 		s.endTurn(t)
 		return false
 	case f.wrote == nil, protocol.CodeOf(err) == protocol.CodeBadSignature:
-	case it.id.Expiry() > s.furthest(max(f.born, s.view.time)): // it would hold the line for hours
+	case s.beyondCap(it): // it could hold the line for hours
 	case refused != nil && passing(refused.Code) && !s.config.EndOnRefusal:
 		s.keepRefused(t, s.copyOf(it))
 		t.exposed, t.urged = true, f.sent
@@ -153,6 +153,11 @@ func (s *Sender) noteFailure(it *item, err error) (undecided bool) {
 		t.exposed, t.urged = true, f.sent
 	}
 	return t.exposed && t.copies == 1
+}
+
+// beyondCap reports whether an item's expiry is too far both by the client's clock and by the feed's time. A relay cannot make it so.
+func (s *Sender) beyondCap(it *item) bool {
+	return it.id.Expiry() > max(it.flight.born, s.view.time)+s.genesis.Params.MaxExpiry+protocol.SpanOf(MaxSkew)
 }
 
 // passing reports whether a refusal is for a state of the node that soon passes.

@@ -245,6 +245,25 @@ func TestACallIsNotTakenForTooFarByAClockThatStoodStill(t *testing.T) {
 	}
 }
 
+func TestARelayThatLiesAboutTheTimeFreesNoTurn(t *testing.T) {
+	for _, lie := range []time.Duration{-time.Hour, time.Hour} {
+		s := newTill(t, Config{Relayed: true})
+		s.lie = lie
+		s.cutOff()
+		s.connect()
+		s.wait(2 * clockDoubt)
+		s.place(1, time.Second)
+		s.expect(0)
+		for range 20 {
+			s.refuseAll(0, protocol.CodeExpiryTooFar)
+			s.wait(time.Second)
+		}
+		s.place(1, stageLifetime)
+		s.wait(stageLifetime / 2)
+		s.expect(0)
+	}
+}
+
 // forge spoils a transaction's signature, which keeps its ID.
 func forge(tx protocol.Tx) protocol.Tx {
 	forged := slices.Clone(tx)

@@ -106,14 +106,16 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 }
 
 // patienceForProof returns how long to wait for a proof. It adds the time for which a dead lane
-// can hold up the horizon, unless no proof can come. A turn always lasts that long.
+// can hold up the horizon, unless no proof can come. A turn always lasts that long, whatever nodes say.
 func (s *Sender) patienceForProof(it *item) time.Duration {
 	b, q, held := it.flight.bundle, it.flight.quest, protocol.Stamp(0)
 	switch {
-	case !it.hasTurn() && s.config.Relayed && len(q.statements[it.id]) > 0: // followers give whole proofs, so these are too few operators
+	case it.hasTurn():
+		held = protocol.LanePatience
+	case s.config.Relayed && len(q.statements[it.id]) > 0: // followers give whole proofs, so these are too few operators
 	case b != nil && b.pruned.count() < s.Vouchers():
 		held = protocol.LanePatience
-	case b == nil && (it.hasTurn() || it.unsure != protocol.CodePruned):
+	case b == nil && it.unsure != protocol.CodePruned:
 		held = max(it.id.UnitExpiry()+protocol.LanePatience-q.reached, 0)
 	}
 	return s.config.Patience + held.Duration()

@@ -46,7 +46,8 @@ type stage struct {
 	*Sender
 	t    testing.TB
 	now  time.Time
-	made uint64 // transactions
+	lie  time.Duration // by which the nodes' Heads are ahead of now
+	made uint64        // transactions
 	// copied and watched count the transactions written to all nodes together.
 	copied, watched int
 	probed          set      // the nodes that have read a probe
@@ -75,7 +76,8 @@ func (s *stage) connect() {
 }
 
 func (s *stage) head() *protocol.Head {
-	return &protocol.Head{Ready: true, Time: protocol.StampOf(s.now), Clock: protocol.StampOf(s.now)}
+	now := protocol.StampOf(s.now.Add(s.lie))
+	return &protocol.Head{Ready: true, Time: now, Clock: now}
 }
 
 const stageLifetime = 20 * time.Second
