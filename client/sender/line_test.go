@@ -190,7 +190,7 @@ func TestATurnWithNoProofLastsUntilTheFeedHasPassedTheHorizon(t *testing.T) {
 	s.wait(protocol.LanePatience.Duration())
 	s.place(1, 29*time.Second)
 	s.expect(0)
-	s.wait(defaultPatience + 3*time.Second)
+	s.wait(2 * defaultPatience) // the search for its proof begins 5 s after its expiry
 	s.expect(0, 1)
 }
 
