@@ -49,7 +49,7 @@ The ledgerbook caught all 27 falsehoods planted in record 8102, and the outsider
 | After a split, nine format 1 calls passed an earlier one of their Go client. The five that the witness printed were marked `OutOfOrder`. | Two operators listed the call at once. The other three were shedding load, and listed it up to 0.3 s after its successors. [The cause](bug-swapped-after-a-split.md) was found and fixed later. Six more splits did not repeat it. | The product. It is like the known issue of slow relays and overloads, which names no split. The witness allows no such swap. |
 | A new disk fetched old reports until 33 s after its start. | It was in step after 3 s, and had every position after 11 s. Fifteen nodes and the witness shared the four cores. | It fits the known issue of saturated processors. It was not tried on idle cores or on 5e0f9c8c, so a slower refill is not ruled out. |
 | In run 8101, a reader of one account ended with `pruned`. Planting in that record then stopped at the same rule. | The run had emptied its only follower, and restarted it with `--from`. The answer was true. | The checker |
-| In run 8102, a format 1 receipt was marked `OutOfOrder`. | The call passed another account's calls that had expired as they were sent. [The wire format](../docs/wire-format.md#ordered-streams) allows that. | The checker |
+| In run 8102, a format 1 receipt was marked `OutOfOrder`. | The call passed another account's calls that had expired as they were sent. The wire format [then](no-order-in-nodes.md) allowed that. | The checker |
 
 `mishaps` also missed its target for speed, with a p99 of 1,167 ms against 1,000.
 

@@ -10,14 +10,17 @@ var probeFrame = watchFrame(nil)
 
 // hush is what a quiet stream that only probes may still be sent.
 type hush struct {
-	owed   int  // Heads: the first, and one for each probe
-	unwell bool // the last Head said not ready
+	owed    int  // Heads: the first, and one for each probe
+	unwell  bool // the last Head said not ready
+	greeted bool // a Tally or a Head has come
 }
 
 // allows reports whether "Heads" in docs/wire-format.md allows a frame.
 func (h *hush) allows(kind byte, ready bool) bool {
+	first := !h.greeted
+	h.greeted = h.greeted || kind == kindTally || kind == kindHead
 	if kind != kindHead {
-		return kind == kindDoors || kind == kindAdvice
+		return kind == kindDoors || kind == kindAdvice || kind == kindTally && first
 	}
 	// The Head that says "ready again" may or may not be the answer to a probe, so it pays for none.
 	recovered := h.unwell && ready

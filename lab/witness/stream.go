@@ -30,6 +30,8 @@ const (
 	kindBundlePage     = 139
 	kindNever          = 140
 	kindCutback        = 142
+	kindTally          = 144
+	kindLate           = 145
 
 	quietQuery = "?quiet=1"
 	neverQuery = "?never=1"
@@ -158,6 +160,12 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 		s.require(checkAdvice, s.operator, s.inquiring, "a cutback came unasked")
 		usual, rest := math.Float32frombits(big.Uint32(c.take(4))), math.Float32frombits(big.Uint32(c.take(4)))
 		s.require(checkAdvice, s.operator, min(usual, rest) >= 0 && max(usual, rest) <= 1, "it asks for a cutback of %v and %v", usual, rest)
+	case kindTally: // its quiet streams submit nothing
+		submits := c.u64()
+		s.require(checkQuiet, s.operator, s.quiet && submits == 0, "a tally of %d, on a stream that is quiet: %v", submits, s.quiet)
+	case kindLate:
+		c.take(32 * c.count(32))
+		s.require(checkRefusals, s.operator, s.inquiring, "the names of late calls came unasked")
 	case kindDoors:
 		var urls []string
 		for range c.count(4) {

@@ -320,6 +320,8 @@ func TestAnIdleQuietStreamGetsOnlyTheHeadsThatItIsOwed(t *testing.T) {
 		"ready again":           {hush{unwell: true}, kindHead, true, true},
 		"a heartbeat":           {hush{}, kindHead, true, false},
 		"still not ready":       {hush{unwell: true}, kindHead, false, false},
+		"the first tally":       {hush{owed: 1}, kindTally, true, true},
+		"a later tally":         {hush{greeted: true}, kindTally, true, false},
 		"a certificate":         {hush{owed: 1}, kindCertificate, true, false},
 	} {
 		if test.allows(test.kind, test.ready) != test.allowed {
