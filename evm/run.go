@@ -32,6 +32,9 @@ const maxFileBytes = 1 << 30
 // stopGrace is how long a signal leaves an executor to close its folder, which needs no closing to be sound.
 const stopGrace = 3 * time.Second
 
+// lastAnswers is how long wallets have to hear why an executor stops.
+const lastAnswers = 250 * time.Millisecond
+
 // ownFiles are for the store and the links to operators. An executor that cannot open a file stops.
 const ownFiles = 768
 
@@ -123,6 +126,7 @@ func (c *runCommand) serve(ctx context.Context) error {
 		return network.Now()
 	}
 	checked := func() bool { _, known := own.Now(); return known }
+	group, ctx := errgroup.WithContext(ctx)
 	node := &node{chain: chain, target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
 	node.Gateway, err = gateway.New(ctx, gateway.Config{
 		Chain: chain, Queue: chain.Queue(), Secret: secret, Clock: now, Checked: checked, MaxPayload: genesis.Params.MaxPayload,
@@ -137,9 +141,11 @@ func (c *runCommand) serve(ctx context.Context) error {
 	}
 
 	server := &http.Server{Handler: node.routes(rpc), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
-	group, ctx := errgroup.WithContext(ctx)
 	wallets := socket.New(socket.Config{TrustedProxies: proxies, OwnFiles: ownFiles, Log: slog.Default()})
-	group.Go(func() error { return wallets.Serve(ctx, listener, server) })
+	answering, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer hangUp()
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastAnswers, hangUp) })
+	group.Go(func() error { return wallets.Serve(answering, listener, server) })
 	group.Go(func() error { own.Run(ctx); return nil })
 	group.Go(func() error {
 		if latest.Result.Size < config.From {

@@ -91,6 +91,8 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 		select {
 		case <-s.done:
 			err = s.err
+		case <-a.g.running.Done():
+			err = unknownBecause(fmt.Errorf("the gateway is stopping: %w", context.Cause(a.g.running)))
 		case <-ctx.Done(): // still pending
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // a caller that has hung up gets no hash
 				err = a.g.enqueue(s)

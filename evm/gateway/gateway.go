@@ -125,7 +125,7 @@ func (f *failure) durable() (*failure, error) {
 	return f, nil
 }
 
-// New returns a gateway that has taken up what is in its queue. It sends nothing again once ctx has ended.
+// New returns a gateway that has taken up what is in its queue. Once ctx has ended, it sends nothing again, and tells waiting wallets the cause.
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
 		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream,

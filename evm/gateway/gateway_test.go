@@ -25,7 +25,7 @@ import (
 	"tidewater/protocol"
 )
 
-var alice, bob = must(crypto.GenerateKey()), must(crypto.GenerateKey())
+var alice, bob, contract = must(crypto.GenerateKey()), must(crypto.GenerateKey()), must(crypto.GenerateKey())
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -61,13 +61,13 @@ type rig struct {
 	refusal error
 	now     atomic.Int64 // a protocol.Stamp
 	disk    *frailQueue
-	kill    context.CancelFunc
+	kill    context.CancelCauseFunc
 }
 
 // start gives the rig a new gateway on its chain and its disk.
 func (r *rig) start(chain *rollup.Chain) *rig {
 	var ctx context.Context
-	ctx, r.kill = context.WithCancel(r.t.Context())
+	ctx, r.kill = context.WithCancelCause(r.t.Context())
 	r.Gateway = must(New(ctx, Config{
 		Chain: chain, Queue: r.disk, Secret: "secret", Clock: func() protocol.Stamp { return protocol.Stamp(r.now.Load()) }, MaxPayload: 4096,
 		NewStream: func() (Stream, error) { return &stream{r}, nil },
@@ -80,7 +80,8 @@ func (r *rig) fallBehind() { r.now.Store(int64(protocol.SpanOf(MaxLag) + 1)) }
 
 func newRig(t *testing.T) *rig {
 	funds := types.Account{Balance: big.NewInt(1e18)}
-	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 10, Alloc: types.GenesisAlloc{address(alice): funds, address(bob): funds}}, protocol.Hash{}))
+	alloc := types.GenesisAlloc{address(alice): funds, address(bob): funds, address(contract): {Balance: funds.Balance, Code: []byte{0}}}
+	chain := must(rollup.Open(t.TempDir(), rollup.Config{ChainID: 7, BaseFee: 10, Alloc: alloc}, protocol.Hash{}))
 	t.Cleanup(func() { chain.Close() })
 	return (&rig{t: t, sent: make(chan sent, 2*maxOpenOfUser), disk: newFrailQueue()}).start(chain)
 }
@@ -177,6 +178,8 @@ func TestWhatCannotBeSentIsRefusedWithItsCause(t *testing.T) {
 	r := newRig(t)
 	r.wantError(<-r.call(r.transfer(must(crypto.GenerateKey()), 0)), "insufficient funds")
 	r.wantError(<-r.call(r.transfer(alice, 1)), "nonce too high")
+	r.wantError(<-r.call(types.MustSignNewTx(alice, types.HomesteadSigner{}, &types.LegacyTx{Gas: 1e5, GasPrice: big.NewInt(10)})), "keylessFrom")
+	r.wantError(<-r.call(r.transfer(contract, 0)), "sender not an eoa")
 	r.refusal = errors.New("not sent: busy") // as a Stream words it
 	if err := <-r.call(r.transfer(alice, 0)); err == nil || err.Error() != "not sent: busy" {
 		t.Fatalf("got %v", err)

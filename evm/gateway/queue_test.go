@@ -64,7 +64,7 @@ func (q *frailQueue) Each(visit func(common.Address, *types.Transaction)) error 
 
 // crash cuts the power, and starts the gateway again.
 func (r *rig) crash() {
-	r.kill()
+	r.kill(nil)
 	synctest.Wait()
 	synced := r.disk.synced
 	r.disk = newFrailQueue()
@@ -140,6 +140,8 @@ func TestAFullDiskGivesItsCauseAndNoHash(t *testing.T) {
 	withFakeTime(t, func(_ *testing.T, r *rig) {
 		r.disk.failure = syscall.ENOSPC
 		r.wantError(<-r.call(r.transfer(alice, 0)), "unknown: it has no outcome yet, and the gateway cannot keep it: no space left")
+		time.AfterFunc(time.Second, func() { r.kill(syscall.ENOSPC) })
+		r.wantError(<-r.call(r.transfer(bob, 0)), "unknown: it has no outcome yet, and the gateway is stopping: no space left")
 	})
 }
 

@@ -36,9 +36,13 @@ func (g *Gateway) enqueue(s *submission) error {
 	case s.ended():
 		return s.err
 	case err != nil:
-		return &failure{Status: "unknown", Reason: fmt.Sprintf("it has no outcome yet, and the gateway cannot keep it: %v; it is safe to send the same transaction again", err)}
+		return unknownBecause(fmt.Errorf("the gateway cannot keep it: %w", err))
 	}
 	return nil
+}
+
+func unknownBecause(cause error) *failure {
+	return unordered(fmt.Errorf("it has no outcome yet, and %w", cause))
 }
 
 // putWithLower also puts the sender's lower nonces in the queue, without which s cannot execute.
