@@ -101,7 +101,9 @@ export class Sender implements Listener, Swept {
   async decided({ id, expiry }: Transaction): Promise<void> {
     // The search gives up with an unknown outcome only once the network is well past the horizon.
     const ends = (error: unknown) => error instanceof NeverError || error instanceof UnknownOutcomeError;
-    for (let over = expiry > this.#furthest(); !over && !this.nodes.closed;) over = await this.#await(id).then(() => true, ends);
+    // A relay's clock alone cannot put it beyond the cap, or the relay could list it behind the next call.
+    const beyondCap = expiry > this.#furthest() + Math.max(this.nodes.skewMs(), 0);
+    for (let over = beyondCap; !over && !this.nodes.closed;) over = await this.#await(id).then(() => true, ends);
   }
 
   /** Refusals that may pass have ended the sending of a transaction. */

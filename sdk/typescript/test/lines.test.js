@@ -5,9 +5,9 @@ import { setImmediate as settled } from "node:timers/promises";
 import { notSent } from "../dist/errors.js";
 import { Client, Genesis, Key, NeverError, Transaction, UnknownOutcomeError } from "../dist/index.js";
 import { Lines, MAX_WAITING_BYTES, MAX_WAITING_CALLS } from "../dist/lines.js";
-import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
+import { eventually, HANG_MS, Localnet, Proxy, refusal } from "./support/network.js";
 
-const SUBMIT = 1, TOO_FAR = 7, BUSY = 8, LONG = { lifetimeMs: 29_000 }, SHORT = { lifetimeMs: 2000 };
+const SUBMIT = 1, HEAD = 133, CLOCK_AT = 25, TOO_FAR = 7, BUSY = 8, LONG = { lifetimeMs: 29_000 }, SHORT = { lifetimeMs: 2000 };
 const TOO_FAST = { code: "busy", notSent: true, message: /use a Stream, or set unordered/ };
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
 
@@ -50,6 +50,17 @@ describe("against real operators", { concurrency: 4 }, () => {
       assert.deepEqual([position < entry.position, outOfOrder], [true, undefined]);
     });
   }
+
+  test("a relay with a false clock cannot say that an order is beyond the cap", async (t) => {
+    const relay = await Proxy.start(network.file.operators[0].client_url), key = Key.generate();
+    t.after(() => relay.stop());
+    relay.toClient = (frame) => (frame[0] === HEAD && frame.writeBigUint64BE(frame.readBigUint64BE(CLOCK_AT) - 36_000_000_000n, CLOCK_AT), [frame]);
+    const client = await Client.connect(Genesis.parse(network.file), { relays: [relay.url] }), order = await client.sign(key, "order", LONG);
+    t.after(() => client.close());
+    relay.toNode = (frame, { reply }) => (frame[0] === SUBMIT && frame.includes(order.bytes) ? (reply(refusal(order.id, TOO_FAR)), []) : [frame]);
+    await assert.rejects(client.submit(order), { code: "expiry_too_far" });
+    await assert.rejects(client.submit(await client.sign(key, "cancel", SHORT)), TOO_FAST);
+  });
 
   for (const endOnRefusal of [false, true]) {
     test(`a cancel leaves once its order is proven never to be ordered${endOnRefusal ? ", though that has no caller" : ""}`, async (t) => {
