@@ -33,6 +33,14 @@ On real processes, 15 new wallets each sent a transfer into 8,000 pieces of junk
 
 `TestJunkGetsNoFirstTransactionSkipped` now runs a real gateway and executor, with 2,000 pieces of junk ahead in the block.
 
-**Cost.** A wallet's first transaction of an epoch takes two positions, and each send of a next nonce reads its carrier's credit.
+**Cost.** A wallet's first transaction of an epoch takes two positions, and each send of a next nonce reads its carrier's credit. `BenchmarkTransfers` with one transfer a wallet is the worst case. It ran alternately on three cores of a busy machine, which the operators and senders shared.
+
+| Version | Transfers a second | Processor time to replay one |
+|---|---|---|
+| 0.6.0 | 684, 829, 866 | 761, 708, 699 µs |
+| The first draft | 556 | 1,086 µs |
+| Now | 644, 713 | 747, 769 µs |
+
+A wrong guess was that the repeat was free. The executor checks signatures ahead, before it knows that one is a repeat. Copies that come together now share one check, which changes no block.
 
 **What has no cure.** A gateway that has carried nothing in this epoch is a newcomer itself, and so is a sender on its own Stream. `TestSuddenJunkGetsNoNewGatewaysFirstTransactionSkipped` shows it. Someone who pays for about 1,024 transactions can also empty the sponsor.

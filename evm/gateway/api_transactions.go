@@ -104,8 +104,10 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 		err = cmp.Or(unsaved, err)
 	}
 	if err != nil { // another copy may have been executed
-		if header, unread := a.g.chain.HeaderOfTransaction(tx.Hash()); header == nil || unread != nil {
-			return common.Hash{}, cmp.Or(unread, err)
+		if header, unread := a.g.chain.HeaderOfTransaction(tx.Hash()); unread != nil {
+			return common.Hash{}, unknownBecause(unread)
+		} else if header == nil {
+			return common.Hash{}, err
 		}
 	}
 	time.Sleep(time.Until(soonest))

@@ -155,15 +155,19 @@ func (d *decoder) takes(tx *types.Transaction, position uint64) bool {
 
 func (d *decoder) decode(page entries) (items []item) {
 	known := d.seams()
+	var last item
 	for entry, call := range page {
 		it := item{entry: entry, account: call.Account}
 		_, it.termStart = known.termOf(entry.Position)
 		if tx, err := Decode(d.parts.add(entry, call)); err == nil && d.takes(tx, entry.Position) {
-			tx = cmp.Or(d.observer.Known(tx.Hash()), tx)
-			it.tx, it.check = tx, sync.OnceValue(func() error {
-				_, err := types.Sender(d.signer, tx)
-				return err
-			})
+			if last.tx == nil || last.tx.Hash() != tx.Hash() { // a gateway's copies come together, and share one check
+				tx = cmp.Or(d.observer.Known(tx.Hash()), tx)
+				last.tx, last.check = tx, sync.OnceValue(func() error {
+					_, err := types.Sender(d.signer, tx)
+					return err
+				})
+			}
+			it.tx, it.check = last.tx, last.check
 		}
 		items = append(items, it)
 	}

@@ -108,3 +108,9 @@ func TestAFolderThatTheReleaseTookPastItsRationIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesThatComeTogetherCostOneCheck(t *testing.T) {
+	if executed, checks := block(t, t.TempDir(), new(uint64), 100, carried('a', 0, 50), carried('b', 0, 50)); executed != 1 || checks != 1 {
+		t.Errorf("%d were executed, with %d checks", executed, checks)
+	}
+}
