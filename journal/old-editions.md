@@ -42,6 +42,13 @@ A peer of 0.5.0 still speaks the link, but grants no leases. A new operator amon
 - The refusal of marks before edition 7, since 0.6.0's voters refuse them too.
 - The cautious guess of `committee submit` for an operator that reports no history. Without it, silence would pass for having everything.
 
+## Checks
+
+| Check, one run each | Result |
+|---|---|
+| Five operators of 0.6.0 upgraded in turn, then crossed to edition 8, under its own Stream client | All 10,557 calls were ordered. |
+| The stored folders, by `-slow-seams` | All traded again: those of 5c5849b and c82f203 within a minute, and the other three after 4.5 minutes. |
+
 ## Tests that changed
 
 - The stored folders no longer trade before their seam. `TestReleasedDataOpensWhole` waits for what was in flight instead, and the seam's test demands the refusal and then trades.

@@ -26,6 +26,10 @@ It dates that median at the moment when it made the nonce, so it has an upper bo
 - An operator that is behind signs nothing, since after a pause it may not have checked its clock.
 - Retired keys count for nothing. A reader that lacks the handover cannot verify the new keys, and so is behind.
 
+## Check
+
+Five operators, one of them dead, and a chain of four followers shared three cores. For a minute, 42 threads asked every upstream node for clocks, 19,802 times in all. No follower was behind in any of 300 looks. That is one run, with no added delay.
+
 ## Left
 
 - If the operators' clocks step forward, or the reader's stopwatch stands still, an upstream that also withholds clocks can hide that much for up to a minute.
