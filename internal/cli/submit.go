@@ -123,7 +123,7 @@ func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx,
 // tooFewWarning words the warning for ReachedTooFew. That is not an error,
 // because an error might lead the caller to sign the ordered transaction again.
 func tooFewWarning(g *protocol.Genesis, nodes []client.NodeStatus) string {
-	lines := []string{fmt.Sprintf("the position is final, but may not be fair: fewer than %d of the %d operators took the transaction "+
+	lines := []string{fmt.Sprintf("the position is final, but may not be fair: fewer than %d of the %d operators confirmed that they took the transaction "+
 		"from this machine, so those saw it first and could delay it", g.N()-g.F(), g.N())}
 	for _, node := range nodes {
 		if node.Err != nil {
