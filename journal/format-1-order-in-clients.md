@@ -54,3 +54,5 @@ Go split a large `Send`, which then was not atomic. It now refuses, as the other
 ## Outside checks
 
 Checks that pipeline format 1 from one account through a default Go client now get most calls back as not sent. Their load programs need `Unordered: true`. The recorded run under eleven faults holds unchanged: 4,375 format 1 receipts with no swap, 67 proofs of never, and 11,688 calls not sent, none of which has a position. Its rules on time count from `Send`, so they report the calls that waited in line.
+
+Through five restarts of all operators, eight accounts that offered 3,000 calls a second got 377 receipts and no swap. With `Unordered` they got 92,492, and 16,937 of those came behind a later call. A check of 700 orders and cancels on one account, at 200 calls a second, now has 624 pairs without both receipts, and holds only with `Unordered`.
