@@ -28,6 +28,11 @@ expect() {
 	fi
 }
 
+model=lease.pml
+expect safe VIEWS=4
+expect unsafe VIEWS=1 VOUCH_IN_REACHED_VIEWS
+expect unsafe VIEWS=1 FORGET_OWN_TIMEOUT
+
 model=seam.pml
 expect safe VIEWS=3
 expect safe VIEWS=2 WIPES=1

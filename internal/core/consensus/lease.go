@@ -4,7 +4,7 @@ import "time"
 
 // A process cannot tell that it was paused while another used its key, but its peers can. Each vouches
 // for the last process that claimed a seat, in views that it had yet to reach at that claim. So it
-// vouches for one process in each view. A process votes in a view only once 2f peers have vouched for it there.
+// vouches for one process in each view. A process votes in a view only once enough peers have vouched for it there.
 
 // views is a range, which is empty if from is above to.
 type views struct{ from, to uint64 }
@@ -19,15 +19,17 @@ type tenancy struct {
 // leases is this process's part in them.
 type leases struct {
 	process uint64
+	// from is past every view that an earlier process timed out to, and so can have vouched in.
+	from uint64
 	// vouched is what peers were last told of vouchable.
 	vouched   views
 	claimedAt time.Duration
 }
 
 // vouchable returns the views that this node has entered or timed out to, without those
-// in which its own earlier process can have vouched. It has no vote in those either.
+// in which its own earlier process can have vouched.
 func (m *Machine) vouchable() views {
-	return views{m.votesFrom, max(m.view.number, m.promises.timedOut)}
+	return views{max(m.votesFrom, m.leases.from), max(m.view.number, m.promises.timedOut)}
 }
 
 func (m *Machine) onClaim(from int, c *Claim) {
@@ -75,9 +77,13 @@ func (m *Machine) countLeases() {
 	}
 }
 
+// vouchersNeeded is how many of its 4f peers must vouch for a process. Two sets of floor(5f/2)+1 share an honest
+// peer. Below 13 operators that takes every live peer once f are dead, so those networks leave room for one cut link.
+func vouchersNeeded(f int) int { return min(5*f/2+1, 3*f-1) }
+
 // leased reports whether this view is this process's to vote in. Only a network's founders vote in view 0.
 func (m *Machine) leased() bool {
-	return m.view.number == 0 || m.view.vouchers.Len() >= 2*m.genesis.F()
+	return m.view.number == 0 || m.view.vouchers.Len() >= vouchersNeeded(m.genesis.F())
 }
 
 // awaitsLeases reports whether this node lacks only leases for its vote, and too few peers have spoken to tell whether they will come.
@@ -88,7 +94,7 @@ func (m *Machine) awaitsLeases() bool {
 			spoken++
 		}
 	}
-	return m.unbound() && !m.leased() && spoken < 2*m.genesis.F()
+	return m.unbound() && !m.leased() && spoken < vouchersNeeded(m.genesis.F())
 }
 
 // claimAgain repeats the claim while leases are missing, since either may have been lost.

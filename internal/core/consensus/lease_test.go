@@ -96,7 +96,64 @@ func TestLiarsThatVouchForNobodyStopNoVote(t *testing.T) {
 	w.wantOneRenewal()
 }
 
-// Operator 0 lies, and the stand-in never reached operator 1.
+// Liars vouch for both, and each honest peer for one. Nine operators withstand one liar.
+func TestLiarsGiveNoViewToTwoProcesses(t *testing.T) {
+	for n, liars := range map[int]int{9: 1, 13: 3, 17: 4, 21: 5, 125: 31} {
+		node := newNetwork(t, 1, n, 20*ms).nodes[0]
+		node.start()
+		m, needed := node.machine, 0
+		for m.begin(1); !m.leased(); m.onLease(needed, &Lease{m.leases.process, 1, 1}) {
+			needed++
+		}
+		if honest := n - 1 - liars; 2*(needed-liars) <= honest {
+			t.Errorf("among %d, each process needs only %d of %d honest peers", n, needed-liars, honest)
+		}
+	}
+}
+
+func TestACutLinkStopsNoVoteThoughFOperatorsAreDead(t *testing.T) {
+	for _, n := range []int{5, 9, 13, 21} {
+		w := running(t, 1, n)
+		f := w.genesis.F()
+		w.drop = func(from, to *node, m Message) bool {
+			return m.kind() == kindLease && (from.operator-f)/2 == (to.operator-f)/2
+		}
+		for _, dead := range w.nodes[:f] {
+			dead.crash()
+		}
+		w.run(2 * time.Second)
+		w.settle(0)
+		for _, node := range w.live() {
+			if status := node.machine.Status(); !status.Voting || status.View == 0 {
+				t.Errorf("among %d, operator %d: %+v", n, node.operator, status)
+			}
+		}
+	}
+}
+
+// No peer has timed out yet, so their answers do not show how far the earlier process vouched.
+func TestARestartVouchesForNoSecondProcessInAViewThatItHadTimedOutTo(t *testing.T) {
+	s := newScript(t)
+	s.step(3, &Claim{1})
+	s.wish(3)
+	s.node.crash()
+	s.node.start()
+	s.answer(&Answer{}, 0, 1, 2)
+	s.step(3, &Claim{2})
+	s.open(5, origin)
+	s.step(3, &Claim{2})
+	vouched := map[uint64]views{}
+	for _, m := range s.sent {
+		if lease, ok := m.(*Lease); ok {
+			vouched[lease.Process] = views{lease.From, lease.To}
+		}
+	}
+	if vouched[1].to != 3 || vouched[2] != (views{4, 5}) {
+		t.Errorf("it vouched for %v", vouched)
+	}
+}
+
+// There are five operators. Operator 0 lies, and the stand-in never reached operator 1.
 func TestAProcessThatWakesSharesNoViewThoughHalfItsPeersVouchForIt(t *testing.T) {
 	s := newScript(t)
 	s.vouch(6, 5, 2, 3)

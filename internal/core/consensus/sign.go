@@ -19,8 +19,8 @@ import "tidewater/protocol"
 //
 //  4. A process votes in no view that an earlier one can have entered.
 //  5. It signs one commit at each rank.
-//  6. It votes only where 2f peers vouch for it. That keeps it out of a stand-in's views,
-//     unless all of those lie or never vouched for the stand-in: see lease.go.
+//  6. It votes only where enough peers vouch for it. From 13 operators up, that keeps it
+//     out of a stand-in's views whatever liars do: see lease.go.
 //
 // Each promise is stored before its message is handed over, and the host sends
 // nothing until the store is durable.

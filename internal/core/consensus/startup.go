@@ -161,6 +161,7 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	if !m.founding() {
 		// Liars may have kept back the proof of an old disk. It still signs timeouts, so that all can restart at once.
 		m.votesFrom, m.exchanged, s.endedIn = entered+1, s, m.view.number
+		m.leases.from = m.promises.timedOut + 1
 	}
 	stale := m.promises.stale
 	if stale {
