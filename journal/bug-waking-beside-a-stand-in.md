@@ -19,6 +19,8 @@ Both messages are optional, so 5e0f9c8c skips them. They are sent in every editi
 
 A first build was held back, since its messages moved the simulator's draws, and a story of a surge then ordered too little. That was [a bug in admission](bug-cutback-leaves-a-queue.md#a-queue-that-came-back).
 
+[More vouchers](limits-checked-again.md#leases) have since closed the next gap from 13 operators up.
+
 A gap remains if 2f peers lie or never vouched for the stand-in: among five, one liar and one cut link. `TestAProcessThatWakesSharesNoViewThoughHalfItsPeersVouchForIt` is expected to fail. In a model, three vouchers of four close it. But five operators with one dead and one link cut would then halt at their next change of view, where now they carry on.
 
 Timeouts need no lease, or operators that all restart could open no view. So until a final block exposes the stand-in, the first process's timeout may name a lower block than the stand-in committed. `TestAProcessThatWakesSignsNoTimeoutThatOmitsAStandInsCommits` is expected to fail.

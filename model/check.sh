@@ -32,6 +32,7 @@ model=lease.pml
 expect safe VIEWS=4
 expect unsafe VIEWS=1 VOUCH_IN_REACHED_VIEWS
 expect unsafe VIEWS=1 FORGET_OWN_TIMEOUT
+expect unsafe VIEWS=1 VOUCH_WITH_AMNESIA
 
 model=seam.pml
 expect safe VIEWS=3

@@ -7,10 +7,13 @@
 #define VIEWS 4
 #endif
 
+/* A timeout reaches at most this far past its view: n in the code. */
+#define REACH 2
+
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 /* These are on its disk. */
-byte view, timedOut;
+byte view, timedOut, amnesia;
 /* A restart forgets these. */
 byte from = 1, tenant, tenantFrom;
 /* The process that it has ever vouched for in each view, or 0. */
@@ -25,21 +28,27 @@ inline claim(process) {
 	tenant = process
 }
 
+/* The peers' answers can only raise from. */
+inline restart() {
+	tenant = 0; tenantFrom = 0;
+#if defined(FORGET_OWN_TIMEOUT)
+	from = MAX(view, amnesia) + 1
+#elif defined(VOUCH_WITH_AMNESIA)
+	from = REACHED + 1
+#else
+	from = MAX(REACHED, amnesia) + 1
+#endif
+}
+
 active proctype peer() {
 	byte v;
 	do
 	:: d_step { view < VIEWS -> view++ }
-	:: d_step { REACHED < VIEWS -> timedOut = REACHED + 1 }
+	:: d_step { REACHED < VIEWS && REACHED < view + REACH -> timedOut = REACHED + 1 }
 	:: d_step { claim(1) }
 	:: d_step { claim(2) }
-	:: d_step { /* A restart. The peers' answers can only raise from. */
-		tenant = 0; tenantFrom = 0;
-#ifdef FORGET_OWN_TIMEOUT
-		from = view + 1
-#else
-		from = REACHED + 1
-#endif
-	}
+	:: d_step { restart() }
+	:: d_step { timedOut = 0; amnesia = view + REACH; restart() } /* It loses its disk, and peers show it the view. */
 	:: atomic { tenant != 0 ->
 		for (v : MAX(from, tenantFrom) .. REACHED) {
 			assert(vouched[v] == 0 || vouched[v] == tenant);

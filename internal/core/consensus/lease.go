@@ -19,7 +19,7 @@ type tenancy struct {
 // leases is this process's part in them.
 type leases struct {
 	process uint64
-	// from is past every view that an earlier process timed out to, and so can have vouched in.
+	// from is past every view that an earlier process can have timed out to, and so vouched in.
 	from uint64
 	// vouched is what peers were last told of vouchable.
 	vouched   views

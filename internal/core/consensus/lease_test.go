@@ -133,23 +133,30 @@ func TestACutLinkStopsNoVoteThoughFOperatorsAreDead(t *testing.T) {
 
 // No peer has timed out yet, so their answers do not show how far the earlier process vouched.
 func TestARestartVouchesForNoSecondProcessInAViewThatItHadTimedOutTo(t *testing.T) {
-	s := newScript(t)
-	s.step(3, &Claim{1})
-	s.wish(3)
-	s.node.crash()
-	s.node.start()
-	s.answer(&Answer{}, 0, 1, 2)
-	s.step(3, &Claim{2})
-	s.open(5, origin)
-	s.step(3, &Claim{2})
-	vouched := map[uint64]views{}
-	for _, m := range s.sent {
-		if lease, ok := m.(*Lease); ok {
-			vouched[lease.Process] = views{lease.From, lease.To}
+	for stale, want := range map[bool]views{false: {4, 10}, true: {6, 10}} {
+		s := newScript(t)
+		old := s.node.disk.clone()
+		s.step(3, &Claim{1})
+		s.wish(3)
+		if stale {
+			s.node.restartOn(old)
+			s.node.machine.MarkStale()
+		} else {
+			s.node.crash()
+			s.node.start()
 		}
-	}
-	if vouched[1].to != 3 || vouched[2] != (views{4, 5}) {
-		t.Errorf("it vouched for %v", vouched)
+		s.answer(&Answer{}, 0, 1, 2, 3)
+		s.step(3, &Claim{2})
+		s.open(10, origin)
+		vouched := map[uint64]views{}
+		for _, m := range s.sent {
+			if lease, ok := m.(*Lease); ok {
+				vouched[lease.Process] = views{lease.From, lease.To}
+			}
+		}
+		if vouched[1].to != 3 || vouched[2] != want {
+			t.Errorf("stale %t: it vouched for %v", stale, vouched)
+		}
 	}
 }
 

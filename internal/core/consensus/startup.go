@@ -161,7 +161,6 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	if !m.founding() {
 		// Liars may have kept back the proof of an old disk. It still signs timeouts, so that all can restart at once.
 		m.votesFrom, m.exchanged, s.endedIn = entered+1, s, m.view.number
-		m.leases.from = m.promises.timedOut + 1
 	}
 	stale := m.promises.stale
 	if stale {
@@ -171,6 +170,7 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	} else {
 		m.view.rejoinDue = m.now
 	}
+	m.leases.from = max(m.promises.timedOut, m.promises.amnesia) + 1
 	if stale || !m.promised {
 		m.storePromises()
 	}
