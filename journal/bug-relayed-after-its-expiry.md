@@ -1,5 +1,7 @@
 # Honest lanes relayed an expired format 1 call, and it was never ordered
 
+From edition 8, [one horizon](one-horizon.md) replaces this.
+
 | | |
 |---|---|
 | Found by | A model reviewer, by reading. [Stricter checkers](changed-tests-7.md) confirmed it. 5e0f9c8c has it too. |

@@ -67,9 +67,10 @@ func TestTheJudgeExcusesAStaleDiskOnlyWhileItLacksAQuorum(t *testing.T) {
 }
 
 // listInALateLane has one operator list a transaction in time, while its segments are a second late.
-func listInALateLane(t *testing.T) (received, ordered bool) {
+func listInALateLane(t *testing.T, edition func(*world)) (received, ordered bool) {
 	t.Helper()
 	direct(t, story(10*second), func(w *world) {
+		edition(w)
 		w.clients.stopped = true
 		w.runUntil(2 * second)
 		slow := w.genesis.Leaders[4]
@@ -96,8 +97,10 @@ func listInALateLane(t *testing.T) (received, ordered bool) {
 
 func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
 	t.Parallel()
-	if received, ordered := listInALateLane(t); received && !ordered {
-		t.Error("more than f lanes list it, and it has no position")
+	for name, edition := range map[string]func(*world){"7": (*world).stayBeforeCrossover, "8": func(*world) {}} {
+		if received, ordered := listInALateLane(t, edition); received && !ordered {
+			t.Errorf("in edition %s, more than f lanes list it, and it has no position", name)
+		}
 	}
 }
 
@@ -105,7 +108,7 @@ func TestWhatIsRelayedAfterItsExpiryIsOrdered(t *testing.T) {
 func TestACallThatOneLateLaneListedInTimeIsOrdered(t *testing.T) {
 	t.Parallel()
 	var seen error
-	if _, ordered := listInALateLane(t); !ordered {
+	if _, ordered := listInALateLane(t, func(*world) {}); !ordered {
 		seen = errors.New("it has no position")
 	}
 	knownbug.Always(t, seen)
