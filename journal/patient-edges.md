@@ -15,7 +15,7 @@ Once the watermark was `deadline` (300 ms) past a root's key, the order broke th
 | No upper limit on the wait | Not built. A flood that slows relays would break promise 4 for bystanders, and a stage of a block must outlast the wait. |
 | **Wait n-1 times the strength, and 3 s at most** | Chosen. Only the waiting changes, so the proofs of promises 3, 6 and 7 stand. |
 
-The factor is n-1 because relays of delay R let a client plant a ring of n single dissents with a strength of R/(n-1). No rule withstands that ring, so waiting longer for an edge buys nothing.
+The factor is n-1 because relays of delay R let a client plant a ring of n single dissents with a strength of R/(n-1). This rule does not withstand that ring, so waiting longer for an edge buys nothing. [A second reader](limits-checked-again.md#slow-relays) showed that another rule might.
 
 ## What it gains
 

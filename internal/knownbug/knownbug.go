@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of bugs that are still open. The README lists them.
+// Package knownbug marks the tests of bugs that are still open. docs/known-issues.md lists them.
 //
 // Such a test runs like any other, and fails if its set-up does. It gives what it
 // saw to this package: an error that describes the bug, or nil if the product behaved.
@@ -10,7 +10,7 @@ import "testing"
 func Always(t testing.TB, seen error) {
 	t.Helper()
 	if seen == nil {
-		t.Error("the known bug is gone: make this an ordinary test, and take the bug out of the README")
+		t.Error("the known bug is gone: make this an ordinary test, and take the bug out of docs/known-issues.md")
 		return
 	}
 	Sometimes(t, seen)
