@@ -87,8 +87,9 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 	var key protocol.PublicKey
 	switch words := strings.Fields(string(call.Payload)); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
-		b.cancel(entry, o, say) // a cancel applies even after its expiry
-	case len(words) == 4 && words[0] == "cancel" && words[2] == "of" && parse(words[1], &o.Nonce) && key.UnmarshalText([]byte(words[3])) == nil:
+		b.cancel(entry, o, call.Nonce, say) // a cancel applies even after its expiry
+	case o.granted() && len(words) == 4 && words[0] == "cancel" && words[2] == "of" &&
+		parse(words[1], &o.Nonce) && key.UnmarshalText([]byte(words[3])) == nil:
 		b.cancelOf(entry, o, key, say)
 	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
 		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:

@@ -22,7 +22,7 @@ type earlyCancel struct {
 
 // cancel executes "cancel NONCE". That means the sender's own order. If the sender has not
 // used the nonce, it means the orders with that nonce of the account's other keys.
-func (b *book) cancel(entry protocol.Entry, o order, say func(string, ...any)) {
+func (b *book) cancel(entry protocol.Entry, o order, ownNonce uint64, say func(string, ...any)) {
 	if b.withdraw(entry, o.is, say) {
 		return
 	}
@@ -33,22 +33,23 @@ func (b *book) cancel(entry protocol.Entry, o order, say func(string, ...any)) {
 		return
 	}
 	early := others && b.isFresh(o.Nonce) && b.cancelEarly(order{Account: o.Account, Nonce: o.Nonce})
-	if b.spend(o) == nil || early { // a cancel can overtake its order
+	// A nonce above the cancel's own may be another key's. Spent, it would push the sender's window past its next orders.
+	if others && isDefault(o.Nonce) && o.Nonce > ownNonce {
+		early = early || b.cancelEarly(o)
+	} else if b.spend(o) == nil {
+		early = true
+	}
+	if early { // a cancel can overtake its order
 		say("cancelled %v in advance", o)
 	} else {
 		say("nothing to cancel at %v", o)
 	}
 }
 
-// cancelOf executes "cancel NONCE of KEY", which means only that key's order for the sender's account.
+// cancelOf executes "cancel NONCE of KEY", which means only that key's order for the sender's owner.
 func (b *book) cancelOf(entry protocol.Entry, o order, key protocol.PublicKey, say func(string, ...any)) {
-	sender := o.signer()
-	if o.granted() {
-		o.Key = key
-	} else if key != sender {
-		say("ignored %v: that key is not the account's", o)
-		return
-	}
+	sender := o.Key
+	o.Key = key
 	switch {
 	case b.withdraw(entry, o.is, say):
 	case key == sender && b.spend(o) == nil, key != sender && b.nonces(key).check(o.Nonce) == nil && b.cancelEarly(o):
@@ -61,11 +62,17 @@ func (b *book) cancelOf(entry protocol.Entry, o order, key protocol.PublicKey, s
 // withdraw cancels the orders that match, and reports whether there were any. The cancel of a
 // waiting taker waits behind it, so that a taker cannot back out.
 func (b *book) withdraw(entry protocol.Entry, match func(order) bool, say func(string, ...any)) bool {
-	found := b.unrest(match, say)
-	for _, held := range b.Takers.Held {
-		if taker := held.Item; taker.Verb != "cancel" && match(taker.Order) {
-			b.Takers.Add(entry, action{Verb: "cancel", Order: taker.Order.name()})
+	found, cancelled := b.unrest(match, say), map[order]bool{}
+	for _, held := range slices.Backward(b.Takers.Held) {
+		switch a := held.Item; {
+		case !match(a.Order):
+		case a.Verb == "cancel":
+			cancelled[a.Order] = true
+		default:
 			found = true
+			if len(b.Takers.Held) < maxHeld || !cancelled[a.Order.name()] {
+				b.Takers.Add(entry, action{Verb: "cancel", Order: a.Order.name()})
+			}
 		}
 	}
 	return found

@@ -92,7 +92,7 @@ func TestACancelFindsAnotherKeysOrder(t *testing.T) {
 	d.quote(deskA, old, 1)
 	d.send(rival, 0, "in advance", "cancel 7")
 	d.send(rival, 0, "nothing to cancel", "cancel 7 of ", deskA)
-	d.send(maker.Public(), 0, "not the account's", "cancel 7 of ", deskA)
+	d.send(maker.Public(), 0, "not an order", "cancel 7 of ", deskA)
 	d.send(deskB, 0, "cancelled 09000000/7\n", "cancel 7")
 	d.quote(deskB, 7, 2)
 	d.send(deskB, 0, "cancelled 09000000/8\n", "cancel 8 of ", deskA)
@@ -113,6 +113,48 @@ func TestACancelFindsAnotherKeysOrder(t *testing.T) {
 	d.send(deskB, 0, "", "cancel 10 of ", deskA)
 	d.now += protocol.Second
 	d.send(deskB, 0, "buy 870 at 9\n0 cancelled 09000000/10\n", "hello")
+}
+
+func TestCancellingAnotherKeysOrdersShutsNoKeyOut(t *testing.T) {
+	for _, ahead := range []protocol.Stamp{guestTime / 2, 1000 * guestTime} {
+		for _, own := range []uint64{1, nonceAt(newDesks(t).now)} {
+			d := newDesks(t)
+			for i := range uint64(nonceWindow) {
+				d.send(deskB, own+i, "in advance", "cancel ", nonceAt(d.now+ahead)+i)
+			}
+			d.quote(deskB, own+nonceWindow, 1)
+			d.send(deskB, nonceAt(d.now+ahead), "cancelled in advance", "sell 1 at 9")
+		}
+	}
+}
+
+func TestRepeatedCancelsOfAWaitingTakerAreBounded(t *testing.T) {
+	d := newDesks(t)
+	d.quote(rival, 1, 1)
+	d.send(deskA, 1, "", "buy 5 at 9")
+	d.send(deskB, 1, "", "buy 5 at 9")
+	for d.send(deskA, 0, "", "cancel 1"); len(d.Takers.Held) < maxHeld; {
+		d.Takers.Held = append(d.Takers.Held, d.Takers.Held[2])
+	}
+	for range 10 {
+		d.send(deskA, 0, "", "cancel 1")
+		d.send(deskB, 0, "", "cancel 1")
+	}
+	if len(d.Takers.Held) != maxHeld+1 {
+		t.Errorf("%d wait", len(d.Takers.Held))
+	}
+	d.now += protocol.Second
+	if d.send(rival, 0, "cancelled", "hello"); len(d.Bids) > 0 {
+		t.Errorf("%v is left", d.Bids)
+	}
+}
+
+// A book of release 0.6.0 that took no grant goes on unasked, so a replay must read its history as that release did.
+func TestAPlainKeysCancelNamesNoKey(t *testing.T) {
+	d, plain := newDesks(t), protocol.PublicKey{4}
+	d.quote(plain, 5, 1)
+	d.send(plain, 6, "ignored 04000000/6: not an order", "cancel 5 of ", plain)
+	d.send(plain, 7, "ignored 04000000/7: not an order", "cancel 5 of junk")
 }
 
 // stateOfVersion3 returns a state as release 0.6.0 saved it.

@@ -2,8 +2,8 @@
 // rollup needs to do: follow the verified feed, execute it by position, delay takers
 // by the settled time, and save its cursor together with its state.
 //
-// Payloads are text: "buy 10 at 99", "sell 10 at 101", "cancel NONCE" or "cancel NONCE of KEY".
-// It also takes grants for the venue "orderbook": see docs/grants.md.
+// Payloads are text: "buy 10 at 99", "sell 10 at 101" or "cancel NONCE". It also takes grants
+// for the venue "orderbook", and "cancel NONCE of KEY" from granted keys: see docs/grants.md.
 package main
 
 import (

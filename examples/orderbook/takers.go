@@ -13,7 +13,7 @@ import (
 // is sent before a taker is also applied before that taker.
 const takerDelay = 200 * time.Millisecond
 
-// maxHeld bounds the takers that wait.
+// maxHeld bounds the takers and cancels that wait. Past it, only each taker's first cancel is added.
 const maxHeld = 10_000
 
 // action is a parsed call. In a cancel, Order has only the name of the order to cancel.
