@@ -4,9 +4,28 @@ Why Tidewater is as it is: for each key decision, the problem, the options with 
 Figures and mechanisms here are those of the time, and some have since been replaced. [The manual](../README.md#manual) describes the present.
 Commits between 87afc58 and 42c9e56 are in the history only as the latter.
 
+## Current decisions
+
+Start here. The later sections list the other entries by subject.
+
+| Decision | It replaces |
+|---|---|
+| [The ordering rule](ordering-rule.md), with [its valve](order-valve.md) and [patient edges](patient-edges.md) | |
+| [Lanes and cuts](lanes-and-cuts.md), and [agreement](agreement-and-quorum.md) | [A commit in one round](one-round-commit.md) |
+| [Own order by the agreed rule](own-order-rule.md), and [one horizon for both formats](one-horizon.md) | [Late relays of format 1](bug-relayed-after-its-expiry.md) |
+| [Nodes keep no order for format 1](no-order-in-nodes.md). [The Go client](format-1-order-in-clients.md) and [TypeScript](format-1-order-in-typescript.md) do. | [Own order](own-order.md), [through a restart](own-order-through-a-restart.md), and the queues of [refusing by the frame](refusing-by-the-frame.md) |
+| [Counting reads](counting-reads.md) | The rule of [too few operators](too-few-operators.md) |
+| [The settled time](settled-time.md), and [takers after a stall](takers-after-a-stall.md) | The end of [holding the settled time](holding-the-settled-time.md) |
+| [Nonces for each key](nonces-for-each-key.md) | The shared window of [grants](grants.md) |
+| [Signed clocks](signed-clocks.md) | [The empty call](bug-lying-upstream.md) |
+| [Editions](editions.md), of which [old ones admit nothing](old-editions.md) | What [rolling upgrades](rolling-upgrades.md) kept for peers before 0.6.0 |
+| [The gateway's queue](gateway-queue.md), and [its sponsor](gateway-sponsor.md) | [Resending from memory](bug-gateway-breaks-ethers.md) |
+| [Cutting back](cutting-back.md), and [why it fails the burst](why-the-burst-fails.md) | [Overload](overload.md) |
+| [The limits, checked again](limits-checked-again.md) | Most of [limits without a cure](limits-without-a-cure.md) |
+
 ## Bugs
 
-Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. Those that are open are the [known issues](../README.md#known-issues).
+[Bugs by subject](bugs.md) lists the entry of each bug. These span many.
 
 | Entry | Subject |
 |---|---|
@@ -29,6 +48,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The order's sieve](order-sieve.md) | Bitmaps in key order for when the tree prunes nothing, and why still one core. |
 | [The order's valve](order-valve.md) | Three ways to bound the work on cycles, and the tilt that each gives away. |
 | [What the ledger remembers](ledger-memory.md) | When an ID may be forgotten without getting a second position. |
+| [Counting by ID](counting-by-id.md) | Why all signatures of one call count as one. |
 | [The lonely cap](lonely-cap.md) | Bounding false references without breaking promise 6. |
 | [Own order by the agreed rule](own-order-rule.md) | The gate and the horizon, the rules that failed, and what liars cost bundles. |
 | [Reading a frame once](ledger-runs.md) | Making all lanes but the first pay for a frame, not for its transactions. |

@@ -1,0 +1,354 @@
+# Bugs by subject
+
+Each entry is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. Those that are open are the [known issues](../docs/known-issues.md).
+
+## Order, lanes and agreement
+
+- [A lost body pins the ledger](bug-a-lost-body-pins-the-ledger.md)
+- [A stall of a door or a core let a later transaction pass](bug-a-stall-lists-out-of-turn.md)
+- [An honest operator could sign twice at one rank](bug-an-honest-operator-signs-twice.md)
+- [Backups of the ceremony's folder began a second history](bug-backups-hold-the-marker.md)
+- [An operator that forked its lane by accident was not ready for a minute](bug-fork-by-accident.md)
+- [Further signatures filled disks and closed doors](bug-further-signatures.md)
+- [One block of a lying leader disabled its seat for good](bug-future-frontier-kills-a-seat.md)
+- [The gate evicted what the order needed](bug-gate-evicts-what-the-order-needs.md)
+- [One liar could freeze or fill the other operators](bug-h2-unasked-supplies.md)
+- [After a long outage the network waited for a leader that was away](bug-h3-leaderless-halt.md)
+- [A join dropped blocks that the operator had voted for](bug-join-dropped-sealed-blocks.md)
+- [One lying leader could make every honest cut wait](bug-leader-proposes-the-future.md)
+- [A lying leader beside a laggard hid an honest lane](bug-liar-beside-a-laggard.md)
+- [One liar stalled relays, and so more than doubled its tilt](bug-liar-stalls-relays.md)
+- [One liar stretched an honest operator's start](bug-liar-stretches-a-start.md)
+- [What one operator admitted died when the watermark passed its lane](bug-n10-survivor.md)
+- [A burst of large payloads stranded a lane](bug-n11-unfetchable-segment.md)
+- [Patience with leaders outlasted its cause](bug-n12-patience.md)
+- [One operator, or one cut link, deposed a healthy leader](bug-n13-deposing-a-healthy-leader.md)
+- [Repeats in a frame pinned gigabytes](bug-n15-repeats-pin-memory.md)
+- [Relaying swapped what every operator got in one order](bug-n19-relaying-order.md)
+- [A restarted lane dropped its backlog](bug-n9-relisted-backlog.md)
+- [One relay of two could say that an ordered call had expired](bug-one-relay-said-expired.md)
+- [One seed of the simulator gave two histories](bug-one-seed-two-histories.md)
+- [A liar that led after a halt stalled receipts for 16 s](bug-patience-outlasts-a-halt.md)
+- [Clients dropped what they had accepted in an outage](bug-r3-backlog-dropped.md)
+- [Under faults, very many transactions share a batch](bug-r5-long-batches.md)
+- [A relay's clock switched off the marks on swapped calls](bug-relay-clock-hid-swaps.md)
+- [Honest lanes relayed an expired format 1 call, and it was never ordered](bug-relayed-after-its-expiry.md)
+- [Repeated answers kept slow links full long after a burst](bug-repeated-segments-fill-slow-links.md)
+- [A segment too large to send kept the network halted through restarts](bug-segment-too-large.md)
+- [Two IDs that ended alike stopped all ordering](bug-short-names-halt.md)
+- [Slow relays lift the valve's floor](bug-slow-relays-lift-the-floor.md)
+- [Five lying leaders in a row took 7.8 s](bug-t2-lying-leaders.md)
+- [Two processes with one key raised no alert](bug-twin-raises-no-alert.md)
+- [An operator that woke did not find out that a stand-in had used its key](bug-unnoticed-stand-in.md)
+- [A stolen key could not be replaced](bug-v6-stolen-key.md)
+- [Suspected levers for one operator or one client](bug-v7-suspicions.md)
+- [A resend put an order behind its own cancel](bug-w1-resent-out-of-turn.md)
+- [Liars who plant cycles win close races (open: no rule can end it)](bug-w6-r9-tilt.md)
+- [A process that woke could vote where its stand-in did](bug-waking-beside-a-stand-in.md)
+
+## Clients and their outcomes
+
+- [A 202 from an operator that was cut off came to nothing](bug-accepted-then-cut-off.md)
+- [A client gave up on calls that a relay had admitted](bug-admitted-call-given-up.md)
+- [An ID that began like an ordered one got no proof of never](bug-alike-id-gets-no-proof.md)
+- [Another account's call passed one that waited](bug-another-account-passes-a-waiting-call.md)
+- [One liar halted the network with bare references](bug-bare-answers.md)
+- [The first call after a trader's wall clock stepped was refused](bug-client-clock-step.md)
+- [A bundle took a position in a closed period](bug-closed-expiry-took-a-position.md)
+- [An expired call held back another account's cancel](bug-expired-call-held-back-a-cancel.md)
+- [Every operator said `expired`, and the transaction was ordered afterwards](bug-expired-then-ordered.md)
+- [A transaction that had just been ordered was refused as `expired`](bug-expired-though-ordered.md)
+- [`expired` waited behind later expiries](bug-expired-waited-in-line.md)
+- ["Not sent" could be false, and a Send at the documented limit was split](bug-false-not-sent.md)
+- [Other clients' bursts let a later transaction pass an earlier one](bug-first-frame-overtaken.md)
+- [A format 1 call ended as refused, and was then ordered](bug-format-1-ends-on-a-refusal.md)
+- [After a sleep, a client called every fresh ID too far](bug-fresh-id-too-far-after-a-sleep.md)
+- [A full bundle was sent for each of its positions](bug-full-bundle-for-each-position.md)
+- [An idle client was stranded if all operators move at once](bug-idle-client-stranded.md)
+- [A late frame of a closed stream was passed by the next](bug-late-frame-of-a-closed-stream.md)
+- [`submit` signed by a wrong clock](bug-m3-submit-clock.md)
+- [The API description and the module gave no client that compiles](bug-m4-generated-clients.md)
+- [Clients called an ordered transaction expired](bug-n18-clients-say-expired.md)
+- [A node called an ordered transaction expired](bug-n18-node-says-expired.md)
+- [A receipt from a backfilled node named a later block](bug-n20-receipt-names-later-block.md)
+- [The two verifiers disagreed on the text of a receipt](bug-n21-receipt-verdicts.md)
+- [`verify` passed an empty or forged transaction](bug-n21-verify.md)
+- [TypeScript let a batch expire behind one signal, and missed a relay's receipt](bug-n26-clients-miss-what-exists.md)
+- [One operator or a slow line held, starved or ended a reader](bug-n27-readers.md)
+- [Watches went unanswered, or closed the stream](bug-n28-unanswered-watches.md)
+- [One node could strand, fill or throttle a Python client](bug-one-node-holds-a-python-client.md)
+- [One operator's URL stopped all clients from starting](bug-one-url-stops-all-clients.md)
+- [A call that arrived at its expiry was passed](bug-passed-at-its-expiry.md)
+- [A client that was paused took the operators' clocks to be behind](bug-paused-client-clock.md)
+- [Two callers could never get a proof of never](bug-proofs-that-never-came.md)
+- [A cancel passed an order that only some operators admitted](bug-r2-own-order-slips.md)
+- [A call that was read just before a pause got no answer](bug-read-just-before-a-pause.md)
+- [After a slow spell, one hung operator stalled a Go reader for as long](bug-reader-stalled-after-a-slow-spell.md)
+- [A refusal with no verdict held a whole client](bug-refusal-with-no-verdict.md)
+- [A filter lost the events of an answer that was refused](bug-refused-answer-loses-events.md)
+- [A client could swell the log of an operator that was behind](bug-refused-calls-swell-the-log.md)
+- [A call that ended as refused is ordered behind later ones (open)](bug-refused-then-ordered-late.md)
+- [After a restart, a client released a call that one operator had admitted](bug-released-while-an-operator-had-it.md)
+- [An operator that slept while its peers moved and rotated never returned](bug-sleeper-never-called-back.md)
+- [Six small wrong answers to readers and traders](bug-small-wrong-answers-to-readers.md)
+- [Small wrong answers, and some with no cure](bug-small-wrong-answers.md)
+- [A split swapped one client's format 1 calls](bug-swapped-after-a-split.md)
+- [A third copy at a follower missed a later refusal](bug-third-copy-misses-a-refusal.md)
+- [A format 1 call that expired unanswered never got its proof](bug-unanswered-call-ends-unknown.md)
+- [Passwords in errors, hidden causes, wrong clocks and slow pages](bug-v5-m2-m3-client-causes.md)
+- [Transactions got neither receipt nor refusal](bug-w3-w4-unanswered.md)
+- [An operator that woke from a pause called valid expiries too far](bug-woken-says-expiry-too-far.md)
+- [The mark of reaching too few was wrong both ways](bug-wrong-marks-of-too-few.md)
+
+## Overload and admission
+
+- [One account's large payloads got a light trader refused](bug-a-flood-earns-a-usual-rate.md)
+- [A burst on slow links keeps others waiting](bug-burst-delays-bystanders.md)
+- [In an overload an order was served and its cancel refused](bug-cancels-lose-their-lot.md)
+- [The usual load stayed shed after a surge](bug-capacity-below-the-feed.md)
+- [A reconnecting crowd took the files that the log needs](bug-crowd-takes-all-files.md)
+- [Doors refused a Stream that heeded advice, 5 s into a surge](bug-cutback-leaves-a-queue.md)
+- [A collapse outlasted its load](bug-h8-congestion-collapse.md)
+- [Clients that ignored advice cut the network to a tenth](bug-ignored-advice-holes-every-chain.md)
+- [A light load was shed on a starved machine](bug-light-load-shed.md)
+- [One dead operator and one slow one stalled a burst](bug-one-dead-one-slow.md)
+- [A replay took an account over its limit](bug-replay-over-the-limit.md)
+- [21 operators on two cores did not recover](bug-slow-recovery-on-two-cores.md)
+- [With slow disks, a light load stayed refused](bug-slow-syncs-shed-for-good.md)
+- [Strangers' frames kept a trader's from the desk](bug-strangers-keep-traders-from-the-desk.md)
+- [Headers that were still arriving, and trailers, were not counted](bug-unfinished-headers.md)
+- [A stranger could get a rival refused](bug-v1-forgeries-charged-to-a-rival.md)
+- [A flood cost honest traders their place](bug-v2-floods.md)
+- [A few clients took all watches and exports](bug-v4-unshared-places.md)
+
+## Doors
+
+- [A door's clock stepped back](bug-a-doors-clock-steps-back.md)
+- [A door that had been frozen with its clocks stamped early](bug-a-frozen-door-stamps-early.md)
+- [An expired issuer went unnoticed, and a one-day certificate always paged](bug-certificate-alerts.md)
+- [Two checks passed doors that traders could not use](bug-checks-pass-unusable-doors.md)
+- [Clients stayed at a hung door, failed on a healthy network, or blamed an honest follower](bug-clients-stay-at-hung-doors.md)
+- [Under a small limit, idle clients took an operator's last files](bug-clients-take-the-last-files.md)
+- [A door that was cut off kept its clients](bug-cut-off-door-keeps-clients.md)
+- [A dead door's readers stayed in the core](bug-dead-door-leaks-readers.md)
+- [Separate doors kept the first committee's tick](bug-door-keeps-first-tick.md)
+- [A door overwrote refusals that it was holding](bug-door-overwrites-held-refusals.md)
+- [HTTP connections took a door past its memory](bug-door-passes-its-memory.md)
+- [A door's stamps stayed early](bug-door-stamps-drift.md)
+- [A transaction that was read in time expired on its way to the core](bug-expired-between-door-and-core.md)
+- [A full door kept new clients from its operator's other doors](bug-full-door-hides-the-others.md)
+- [A waiting bundle kept its whole batch alive](bug-held-bundle-pins-its-batch.md)
+- [Long posts stalled a door, and short headers filled its memory](bug-long-posts-stall-a-door.md)
+- [An expired certificate locked clients out with no sign](bug-m1-certificates.md)
+- [A valid POST got a final refusal](bug-n22-final-refusal-of-a-valid-post.md)
+- [Paused streams took kernel memory, and a split PROXY line ended its connection](bug-paused-streams-and-split-prefaces.md)
+- [The gateway's ping cut a long answer](bug-ping-cuts-a-slow-answer.md)
+- [The gateway's ping held up answers on a WebSocket](bug-ping-holds-up-answers.md)
+- [HTTP posts took a door past its memory and its processors](bug-posts-overrun-a-door.md)
+- [A transaction that was relayed while its door stalled lost its place, unrefused](bug-relayed-while-its-door-stalls.md)
+- [One stray transaction shut a maker out of its reserved door](bug-reserved-door-blocks-own-account.md)
+- [Slow readers at one address failed a door's health check](bug-slow-readers-fail-door-health.md)
+- [After a follower's pause, proofs of never came up to 48 s late](bug-statements-sent-for-each-call.md)
+- [Idle and unread streams locked out or swelled an operator](bug-v3-idle-and-unread-streams.md)
+- [A client held calls back while it left hung doors](bug-window-closes-at-hung-doors.md)
+
+## Followers
+
+- [Slow readers of one account's calls ended a follower](bug-account-pages-end-a-follower.md)
+- [A follower that was behind said `not_found` of final calls](bug-behind-follower-denies-calls.md)
+- [A follower exited when its upstream began at the same position](bug-chained-from-exits.md)
+- [One damaged object kept a rebuilt follower from ever serving](bug-damaged-object-holds-a-follower.md)
+- [A follower with the only copy of old history could not start](bug-follower-cannot-start-after-an-outage.md)
+- [A follower's clock ran ahead when its upstream woke](bug-follower-clock-runs-ahead.md)
+- [A follower could not prune a full disk](bug-follower-could-not-prune-a-full-disk.md)
+- [One hole kept a follower from mending the rest](bug-follower-hole-blocks-others.md)
+- [A follower ignored its limit on memory](bug-follower-ignores-its-memory-limit.md)
+- [A follower could pass over a watch that began in the middle of a block](bug-follower-misses-watch.md)
+- [A follower on a line that slowly filled denied old receipts](bug-follower-on-a-filling-line.md)
+- [Followers passed on no advice](bug-followers-pass-on-no-advice.md)
+- [An idle follower missed a change of committee](bug-idle-follower-misses-handover.md)
+- [A follower that keeps reports never pruned on an idle network](bug-idle-follower-never-prunes.md)
+- [One lying upstream made a follower deny receipts](bug-lying-upstream.md)
+- [Followers said `ready` and `not_found` for receipted transactions](bug-n24-stale-followers.md)
+- [`follow --from` was not stored](bug-n25-from.md)
+- [Two followers bounced each transaction](bug-n27-bouncing.md)
+- [Behind a follower, outcomes came late or never](bug-outcomes-behind-a-follower.md)
+- [A resend of what lies before a follower's start timed out](bug-resend-below-from.md)
+- [A follower in a ring refused what it got ordered](bug-ring-refuses-what-it-forwards.md)
+
+## Disks, history and buckets
+
+- [Six wrong answers or waits, mostly at followers](bug-answers-past-pruning.md)
+- [Catching up took the room that pruning needed](bug-catch-up-ate-the-reserve.md)
+- [A copy of a folder wrote over its original's volumes](bug-clone-writes-over-a-volume.md)
+- [An earlier release called the history in volumes lost](bug-earlier-release-passes-over-volumes.md)
+- [Positions that 87afc58 forgot after a read error came back only from peers](bug-empty-catalog-of-the-release.md)
+- [A disk that filled without a reserve could not be pruned](bug-full-disk-without-a-reserve.md)
+- [Lowering `retain` on full disks deleted positions that it must keep](bug-full-disks-dropped-the-window.md)
+- [One client could fill a checkpoint](bug-h1-r4-checkpoint-size.md)
+- [Accidents that counted as lost disks, and a halt that named too few](bug-h5-stale-disks.md)
+- [A full disk could not always be freed by setting `retain`](bug-h6-full-disk-could-not-prune.md)
+- [A failed read of the scrub’s or the reports’ index was taken for damage](bug-index-read-errors-swallowed.md)
+- [An operator whose folder was deleted went on signing](bug-l4-deleted-folder.md)
+- [An operator that was to keep everything was ready without what its peers had pruned](bug-l5-ready-without-what-peers-pruned.md)
+- [An old disk that no peer exposed signed conflicts](bug-l6-old-disk.md)
+- [A large `retain` left a silent gap in an operator's bucket](bug-large-retain-leaves-a-gap.md)
+- [The only holder of old history could leave](bug-leaver-takes-the-only-history.md)
+- [One liar kept a new disk from being `ready` for a minute](bug-liar-holds-new-disk-unready.md)
+- [An ID with no body switched off retention everywhere](bug-lonely-ids-stop-retention.md)
+- [A disk with many mended spots slowed every start](bug-mended-disk-slows-every-start.md)
+- [A missing volume was called pruned](bug-missing-volume-called-pruned.md)
+- [A sound folder was called damaged after a move](bug-moved-folder-lacks-a-handover.md)
+- [Empty disks began a second history](bug-n1-second-history.md)
+- [A limit on data crashed the start](bug-n15-data-limit.md)
+- [Backfill guessed its size from the latest payloads](bug-n2-backfill-guessed-its-size.md)
+- [Retention deleted the newest history after a backfill](bug-n3-retention-deleted-the-newest.md)
+- [Raising `retain` fetched nothing back](bug-n4-raised-retention-fetched-nothing.md)
+- [A read error that passed was written down as damage](bug-n5-read-error-taken-for-damage.md)
+- ["Pruned" was guessed and not recorded](bug-n6-pruned-was-a-guess.md)
+- [Damage in the older half of what was retained was never mended](bug-n7-old-damage-never-mended.md)
+- [An operator took over another network's archive](bug-n8-foreign-folder.md)
+- [An ID in an old hole could be answered `not_found`](bug-never-fetched-id-denied.md)
+- [One bad sector stopped a node for good](bug-one-bad-sector-stops-a-node.md)
+- [A node said `pruned`, or nothing, of what it or its bucket had](bug-pruned-though-the-bucket-has-it.md)
+- [A node deleted the only copy after its bucket had lost it](bug-pruning-trusts-a-lost-object.md)
+- [Raising `retain` together with the upgrade leaves every operator `lost` (no fix possible)](bug-raised-retain-at-the-upgrade.md)
+- [A read error at the upgrade ended the search for forgotten positions](bug-read-error-ended-the-heal.md)
+- [The manual said that a read error never stops a running operator](bug-read-error-stops-a-running-operator.md)
+- [Resending a waiting bundle filled the disk](bug-resent-bundle-fills-disk.md)
+- [A restart forgot which of a bucket's objects were rotten](bug-restart-forgets-rotten-objects.md)
+- [The bucket's scrub called sound objects damaged](bug-scrub-calls-failed-reads-damage.md)
+- [The scrub read more slowly than the target load writes](bug-scrub-falls-behind.md)
+- [The search for forgotten positions failed on a full disk](bug-search-synced-a-full-disk.md)
+- [A short or missing log file went unnoticed until the scrub reached it](bug-short-file-unnoticed-at-start.md)
+- [A leaver that was down escaped the guard on history](bug-silent-leaver-history.md)
+- [A small `retain` freed nothing in a log that was written with `all`](bug-small-retain-freed-nothing.md)
+- [A stalled disk or a join took an operator past its memory](bug-stalled-disk-and-join-overrun-memory.md)
+- [All could be ready before the only copy of some reports was fetched](bug-surveying-holder-passed-over.md)
+- [An unreadable `owner` file stopped every start](bug-unreadable-owner-stops-a-start.md)
+- [An upgrade could not start on a wholly full disk](bug-upgrade-on-a-full-disk.md)
+- [A watch at a new disk waited until its ID lapsed](bug-watch-of-an-unfetched-position.md)
+
+## Committees, editions and upgrades
+
+- [The runbook's way to move did not work for an address from a handover](bug-address-edit-ignored.md)
+- [The ceremony failed in an outage, and checked too little](bug-ceremony-gaps.md)
+- [`committee submit` claimed to know that a change had failed](bug-change-called-failed.md)
+- [`committee submit` timed out though the change had taken effect](bug-change-waited-for-a-hung-operator.md)
+- [A client that reached only leavers never found the network](bug-client-stuck-with-leavers.md)
+- [9cd0952 would have started on newer data](bug-downgrade-not-refused.md)
+- [The Solidity verifier could not follow a large committee](bug-large-committee-cannot-hand-over.md)
+- [A key that came after the change of committee was never taken](bug-late-next-key.md)
+- [A lying leader put off counting by ID](bug-leader-defers-the-naming.md)
+- [A leaver could not start again to pass on the handover](bug-leaver-cannot-restart.md)
+- [A Go client's link stayed at an address that its seat had left](bug-link-opens-at-a-left-address.md)
+- [Mixed releases depose healthy leaders](bug-mixed-releases-depose-leaders.md)
+- [Restarts among older peers deposed healthy leaders](bug-mixed-restarts-depose-leaders.md)
+- [An operator that had moved came back on its old ports](bug-moved-operator-old-ports.md)
+- [Under `ulimit -v`, operators died of their next thread](bug-no-addresses-for-threads.md)
+- [A healthy leader was replaced 2 s after all keys changed](bug-r7-leader-lost-after-rotation.md)
+- [A refusal that never counted kept its account waiting](bug-refusal-never-released.md)
+- [A release's checksums depended on the builder's umask](bug-release-depends-on-umask.md)
+- [Retired keys forged receipts and proofs of never (partly open)](bug-retired-keys-forge.md)
+- [The note beside the key was ignored just after a rotation](bug-retired-keys-note-ignored.md)
+- [A crash at a rotation dropped a backlog](bug-rotation-drops-backlog.md)
+- [One operator held a new reader 4.5 s for each past change of committee](bug-slow-handovers-held-a-reader.md)
+- [A client was stranded at the addresses of a past epoch](bug-stranded-at-a-past-address.md)
+- [A stream that was still opening survived its seat's move](bug-stream-opened-at-a-left-address.md)
+- [Receipts paused when f returned just as f others died](bug-t3-handover.md)
+- [A flood could break promise 6 during an upgrade from the first release](bug-w7-first-edition.md)
+
+## Audits and reports
+
+- [`audit --last` failed after the tick was raised](bug-audit-last-after-a-new-tick.md)
+- [An audit named the wrong block as lost](bug-audit-named-the-wrong-block.md)
+- [An audit called good reports in a pipe malformed](bug-audit-of-a-pipe.md)
+- [An audit said `complete` of blocks that it had not checked](bug-audit-passes-unchecked-blocks.md)
+- [An audit that skipped checks exited with 0](bug-audit-passes-what-it-skipped.md)
+- [A follower behind another lacked reports for a minute](bug-chained-follower-lacks-reports.md)
+- [Rot, lost reports and empty backups](bug-l1-l3-rot-and-reports.md)
+- [An audit passed without checking its range, or never ended](bug-n20-audit-range.md)
+- [On data of 9cd0952, pruning asked for far more room than it moved](bug-old-index-overweighed-reports.md)
+- [After an outage an operator fetched too few reports](bug-outage-shortened-the-window-of-reports.md)
+- [A lane's restart before a join reordered its reports](bug-restart-before-a-join-reorders-reports.md)
+- [An audit of saved reports passed without checking their start](bug-saved-reports-skip-their-start.md)
+- [A liar stripped the checkpoints from the reports that a new disk stored](bug-stripped-reports-spread.md)
+- [An audit passed though a quorum had called a valid transaction forged](bug-w5-audit-of-filtered.md)
+
+## Venues, takers and the support page
+
+- [Three faults in the book's cancels](bug-book-cancels-of-other-keys.md)
+- [The example book traded a cancelled order, and an upgraded copy disagreed with a new one](bug-book-strands-and-disagrees.md)
+- [The example book trusted a lost or damaged state](bug-book-trusts-its-state.md)
+- [Free keys closed a venue for good](bug-free-keys-close-a-venue.md)
+- [The support page hung, gave false causes, and showed one search above another's result](bug-support-page-misleads.md)
+- [The support page showed another account's call for a ref, and judged by the browser's clock](bug-support-page-shows-another-call.md)
+- [Any trader could back out of a taker that the example book held](bug-taker-backs-out.md)
+- [Default nonces had two scales](bug-two-scales-of-nonces.md)
+- [The example order book filled a nonce twice](bug-w2-order-book.md)
+
+## The rollup
+
+- [A gateway that was behind ended ethers programs, and cost viem events](bug-behind-gateway-breaks-wallets.md)
+- [An ethers program on a WebSocket died in `wait`](bug-ethers-dies-on-a-websocket.md)
+- [ethers' `wait` failed for a payment that then executed](bug-ethers-wait-fails-for-a-payment.md)
+- [An executor on a full disk spun in silence](bug-executor-spins-on-a-full-disk.md)
+- [Five faults at the edges of the gateway's fixes](bug-gateway-behind-edges.md)
+- [The gateway ended an ethers program, and served its batches one send at a time](bug-gateway-breaks-ethers.md)
+- [The gateway differed from go-ethereum, and passed probes while behind](bug-gateway-differs-from-go-ethereum.md)
+- [The gateway said "no" and "latest" when it did not know](bug-gateway-false-answers.md)
+- [A gateway simulated calls by its wall clock](bug-gateway-simulates-by-its-wall-clock.md)
+- [Amid junk, the gateway dropped the middle of a wallet's batch](bug-junk-breaks-a-wallets-batch.md)
+- [Naming `rationFrom` one executor at a time split them](bug-naming-a-ration-splits-executors.md)
+- [One caller could crowd out a gateway](bug-one-caller-crowds-a-gateway.md)
+- [The rollup took a failed read for "not found"](bug-rollup-failed-reads.md)
+- [Slips in the rollup file started a wrong chain, and salted deployments could never work](bug-rollup-file-misread.md)
+- [The rollup showed blocks that were not durable](bug-rollup-never-synced.md)
+- [Unpaid junk stalled the rollup](bug-unpaid-junk-stalls-the-rollup.md)
+- [Requests for a future block's reports stopped audits and the rollup](bug-waiting-exports-stall-the-rollup.md)
+
+## Running a node
+
+- [Clients signed wrong expiries after a step of the clock, a pause or an outage](bug-clock-steps-and-pauses.md)
+- [A crash loop raised no alert](bug-crash-loop-raised-no-alert.md)
+- [An operator that was cut off never logged that it was not ready](bug-cut-off-operator-logs-nothing.md)
+- [The guards of the disk were off in a container, and with a read-only key](bug-guards-off-in-a-container.md)
+- [A hangup or its log could stop an operator](bug-h4-signals-and-logs.md)
+- [A suspended operator with a wrong wall clock stayed out of step](bug-h7-suspended-with-wrong-wall-clock.md)
+- [The image could verify no `https` server](bug-image-has-no-roots.md)
+- [Defaults that misled in silence](bug-m5-silent-defaults.md)
+- [Sleep or a jump of the clock halted the network or killed a lane](bug-n14-sleep-and-jumps.md)
+- [A legal tick, or slow syncs, refused a light load](bug-n16-long-tick-and-slow-syncs.md)
+- [A link to a peer stayed down](bug-n17-links-stay-down.md)
+- [The command line signed what it was not given](bug-n23-arguments.md)
+- [The metrics called a cut-off operator well](bug-n29-in-step-while-cut-off.md)
+- [`status` took one operator for another](bug-n29-status-identity.md)
+- [Printing a private key showed its secret](bug-n30-printed-key.md)
+- [`HTTPS://` was served without TLS](bug-n30-upper-case-https.md)
+- [A config file that named two data folders, or two sizes](bug-n8-config.md)
+- [At a long tick, an operator that was behind stayed ready](bug-ready-at-a-long-tick.md)
+- [A node was ready with a feed over 2 s late](bug-ready-though-late.md)
+- [Restarts under a bad time server pushed the network's clock ahead](bug-restarts-stepped-the-clock.md)
+- [An operator never set its clock while round trips took over a second](bug-slow-probes-set-no-clock.md)
+- [A start froze for a minute](bug-start-froze-for-a-minute.md)
+
+## Tests and the lab
+
+- [A door link's test failed one run in ten](bug-door-link-test-ran-backwards.md)
+- [The simulator's judge called a documented halt a breach](bug-judge-hurries-an-empty-disk.md)
+- [The lab timed a frame by the wrong connection](bug-lab-marked-the-wrong-connection.md)
+- [A follower that was behind listed old calls as the latest](bug-old-calls-listed-as-the-latest.md)
+- [The test of hung doors on starved cores](bug-r1-doors-test-on-starved-cores.md)
+- [A test that edited a random key](bug-r1-slips-test.md)
+- [The test of released data could fail by chance](bug-released-data-test-raced.md)
+- [Six simulated surges recovered late (partly open)](bug-six-seeds-recover-late.md)
+- [Promise 4 on machines that are short of CPU](bug-t1-t4-r6-r8-short-of-cpu.md)
+- [A test of the door failed once in 40 runs](bug-test-drew-too-few-lots.md)
+- [A test network could get a port that Node refuses](bug-test-port-that-fetch-refuses.md)
+- [A test stepped the operators' clock, and not their feed](bug-test-steps-the-clock-alone.md)
+- [Tests failed by chance](bug-tests-that-failed-by-chance.md)
+- [The witness misjudged an upgrade](bug-witness-misjudges-an-upgrade.md)
+- [Doors stayed shut too long after a blackout](bug-witness-refusals-after-a-blackout.md)
+- [The order book's race failed by chance](bug-y1-race-test-by-chance.md)
+- [Tests that were loosened after they failed](bug-y2-loosened-tests.md)
+- [The test of full disks never ran in CI](bug-y3-full-disk-test.md)
