@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/client/sender"
+	"tidewater/protocol"
 )
 
 // drive runs step on the sender, and then delivers the outcomes without the lock, so that callbacks may send.
@@ -40,12 +41,23 @@ func (c *Client) sweep() {
 				if c.sender.Sweep(now) {
 					due = time.After(sender.SweepEvery)
 				}
+				if after, wanted := c.sender.WantsCertificate(now); wanted {
+					c.running.Go(func() { c.certify(after) })
+				}
 			})
 		case <-c.shed:
 			c.drive(func(time.Time) {})
 		case <-c.ctx.Done():
 			return
 		}
+	}
+}
+
+// certify gives the sender a certificate whose time is past after. If no node has one, the sender asks again.
+func (c *Client) certify(after protocol.Stamp) {
+	certificate, err := c.latestCertificate(c.ctx, func(result *protocol.Result) bool { return result.Time > after })
+	if err == nil {
+		c.locked(func(now time.Time) { c.sender.Certified(certificate, now) })
 	}
 }
 

@@ -61,8 +61,13 @@ func (c *Client) Transaction(ctx context.Context, id protocol.ID) (protocol.Tx, 
 
 // Certificate looks up a verified certificate of a feed that has at least size positions.
 func (c *Client) Certificate(ctx context.Context, size uint64) (*protocol.Certificate, error) {
+	return c.latestCertificate(ctx, func(result *protocol.Result) bool { return result.Size >= size })
+}
+
+// latestCertificate looks up a node's last certificate, and passes over those that are not recent enough.
+func (c *Client) latestCertificate(ctx context.Context, recent func(*protocol.Result) bool) (*protocol.Certificate, error) {
 	return lookup(ctx, c, protocol.CertificatePath, func(l *link, certificate *protocol.Certificate) error {
-		if certificate.Result.Size < size {
+		if !recent(&certificate.Result) {
 			return errors.New("it is an earlier certificate")
 		}
 		return l.verifyCertificate(certificate)

@@ -40,6 +40,8 @@ type turn struct {
 	// refused is a copy that operators may admit later.
 	refused *Flight
 	urged   time.Time // when the ID was last sent or asked about
+	// certified is when a certificate first showed that the feed is LanePatience past the ID's expiry.
+	certified time.Time
 }
 
 func (t *turn) attach(it *item) {
@@ -61,6 +63,8 @@ type lines struct {
 	vacant    []*line // those whose turn is over
 	crowded   []*line // those that had waiters when they were last swept, or since
 	swept     time.Time
+	// certificateWanted is when WantsCertificate last looked at the turns.
+	certificateWanted time.Time
 	// pace is how long a turn has lately taken.
 	pace time.Duration
 	// bytes counts the transactions that are kept here.

@@ -70,15 +70,15 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 		return
 	}
 	q, passed := f.seeking(), s.view.time > expiry
-	// A node that cannot tell ends its watch, and so its heartbeats. Only those show that the network runs.
-	if now.Sub(q.polled) >= alarmAfter && slices.ContainsFunc(f.items, func(it item) bool { return it.unsure != 0 }) {
+	// A node that has answered a watch sends no more heartbeats, even if that gave no proof. Only those show that the network runs.
+	if now.Sub(q.polled) >= alarmAfter && (q.rounds > 1 || slices.ContainsFunc(f.items, func(it item) bool { return it.unsure != 0 })) {
 		q.polled = now
 		s.Refresh(now)
 	}
 	if trails := clock-s.view.time > protocol.MaxLag; !passed || q.reached <= expiry || trails {
 		q.reached, q.since = s.view.time, now
 	} else if now.Sub(q.since) > s.config.Patience {
-		if s.giveUpProof(f, now.Sub(q.since)); f.open == 0 {
+		if s.giveUpProof(f, now); f.open == 0 {
 			return
 		}
 	}
@@ -103,6 +103,17 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	for _, number := range s.Ranked(now)[:min(nodes, len(s.links))] {
 		s.links[number].watchSoon(f, now)
 	}
+}
+
+// runningFor returns how long the network has been seen to run since it passed an item's expiry.
+func (s *Sender) runningFor(it *item, now time.Time) time.Duration {
+	running := now.Sub(it.flight.quest.since)
+	if !it.hasTurn() || !s.config.Relayed {
+		return running
+	} else if it.turn.certified.IsZero() {
+		return 0
+	}
+	return min(running, now.Sub(it.turn.certified))
 }
 
 // patienceForProof returns how long to wait for a proof. It adds the time for which a dead lane
@@ -141,11 +152,11 @@ func (f *Flight) seeking() *quest {
 
 // giveUpProof ends the wait for what expired before a time that the network passed long ago.
 // The nodes have then pruned that part of the feed, or are followers that pass on no statements.
-func (s *Sender) giveUpProof(f *Flight, waited time.Duration) {
+func (s *Sender) giveUpProof(f *Flight, now time.Time) {
 	for i := range f.items {
 		var cause error = errNoProof
 		switch it := &f.items[i]; {
-		case it.ended, it.id.UnitExpiry() >= f.quest.reached, waited <= s.patienceForProof(it):
+		case it.ended, it.id.UnitExpiry() >= f.quest.reached, s.runningFor(it, now) <= s.patienceForProof(it):
 			continue
 		case f.bundle != nil && f.bundle.refusal != 0:
 			cause = fmt.Errorf("%w (they refused it as %v)", errNoProof, f.bundle.refusal)

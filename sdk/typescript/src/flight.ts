@@ -53,6 +53,8 @@ export interface Pending {
   refusers?: Set<Link>;
   /** For an awaited ID, the refusal that ended its sending. */
   refusal?: ErrorCode;
+  /** For an awaited ID, that its account's later calls wait for it. */
+  holdsTurn?: boolean;
 }
 
 /** What one frame carries or asks for, and its latest attempt. */

@@ -1,5 +1,6 @@
+import { parseCertificate, verifyCertificate } from "./certificate.js";
 import { messageOf, TidewaterError } from "./errors.js";
-import type { Link, Nodes } from "./nodes.js";
+import { type Link, type Nodes, STAMPS_PER_MS } from "./nodes.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The best node has this long before all the others are asked too. */
@@ -48,4 +49,14 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
     clearTimeout(slow);
     release();
   }
+}
+
+/** Reports whether some node proves that the feed has passed a time, in Unix milliseconds. */
+export function certifiedPast(nodes: Nodes, timeMs: number): Promise<boolean> {
+  return lookUp(nodes, "/v1/certificate", async (answer) => {
+    const certificate = parseCertificate(answer);
+    await verifyCertificate(nodes.genesis, certificate);
+    if (Number(certificate.result.time) / STAMPS_PER_MS <= timeMs) throw new TidewaterError("behind", "it is an earlier certificate");
+    return true;
+  }).then(Boolean, () => false);
 }

@@ -51,8 +51,9 @@ export class Quest {
     return pending.expiry < this.#reached && overMs > 0 && overMs > this.heldMs(nodes, pending);
   }
 
-  /** Returns the time for which a dead lane can hold up the proof, or 0 if no proof can come. */
-  heldMs(nodes: Nodes, { id, expiry, flight, refusals }: Pending): number {
+  /** Returns the time for which a dead lane can hold up the proof, or 0 if no proof can come. A turn always lasts that long, whatever nodes say. */
+  heldMs(nodes: Nodes, { id, expiry, flight, refusals, holdsTurn }: Pending): number {
+    if (holdsTurn) return LANE_PATIENCE_MS;
     // Followers give whole proofs, so these are too few operators.
     if (nodes.relayed && this.#statements.has(id)) return 0;
     if ([...refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty) return 0;

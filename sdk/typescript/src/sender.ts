@@ -4,12 +4,13 @@ import { BREAK_MS, MAX_SKEW_MS } from "./clock.js";
 import { type ErrorCode, isFinal, NeverError, notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { type Caller, Flight, type Pending, type SignedBundle } from "./flight.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
+import { certifiedPast } from "./lookup.js";
 import { type NeverStatement, verifyStatement } from "./never.js";
 import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js";
 import { Outbox } from "./outbox.js";
 import type { Parcel } from "./parcel.js";
 import { type Entry, marked, openReceipts, type Proven, type Receipt } from "./proof.js";
-import { Quest } from "./quest.js";
+import { LANE_PATIENCE_MS, Quest } from "./quest.js";
 import { Marks, Reach } from "./reach.js";
 import { SWEEP_MS } from "./replay.js";
 import { Restraint } from "./restraint.js";
@@ -91,7 +92,7 @@ export class Sender implements Listener, Swept {
     if (asking) await asking;
     if (far()) throw new TidewaterError("expiry_too_far", "no operator would admit that ID yet");
     if (!this.#awaited.has(id)) this.checkRoom(0);
-    return this.#await(id, signal);
+    return this.#join(() => this.#awaiting(id), { signal });
   }
 
   /**
@@ -99,11 +100,19 @@ export class Sender implements Listener, Swept {
    * expiry is beyond the cap is not waited for.
    */
   async decided({ id, expiry }: Transaction): Promise<void> {
-    // The search gives up with an unknown outcome only once the network is well past the horizon.
-    const ends = (error: unknown) => error instanceof NeverError || error instanceof UnknownOutcomeError;
     // A relay's clock alone cannot put it beyond the cap, or the relay could list it behind the next call.
-    const beyondCap = expiry > this.#furthest() + Math.max(this.nodes.skewMs(), 0);
-    for (let over = beyondCap; !over && !this.nodes.closed;) over = await this.#await(id).then(() => true, ends);
+    if (expiry > this.#furthest() + Math.max(this.nodes.skewMs(), 0)) return;
+    // The search gives up with an unknown outcome only once Heads show that the network has run well past the horizon. Relays
+    // can forge those through a stall, so their last search must begin at a certificate. The twin of client/sender/certified.go.
+    for (let vouched = !this.nodes.relayed; !this.nodes.closed;) {
+      try {
+        await this.#join(() => Object.assign(this.#awaiting(id), { holdsTurn: true }), {});
+        return;
+      } catch (error) {
+        if (error instanceof NeverError || (error instanceof UnknownOutcomeError && vouched)) return;
+        vouched ||= await certifiedPast(this.nodes, expiry + LANE_PATIENCE_MS);
+      }
+    }
   }
 
   /** Refusals that may pass have ended the sending of a transaction. */
@@ -227,8 +236,8 @@ export class Sender implements Listener, Swept {
     for (const caller of pending.callers) caller.reject(error);
   }
 
-  #await(id: string, signal?: AbortSignal): Promise<Receipt> {
-    return this.#join(() => this.#awaited.get(id) ?? this.#board(id, expiryOf(id)), { signal });
+  #awaiting(id: string): Pending {
+    return this.#awaited.get(id) ?? this.#board(id, expiryOf(id));
   }
 
   #join(find: () => Pending, { signal, placed }: Waiting): Promise<Receipt> {

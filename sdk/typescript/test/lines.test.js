@@ -5,9 +5,12 @@ import { setImmediate as settled } from "node:timers/promises";
 import { notSent } from "../dist/errors.js";
 import { Client, Genesis, Key, NeverError, Transaction, UnknownOutcomeError } from "../dist/index.js";
 import { Lines, MAX_WAITING_BYTES, MAX_WAITING_CALLS } from "../dist/lines.js";
+import { Nodes } from "../dist/nodes.js";
+import { Quest } from "../dist/quest.js";
+import { Sender } from "../dist/sender.js";
 import { eventually, HANG_MS, Localnet, Proxy, refusal } from "./support/network.js";
 
-const SUBMIT = 1, HEAD = 133, CLOCK_AT = 25, TOO_FAR = 7, BUSY = 8, LONG = { lifetimeMs: 29_000 }, SHORT = { lifetimeMs: 2000 };
+const SUBMIT = 1, HEAD = 133, NEVER = 140, CLOCK_AT = 25, PRUNED = 12, TOO_FAR = 7, BUSY = 8, LONG = { lifetimeMs: 29_000 }, SHORT = { lifetimeMs: 2000 };
 const TOO_FAST = { code: "busy", notSent: true, message: /use a Stream, or set unordered/ };
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
 
@@ -62,6 +65,16 @@ describe("against real operators", { concurrency: 4 }, () => {
     await assert.rejects(client.submit(await client.sign(key, "cancel", SHORT)), TOO_FAST);
   });
 
+  test("a relay that says it has pruned an order frees no turn", async (t) => {
+    const relay = await Proxy.start(network.file.operators[0].client_url), key = Key.generate();
+    t.after(() => relay.stop());
+    const client = await Client.connect(Genesis.parse(network.file), { relays: [relay.url], patienceMs: 100 }), order = await client.sign(key, "order", { lifetimeMs: 100 });
+    t.after(() => client.close());
+    relay.toNode = (frame, { reply }) => (frame.includes(order.bytes) || frame.includes(Buffer.from(order.id, "hex")) ? (reply(refusal(order.id, PRUNED)), []) : [frame]);
+    client.submit(order).catch(() => undefined);
+    await assert.rejects(client.submit(await client.sign(key, "cancel", { lifetimeMs: 4000 })), TOO_FAST);
+  });
+
   for (const endOnRefusal of [false, true]) {
     test(`a cancel leaves once its order is proven never to be ordered${endOnRefusal ? ", though that has no caller" : ""}`, async (t) => {
       const { client, order, cancel } = await loseOrder(t, { endOnRefusal }, SHORT, busy);
@@ -98,6 +111,29 @@ describe("against real operators", { concurrency: 4 }, () => {
     client.submit(order).catch(() => undefined);
     await assert.rejects(client.submit(await dated(-60_000)), NeverError);
   });
+});
+
+test("through a relay that gives no proof, a turn's last search begins at a certificate that is well past its expiry", async (t) => {
+  const network = await Localnet.start(), genesis = Genesis.parse(network.file), relay = await Proxy.start(network.file.operators[0].client_url);
+  const nodes = new Nodes(genesis, [relay.url]), sender = new Sender(nodes, { maxPending: 10, patienceMs: 100 }), ended = [];
+  t.after(() => (nodes.close(), sender.close(), relay.stop(), network.remove()));
+  t.mock.method(Quest.prototype, "heldMs", () => 0);
+  let lookups = 0;
+  relay.toClient = (frame) => (frame[0] === NEVER ? [] : [frame]);
+  relay.answer = (status, body) => (lookups++, [status, { ...body, votes: [] }]);
+  await genesis.settle();
+  nodes.start(sender);
+  for (const agoMs of [1000, 200_000]) {
+    const call = await Transaction.sign(genesis, Key.generate(), { payload: new Uint8Array(), nonce: 0, expiry: Date.now() - agoMs });
+    void sender.decided(call).then(() => ended.push(agoMs));
+  }
+  await eventually("each has had several forged certificates", () => lookups > 6);
+  assert.deepEqual(ended, []);
+  relay.answer = (status, body) => (lookups++, [status, body]);
+  await eventually("the older has ended", () => ended.length > 0);
+  lookups = 0;
+  await eventually("the newer has had several certificates", () => lookups > 2);
+  assert.deepEqual(ended, [200_000]);
 });
 
 /** Lines before a sender that only records. Time moves only by `pass`. */
