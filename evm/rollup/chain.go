@@ -31,6 +31,7 @@ type Chain struct {
 	time    atomic.Int64
 
 	from, keylessFrom uint64    // the Config's
+	digest            [32]byte  // of its file
 	rationing         rationing // as last written, for the next executor
 }
 

@@ -139,3 +139,27 @@ func TestAChainTakesKeylessDeploymentsOnlyFromItsPosition(t *testing.T) {
 	refuse(nil)
 	refuse(new(uint64(9)))
 }
+
+func TestAFolderThatTheReleaseTookPastKeylessFromIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		adopted, reopened uint64
+		refused           bool
+	}{{0, 0, true}, {0, 10, true}, {5, 5, true}, {5, 10, false}, {10, 10, false}} {
+		dir, named := t.TempDir(), config
+		named.KeylessFrom = &c.adopted
+		r := readerOf(t, must(Open(dir, named, protocol.Hash{})))
+		r.read([]position{{payload: signed(0)}}, 0, 1)
+		r.finish()
+		chain := must(Open(dir, named, protocol.Hash{}))
+		must(0, chain.db.Put(cursorKey, []byte{7: 10}))
+		must(0, chain.Close())
+		named.KeylessFrom = &c.reopened
+		chain, err := Open(dir, named, protocol.Hash{})
+		if err == nil {
+			must(0, chain.Close())
+		}
+		if (err != nil && strings.Contains(err.Error(), "keylessFrom")) != c.refused {
+			t.Errorf("with %+v, it gives %v", c, err)
+		}
+	}
+}

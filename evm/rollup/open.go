@@ -160,7 +160,7 @@ func (c *Chain) load(genesis *core.Genesis, config Config, shown *mark) (err err
 		return fmt.Errorf("its position, %d, is before its last block: %w", cursor, errDamaged)
 	}
 	c.cursor.Store(cursor)
-	c.from, c.keylessFrom = config.From, config.position(config.KeylessFrom)
+	c.from, c.keylessFrom, c.digest = config.From, config.position(config.KeylessFrom), config.digest
 	if err := c.checkFile(config); err != nil {
 		return err
 	}

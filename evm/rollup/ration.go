@@ -106,13 +106,9 @@ func (c *Chain) creditSince(from uint64, account protocol.PublicKey) uint64 {
 	return 0
 }
 
-// Credit returns how many checks an account had after the last block. Where junk is not rationed, that is MaxCredit.
+// Credit returns how many checks an account had after the last block.
 func (c *Chain) Credit(account protocol.PublicKey) uint64 {
-	from := getValue(c, rationKey, rationing{}).CreditFrom
-	if from == never {
-		return MaxCredit
-	}
-	return c.creditSince(from, account)
+	return c.creditSince(getValue(c, rationKey, rationing{}).CreditFrom, account)
 }
 
 // decide is called where the ration would first skip something. It begins the ration, or sets it aside for this term.

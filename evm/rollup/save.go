@@ -39,7 +39,7 @@ func getValue[T any](c *Chain, key []byte, absent T) (value T) {
 	return value
 }
 
-// write stores the cursor, the ration, and a block unless it is nil, in one batch. That follows the block's state in
+// write stores the cursor, the rules that it was reached by, and a block unless it is nil, in one batch. That follows the block's state in
 // the database's log, so a crash can only lose whole blocks from the end, which nobody has been shown.
 func (c *Chain) write(cursor uint64, r *ration, block *types.Block, receipts types.Receipts) error {
 	if err := c.store.err(); err != nil {
@@ -58,7 +58,7 @@ func (c *Chain) write(cursor uint64, r *ration, block *types.Block, receipts typ
 		rawdb.WriteHeadHeaderHash(batch, block.Hash())
 		rawdb.WriteHeadBlockHash(batch, block.Hash())
 	}
-	if err := errors.Join(putValue(batch, cursorKey, cursor), r.write(batch, cursor)); err != nil {
+	if err := errors.Join(putValue(batch, cursorKey, cursor), r.write(batch, cursor), c.putFile(batch, cursor)); err != nil {
 		return err
 	}
 	c.rationing = r.rationing
