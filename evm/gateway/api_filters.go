@@ -37,11 +37,12 @@ func (a logAPI) NewBlockFilter(ctx context.Context) rpc.ID {
 	return a.add(ctx, &watch{next: a.chain.CurrentHeader().Number.Uint64() + 1})
 }
 
+// watchLogs begins with the next block at the earliest. Older logs are for eth_getFilterLogs.
 func (a logAPI) watchLogs(filter logFilter) (*watch, error) {
 	if filter.BlockHash != nil {
 		return nil, invalidParams{errors.New("only eth_getLogs takes a blockHash")}
 	}
-	w := &watch{filter: &filter, next: numberOr(filter.FromBlock, a.chain.CurrentHeader().Number.Uint64()+1)}
+	w := &watch{filter: &filter, next: max(numberOr(filter.FromBlock, 0), a.chain.CurrentHeader().Number.Uint64()+1)}
 	if (filter.FromBlock == nil || isLatest(*filter.FromBlock)) && a.Behind() != nil {
 		w.since = a.clock().Time().Add(-MaxLag).Unix()
 	}

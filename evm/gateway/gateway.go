@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/netip"
 	"runtime"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/semaphore"
 
@@ -160,7 +162,7 @@ func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submissio
 		}
 		defer g.checking.Release(1)
 		if from, err = types.Sender(g.chain.Signer, tx); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", txpool.ErrInvalidSender, err)
 		}
 		return g.check(tx, from)
 	})
@@ -186,7 +188,7 @@ func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
 		return fmt.Errorf("not sent: %w", err)
 	}
 	if !tx.Protected() && !g.chain.TakesKeyless() {
-		return errors.New("only replay-protected (EIP-155) transactions are allowed until the chain reaches its rollup file's keylessFrom")
+		return fmt.Errorf("%w, until the chain reaches its rollup file's keylessFrom", rollup.ErrUnprotected)
 	}
 	if tx.GasFeeCapIntCmp(head.BaseFee) < 0 {
 		return fmt.Errorf("%w: maxFeePerGas %v, baseFee %v", core.ErrFeeCapTooLow, tx.GasFeeCap(), head.BaseFee)
@@ -199,7 +201,7 @@ func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
 			return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, next, tx.Nonce())
 		}
 		if balance := db.GetBalance(from).ToBig(); balance.Cmp(tx.Cost()) < 0 {
-			return fmt.Errorf("%w: balance %v, tx cost %v", core.ErrInsufficientFunds, balance, tx.Cost())
+			return fmt.Errorf("%w: balance %v, tx cost %v, overshot %v", core.ErrInsufficientFunds, balance, tx.Cost(), new(big.Int).Sub(tx.Cost(), balance))
 		}
 		if code := db.GetCode(from); len(code) > 0 {
 			if _, delegated := types.ParseDelegation(code); !delegated {
@@ -251,8 +253,10 @@ func (g *Gateway) sendInTurn(s *submission) error {
 			return err
 		case nonce == next:
 			return g.send(s)
+		case u.sent[nonce] != nil: // wallets take "nonce too low" to mean that the other has been executed
+			return fmt.Errorf("%w: nonce %d is pending, and cannot be replaced at any price", txpool.ErrReplaceUnderpriced, nonce)
 		case nonce < next:
-			return fmt.Errorf("%w: next nonce %d, tx nonce %d, and what is pending cannot be replaced", core.ErrNonceTooLow, next, nonce)
+			return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, next, nonce)
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooHigh, next, nonce)
 		}

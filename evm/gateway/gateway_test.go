@@ -192,7 +192,7 @@ func TestWhatCannotBeSentIsRefusedWithItsCause(t *testing.T) {
 	must(r.submit(t.Context(), r.transfer(alice, 0))) // a repeat takes no room
 	must(r.submit(t.Context(), r.transfer(bob, 0)))
 	replacement := types.MustSignNewTx(bob, r.chain.Signer, &types.DynamicFeeTx{To: &common.Address{}, Gas: 21000, GasFeeCap: big.NewInt(20)})
-	r.wantError(<-r.call(replacement), "cannot be replaced")
+	r.wantError(<-r.call(replacement), "not sent: replacement transaction underpriced")
 	if len(r.sent) != maxOpenOfUser+1 {
 		t.Fatalf("%d were sent", len(r.sent))
 	}

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
 )
+
+// longestHold is how long an HTTP request waits for a gateway that is behind. It is under the 30 s
+// of servers and proxies, and ethers's twelve tries then last for all of its own timeout.
+const longestHold = 25 * time.Second
 
 // request is an HTTP request or a WebSocket message. Its caller is charged for it until release.
 type request struct {
@@ -102,14 +105,18 @@ func (g *Gateway) servePost(server http.Handler, w http.ResponseWriter, head *ht
 	r, err := g.readRequest(head.Context(), head.Body)
 	if err == nil {
 		defer r.release()
-		patience, cancel := context.WithTimeout(head.Context(), longestWait)
+		limit := longestHold
+		if bytes.Contains(r.body, []byte("eth_sendRawTransaction")) { // whose outcome must beat the wallet's timeout
+			limit = longestWait
+		}
+		patience, cancel := context.WithTimeout(head.Context(), limit)
 		defer cancel()
 		r.patience = patience.Done()
 		answer, err = r.run(server, head)
 	}
 	switch {
 	case errors.Is(err, errBehind): // ethers asks again after this status, and no other
-		w.Header().Set("Retry-After", fmt.Sprint(longestWait.Seconds()))
+		w.Header().Set("Retry-After", "1")
 		fallthrough
 	case errors.Is(err, errNoRoom) || errors.Is(err, errBusy):
 		http.Error(w, err.Error(), http.StatusTooManyRequests)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -14,9 +15,12 @@ import (
 )
 
 const (
-	maxSubscriptions = 8 // of one socket
-	limitExceeded    = -32005
+	maxSubscriptions = 1024 // of one socket, on which ethers makes one for each event that a program listens to
+
+	limitExceeded, methodNotFound = -32005, -32601
 )
+
+var errNoSuchSubscription = errors.New("the subscriptions are newHeads and logs")
 
 // subscriptions serves newHeads and logs on one socket. ethers waits for a receipt there in no other way, and dies of a refusal.
 type subscriptions struct {
@@ -52,7 +56,9 @@ func (s *subscriptions) serve(ctx context.Context, r *request) bool {
 		}
 		if refusal != nil {
 			code := limitExceeded
-			if news == nil {
+			if errors.Is(refusal, errNoSuchSubscription) {
+				code = methodNotFound
+			} else if news == nil {
 				code = invalidParams{}.ErrorCode()
 			}
 			s.send(ctx, object{"id": call.ID, "error": object{"code": code, "message": refusal.Error()}})
@@ -92,14 +98,13 @@ func (s *subscriptions) source(kind string, params []json.RawMessage) (func(last
 				return nil, err
 			}
 		}
-		filter.FromBlock, filter.ToBlock = nil, nil // a subscription gives only what is new
 		logs := logAPI{view: s.view}
 		w, err := logs.watchLogs(filter)
 		if err != nil {
 			return nil, err
 		}
 		return func(last uint64) (results []any, err error) {
-			for w.next <= last && len(results) == 0 && err == nil {
+			for w.next <= min(last, numberOr(filter.ToBlock, last)) && len(results) == 0 && err == nil {
 				var found []*types.Log
 				found, err = logs.newLogs(w, w.next)
 				for _, log := range found {
@@ -109,7 +114,7 @@ func (s *subscriptions) source(kind string, params []json.RawMessage) (func(last
 			return results, err
 		}, nil
 	}
-	return nil, fmt.Errorf("the subscriptions are newHeads and logs, and not %.40q", kind)
+	return nil, fmt.Errorf("%w, and not %.40q", errNoSuchSubscription, kind)
 }
 
 func (s *subscriptions) add(id rpc.ID, end context.CancelFunc) error {

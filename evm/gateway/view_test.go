@@ -122,14 +122,15 @@ func TestAGatewayThatIsBehindGivesNoNullReceipt(t *testing.T) {
 		for call := range whileWaiting(tx) {
 			began := time.Now()
 			answer := r.post("[" + strings.Repeat(rpcCall(call)+",", turnsOfCaller) + rpcCall(call) + "]")
-			if answer.Code != http.StatusTooManyRequests || !strings.Contains(answer.Body.String(), "behind") || time.Since(began) != longestWait {
+			if answer.Code != http.StatusTooManyRequests || !strings.Contains(answer.Body.String(), "behind") || time.Since(began) != longestHold {
 				t.Errorf("after %v, %s gives %d: %s", time.Since(began), call, answer.Code, answer.Body)
 			}
 		}
 		send := rpcCall(fmt.Sprintf(`eth_sendRawTransaction "0x%x"`, must(tx.MarshalBinary())))
+		began := time.Now()
 		answer := r.post("[" + send + "," + rpcCall(fmt.Sprintf("eth_getTransactionReceipt %q", tx.Hash())) + "]").Body.String()
-		if !strings.Contains(answer, tx.Hash().Hex()) || !strings.Contains(answer, "behind") {
-			t.Errorf("a batch with a send gives %s", answer)
+		if !strings.Contains(answer, tx.Hash().Hex()) || !strings.Contains(answer, "behind") || time.Since(began) != longestWait {
+			t.Errorf("after %v, a batch with a send gives %s", time.Since(began), answer)
 		}
 	})
 }
@@ -193,8 +194,9 @@ func TestAFilterKeepsItsPlaceIfItsAnswerIsRefused(t *testing.T) {
 	r, server := newRig(t), rpc.NewServer()
 	api := newLogAPI(r.view)
 	must(0, errors.Join(server.RegisterName("eth", api), server.RegisterName("eth", blockAPI{r.view})))
-	id := must(api.NewFilter(t.Context(), logFilter{FromBlock: new(rpc.BlockNumber)}))
+	id := must(api.NewFilter(t.Context(), logFilter{}))
 	w, _ := api.watches.Peek(id)
+	w.rewind(0) // so that it has a block to give
 	body := fmt.Sprintf(`[{"jsonrpc":"2.0","id":1,"method":"eth_getFilterChanges","params":[%q]}%s]`, id,
 		strings.Repeat(`,{"jsonrpc":"2.0","id":2,"method":"eth_getBlockByNumber","params":["0x0",false]}`, maxBatch-1))
 	for next, want := range []struct{ free, status int }{{128 << 10, http.StatusTooManyRequests}, {roomBytes, http.StatusOK}} {

@@ -112,7 +112,7 @@ func TestASubscriptionGivesHeadsOnlyWhileTheGatewayIsCurrent(t *testing.T) {
 		for i := range ids {
 			must(0, json.Unmarshal([]byte(ask("eth_subscribe", "newHeads")), &ids[i]))
 		}
-		if got := ask("eth_subscribe", "newHeads"); !strings.Contains(got, "may have 8 subscriptions") {
+		if got := ask("eth_subscribe", "newHeads"); !strings.Contains(got, "may have 1024 subscriptions") {
 			t.Fatalf("one too many gives %s", got)
 		}
 		time.Sleep(time.Second + shortestSend/2)

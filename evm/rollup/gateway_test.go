@@ -7,9 +7,11 @@ import (
 	"math/big"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -192,4 +194,28 @@ func TestARestartSendsNothingWhoseNonceIsUsed(t *testing.T) {
 		t.Fatalf("%d more were sent, and %d are pending", len(v.sent), v.gateway.Pending())
 	}
 	must(0, v.chain.Queue().Each(func(_ common.Address, tx *types.Transaction) { t.Errorf("nonce %d is still in the queue", tx.Nonce()) }))
+}
+
+func TestASubscriptionGivesTheNewLogsOfItsRange(t *testing.T) {
+	v := newVenue(t)
+	server := httptest.NewServer(must(v.gateway.Handler()))
+	defer server.Close()
+	socket := must(ethclient.Dial("ws" + strings.TrimPrefix(server.URL, "http")))
+	defer socket.Close()
+	emit := func(nonce uint64) {
+		tx := types.MustSignNewTx(wallet(0), v.chain.Signer, &types.DynamicFeeTx{Nonce: nonce, Gas: 1e5, GasFeeCap: big.NewInt(10), Data: common.FromHex("5f5fa0")})
+		v.block([]protocol.Call{{Payload: must(tx.MarshalBinary())}})
+	}
+	emit(0)
+	ranged, later := make(chan types.Log, 8), make(chan types.Log, 8)
+	must(socket.SubscribeFilterLogs(t.Context(), ethereum.FilterQuery{FromBlock: common.Big1, ToBlock: common.Big2}, ranged))
+	must(socket.SubscribeFilterLogs(t.Context(), ethereum.FilterQuery{FromBlock: common.Big3}, later))
+	var blocks []uint64
+	for nonce, logs := range []chan types.Log{ranged, later, later} {
+		emit(uint64(nonce) + 1)
+		blocks = append(blocks, (<-logs).BlockNumber)
+	}
+	if !slices.Equal(blocks, []uint64{2, 3, 4}) || len(ranged) > 0 {
+		t.Fatalf("logs came from blocks %v, and %d from past the range", blocks, len(ranged))
+	}
 }

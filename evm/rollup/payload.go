@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"tidewater/protocol"
@@ -20,10 +21,13 @@ const (
 	partHeader = 3
 )
 
+// ErrUnprotected has go-ethereum's words, which wallets look for.
+var ErrUnprotected = errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
+
 // Decode reads a transaction of a kind that the rollup executes. It checks neither the signature nor the chain.
 func Decode(raw []byte) (*types.Transaction, error) {
 	if len(raw) > MaxTxSize {
-		return nil, fmt.Errorf("the transaction has %d bytes, and the limit is %d", len(raw), MaxTxSize)
+		return nil, fmt.Errorf("%w: transaction size %d, limit %d", txpool.ErrOversizedData, len(raw), MaxTxSize)
 	}
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(raw); err != nil {
@@ -35,7 +39,7 @@ func Decode(raw []byte) (*types.Transaction, error) {
 		return nil, fmt.Errorf("%w: %d", types.ErrTxTypeNotSupported, tx.Type())
 	}
 	if !tx.Protected() && (tx.To() != nil || tx.Nonce() > 0) {
-		return nil, errors.New("only replay-protected (EIP-155) transactions are allowed")
+		return nil, ErrUnprotected
 	}
 	return tx, nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -24,6 +25,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/holiman/uint256"
 
+	"tidewater/evm/rollup"
 	"tidewater/protocol"
 )
 
@@ -74,6 +76,15 @@ func (v *venue) history() *strings.Replacer {
 		}
 		v.block(calls)
 	}
+	for name, tx := range map[string]*types.Transaction{
+		"$otherChain":  types.MustSignNewTx(key, types.NewEIP155Signer(common.Big1), &types.LegacyTx{Nonce: 6, To: &payee, Gas: 1e5, GasPrice: price}),
+		"$unprotected": types.MustSignNewTx(key, types.HomesteadSigner{}, &types.LegacyTx{Nonce: 6, To: &payee, Gas: 1e5, GasPrice: price}),
+		"$tooLarge":    v.transfer(0, 6, 1, rollup.MaxTxSize),
+		"$tooDear":     types.MustSignNewTx(key, v.chain.Signer, &types.LegacyTx{Nonce: 6, To: &payee, Gas: 1e6, GasPrice: big.NewInt(1e6)}),
+		"$tooLate":     types.MustSignNewTx(key, v.chain.Signer, &types.LegacyTx{To: &payee, Gas: 1e5, GasPrice: price}),
+	} {
+		names = append(names, name, hexutil.Encode(must(tx.MarshalBinary())))
+	}
 	return strings.NewReplacer(append(names, "$from", from.Hex(), "$contract", contract.Hex(), "$payee", payee.Hex(), "$block", must(v.chain.Header(2)).Hash().Hex(),
 		"$one", common.BigToHash(common.Big1).Hex(), "$fee", common.BigToHash(big.NewInt(7)).Hex(), "$authorization", string(must(json.Marshal(authorization))))...)
 }
@@ -117,6 +128,13 @@ func TestTheGatewayAnswersAsGoEthereumDoes(t *testing.T) {
 		request := names.Replace(line)
 		if got, want := ask(v.rpc.Client(), request), ask(reference, request); !got.matches(want) {
 			t.Errorf("%s\n gives %s\nand not %s", line, must(json.Marshal(got)), must(json.Marshal(want)))
+		}
+	}
+	const newFilter = `eth_newFilter {"fromBlock":"0x1"}`
+	own, other := ask(v.rpc.Client(), newFilter).Result, ask(reference, newFilter).Result
+	for _, format := range []string{"eth_getFilterLogs %q", "eth_getFilterChanges %q", "eth_uninstallFilter %q"} {
+		if got, want := ask(v.rpc.Client(), fmt.Sprintf(format, own)), ask(reference, fmt.Sprintf(format, other)); !got.matches(want) {
+			t.Errorf("%s gives %v, and not %v", format, got, want)
 		}
 	}
 	if err := v.chain.Queue().Sync(); err != nil {

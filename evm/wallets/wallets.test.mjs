@@ -103,11 +103,12 @@ describe("wallets", { concurrency: true }, () => {
     const told = [];
     const watcher = contract.connect(socket);
     await watcher.on("Set", (value) => told.push(value));
+    for (let i = 0; i < 20; i++) await socket.on({ address: Wallet.createRandom().address }, assert.fail); // each takes a subscription
     await Promise.all(asked);
     for (const value of [8n, 9n]) await contract.set(value);
     while (!told.includes(9n)) await sleep(50);
     assert.deepEqual(told, [8n, 9n]);
-    await watcher.off("Set");
+    await socket.removeAllListeners();
     await socket.getBalance(to); // by which time it has asked to end its subscriptions
     await Promise.all(asked); // Answers come in any order, and destroy would reject one that is still due.
     await socket.destroy();
