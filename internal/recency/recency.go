@@ -89,10 +89,17 @@ func (c *Clock) forget(reached protocol.Stamp, elapsed time.Duration) {
 
 // Check asks for the operators' clocks once, and logs a failure.
 func (c *Clock) Check(ctx context.Context) {
-	var nonce protocol.Hash
-	asked := c.config.Stopwatch()
-	rand.Read(nonce[:])
-	clocks, err := Gather(ctx, c.config.Genesis, c.config.Nodes.Sources(), nonce, c.config.Nodes.Hops(protocol.MaxClockHops))
+	var asked time.Duration
+	ask := func(hops int) ([]protocol.SignedClock, error) {
+		var nonce protocol.Hash
+		asked = c.config.Stopwatch()
+		rand.Read(nonce[:])
+		return Gather(ctx, c.config.Genesis, c.config.Nodes.Sources(), nonce, hops)
+	}
+	clocks, err := ask(c.config.Nodes.Hops(protocol.MaxClockHops))
+	if err != nil && !c.config.Nodes.Relays && ctx.Err() == nil { // a genesis file may name followers, or few of its nodes be in reach
+		clocks, err = ask(protocol.MaxClockHops)
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			c.warnings.Do(func() {
