@@ -33,10 +33,10 @@ func (d *Delay[T]) Add(entry protocol.Entry, item T) {
 	d.Held = append(d.Held, Delayed[T]{entry, item})
 }
 
-// Due removes and yields what is due at a settled time, oldest first. Nothing is, while a stall holds takers.
+// Due removes and yields what is due at a settled time, oldest first. Pass that time unrounded, since it may be limited.
 func (d *Delay[T]) Due(settled protocol.Stamp) iter.Seq2[protocol.Entry, T] {
 	return func(yield func(protocol.Entry, T) bool) {
-		for protocol.Releases(settled) && len(d.Held) > 0 && d.Held[0].Entry.Time+protocol.SpanOf(d.Length) <= settled {
+		for len(d.Held) > 0 && protocol.Releases(settled, d.Held[0].Entry.Time, d.Length) {
 			first := d.Held[0]
 			d.Held[0], d.Held = Delayed[T]{}, d.Held[1:]
 			if !yield(first.Entry, first.Item) {

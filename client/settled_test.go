@@ -103,8 +103,8 @@ func TestTrapOldHistoryReleasesTakersAsItDid(t *testing.T) {
 	stalled := protocol.StampOf(time.Now()).WholeMilliseconds() - protocol.LongestStage
 	f.orderAt(protocol.EntryTime(stalled+protocol.LongestStage, stalled), []protocol.Tx{f.tx(t)})
 	err := f.dial(t, client.Config{}).Follow(within(t), 0, func(page *protocol.Proven) error {
-		takers, entry := client.Delay[bool]{}, page.Entries[0]
-		takers.Add(protocol.Entry{Time: stalled}, true)
+		takers, entry := client.Delay[bool]{Length: 24 * time.Hour}, page.Entries[0]
+		takers.Add(protocol.Entry{Time: stalled - protocol.SpanOf(takers.Length)}, true)
 		for range takers.Due((&protocol.Entry{Time: entry.Time}).Settled()) {
 			t.Error("in edition 8 the same entry releases a taker")
 		}

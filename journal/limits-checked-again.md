@@ -27,7 +27,7 @@ Leases that peers sign and pass on would close the gap at 5 and 9 too. They need
 
 ## A long delay after a stall
 
-[The entry on takers](takers-after-a-stall.md#what-is-left) says that more codes would not help. That is too strong, but its conclusion holds for today's readers.
+[The entry on takers](takers-after-a-stall.md#what-is-left) said that more codes would not help. That is too strong, but its conclusion held for the readers of the time.
 
 **No change to nodes alone can cure it.** A certificate has released the taker of a venue whose delay is 200 ms. On a replay, the next entry must release it too. After a gap of 10 s, every time that the entry can give is also past the taker of a venue whose delay is 1 s. So nodes must keep the first venue waiting as long as any other, or date an entry before its arrival.
 
@@ -38,9 +38,7 @@ Leases that peers sign and pass on would close the gap at 5 and 9 too. They need
 | Codes for "every taker has served k", in idle certificates and in the entry after the gap | This works, and needs no time to count from. But the settled time becomes two things, in three clients and in any venue that reads it itself. Long delays also wait longer on a quiet feed. |
 | A code for the settled time modulo a minute | A `Delay` must save a time to resolve it by, and two stalls in a row outrun that. |
 
-The third is the one to build if a venue needs a longer delay. Until then, the cancels at risk are only those first sent once the taker had served 200 ms of settled time.
-
-**The promise named the wrong 10 s.** It counts between entries, and the first comes up to 1.6 s after a stall ends. So a stall of 9 s can do it. The manual now says so.
+The third [has since been built](delays-of-any-length.md), and leaves no delay cut short. The settled time stayed one thing, with a limit in its spare digits.
 
 ## Slow relays
 

@@ -62,7 +62,7 @@ Five real operators were killed for 2 s and for 15 s, just after a taker's recei
 
 ## What is left
 
-- **A delay of over 200 ms** is cut short if the feed was idle, the taker had served 200 ms, and the stall lasts 10 s. More codes would not help, since a replay does not know the time from which they count. `TestALongStallEndsNoDelayOfOver200Milliseconds` shows it.
+- A delay of over 200 ms was cut short on an idle feed. I thought that more codes would not help, but [they do](delays-of-any-length.md).
 - **Takers can wait without limit,** while more than f operators are not ready or have no door, or keep lapsing within 5 s. Before, they went after 9 s.
 - A ready operator may still refuse a cancel that is past its connection's share, and no taker waits for that.
 - A maker that is not connected 5 s after the doors open is not waited for. A dial that hangs takes that long to fail.

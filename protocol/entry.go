@@ -13,7 +13,7 @@ type Entry struct {
 	ID       ID     `json:"id"`
 	Ref      Ref    `json:"ref"`
 
-	holdEnded bool // see Proven.NoteEditions
+	unlimited bool // see Proven.NoteEditions
 }
 
 // EntrySize is the size of an Entry's binary form.

@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"math/rand/v2"
+	"sort"
 	"testing"
+	"time"
 )
 
 const settledVectorsPath = "testdata/settled.json"
@@ -15,38 +17,73 @@ type settledVectors struct {
 	CaughtUp hexBytes `json:"caught_up"`
 }
 
-type settledEntry struct {
-	Time    Stamp `json:"time"`
+// settledTime is what an entry or a certificate gives.
+type settledTime struct {
+	// Settled is in whole milliseconds, and Code is that of its limit. Before edition 8 an entry has none.
 	Settled int64 `json:"settled_ms"`
-	// Holds says that from edition 8 on, the entry releases no taker.
-	Holds bool `json:"holds"`
+	Code    int64 `json:"code"`
+	// Longest is the longest delay of a call placed an hour before that it ends, or -1.
+	Longest int64 `json:"longest_ms"`
+}
+
+type settledEntry struct {
+	Time Stamp `json:"time"`
+	settledTime
 }
 
 type settledBlock struct {
-	Frame    hexBytes `json:"frame"`
-	Size     uint64   `json:"size"`
-	Settled  int64    `json:"settled_ms"`
-	Edition8 bool     `json:"edition_8"`
+	Frame hexBytes `json:"frame"`
+	Size  uint64   `json:"size"`
+	settledTime
+	Edition8 bool `json:"edition_8"`
 }
 
 var markedCheckpoint = Hash(append(make([]byte, len(Hash{})-len(HoldMark)), HoldMark...))
 
+func describeSettled(settled Stamp) settledTime {
+	whole := settled.WholeMilliseconds()
+	tooLong := sort.Search(4_000_000, func(ms int) bool { return !Releases(settled, whole-3600*Second, time.Duration(ms)*time.Millisecond) })
+	return settledTime{int64(whole / Millisecond), int64(codeOf(settled)), int64(tooLong - 1)}
+}
+
 func makeSettledVectors() *settledVectors {
 	v := &settledVectors{CaughtUp: new(CaughtUp).AppendFrame(nil)}
-	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, 9998 * Millisecond, 9999 * Millisecond, 60 * Second} {
-		entry := Entry{Time: EntryTime(sampleExpiry+4321, sampleExpiry-lag)}
-		v.Entries = append(v.Entries, settledEntry{entry.Time, int64(entry.Settled() / Millisecond), !Releases(entry.Settled())})
+	var times []Stamp
+	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, LongestLag} {
+		times = append(times, EntryTime(sampleExpiry+4321, sampleExpiry-lag))
 	}
-	var plain, served, held Result
-	served.SetHeldSettled(sampleExpiry - 237*Millisecond)
-	held.SetHeldSettled(0)
-	plain.SetSettled(sampleExpiry - 237*Millisecond)
-	for _, checkpoint := range []Hash{plain.Checkpoint, {}, {1: 1, 8: 1}, {1: 1, 31: 1}, served.Checkpoint, held.Checkpoint, markedCheckpoint} {
+	for _, served := range []Stamp{0, 200, 299, 350, 400, 1000, 60_000, 3_000_000, 86_400_000} {
+		times = append(times, LimitedEntryTime(sampleExpiry+4321, served*Millisecond))
+	}
+	for _, at := range times {
+		entry := Entry{Time: at}
+		v.Entries = append(v.Entries, settledEntry{at, describeSettled(entry.Settled())})
+	}
+	var plain Result
+	settled := sampleExpiry - 237*Millisecond
+	plain.SetSettled(settled)
+	checkpoints := []Hash{plain.Checkpoint, {}, {1: 1, 8: 1}, {1: 1, 31: 1}, markedCheckpoint}
+	for _, told := range []Stamp{settled, 0, Limited(settled, LeastServed), Limited(settled, Second), Limited(settled, 86400*Second)} {
+		plain.SetHeldSettled(told)
+		checkpoints = append(checkpoints, plain.Checkpoint)
+	}
+	for _, checkpoint := range checkpoints {
 		result := Result{Height: 3, Size: 7, Time: sampleExpiry, Checkpoint: checkpoint}
 		frame := certify(sampleGenesis(5), Commit{Result: result}).AppendFrame(nil)
-		v.Certificates = append(v.Certificates, settledBlock{frame, result.Size, int64(result.Settled() / Millisecond), result.HoldsTakers()})
+		v.Certificates = append(v.Certificates, settledBlock{frame, result.Size, describeSettled(result.Settled()), result.HoldsTakers()})
 	}
 	return v
+}
+
+func TestALimitAllowsNoMoreThanWasServed(t *testing.T) {
+	for served, want := range map[Stamp]int64{-5000: -1, 199: -1, 200: 200, 249: 200, 250: 250, 399: 350, 400: 400, 1199: 1000, 60_000: 51_200, 3_000_000: 2_867_200} {
+		var result Result
+		result.SetHeldSettled(Limited(sampleExpiry, served*Millisecond))
+		entry := Entry{Time: LimitedEntryTime(sampleExpiry, served*Millisecond)}
+		if a, b := describeSettled(result.Settled()), describeSettled(entry.Settled()); a.Longest != want || b.Longest != want || !result.HoldsTakers() {
+			t.Errorf("after %d ms, a result gives %+v and an entry %+v", served, a, b)
+		}
+	}
 }
 
 func TestEntriesGiveTheSettledTimeAndTheirTimesNeverFall(t *testing.T) {
@@ -54,11 +91,11 @@ func TestEntriesGiveTheSettledTimeAndTheirTimesNeverFall(t *testing.T) {
 	watermark, settled, last := sampleExpiry, Stamp(0), sampleExpiry
 	for range 100_000 {
 		watermark += Stamp(random.Int64N(int64([]Stamp{1, Millisecond, 30 * Millisecond, 12 * Second}[random.IntN(4)])))
-		entry := Entry{Time: EntryTime(watermark, settled)}
+		entry := Entry{Time: EntryTime(watermark, settled), unlimited: true}
 		if entry.Time < last || entry.Time <= watermark || entry.Time >= watermark+2*Millisecond {
 			t.Fatalf("the time is %d after %d, at the watermark %d", entry.Time, last, watermark)
 		}
-		if want := max(settled, watermark.WholeMilliseconds()-9999*Millisecond); entry.Settled().WholeMilliseconds() != want {
+		if want := max(settled, watermark.WholeMilliseconds()-9999*Millisecond); entry.Settled() != want {
 			t.Fatalf("the entry gives %d, not %d", entry.Settled(), want)
 		}
 		last, settled = entry.Time, max(settled, (watermark-Stamp(random.Int64N(int64(300*Millisecond)))).WholeMilliseconds())
@@ -102,7 +139,7 @@ func TestOnlyAnEntryOfEdition8HoldsTakers(t *testing.T) {
 		}
 		page.NoteEditions(g)
 		for _, e := range page.Entries {
-			if old := int(e.Position/10) < firstHolding; Releases(e.Settled()) != old || old && e.Settled() != sampleExpiry-LongestStage {
+			if old := int(e.Position/10) < firstHolding; Releases(e.Settled(), 0, 24*time.Hour) != old || old && e.Settled() != sampleExpiry-LongestStage {
 				t.Errorf("with edition 8 from term %d, position %d gives %d", firstHolding, e.Position, e.Settled())
 			}
 		}

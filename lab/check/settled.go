@@ -21,7 +21,7 @@ func (c *checker) judgeSettled() {
 	var told, claimed protocol.Stamp
 	for i := range c.rows {
 		for ; len(commits) > 0 && commits[0].Result.Size <= uint64(min(i, c.placed)); commits = commits[1:] {
-			settled := commits[0].Result.Settled()
+			settled := commits[0].Result.Settled().WholeMilliseconds()
 			told, claimed = max(told, settled), max(claimed, settled)
 		}
 		r := &c.rows[i]

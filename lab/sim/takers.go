@@ -35,7 +35,7 @@ func (j *judge) checkTakers(final []stamps) {
 		}
 		height := heights[covering(taker)-1] + 1 // the taker's, or a lower one
 		if j.firstLongHold != 0 && height >= j.firstLongHold {
-			if !protocol.Releases(cancel.Settled()) {
+			if !protocol.Releases(cancel.Settled(), taker.Time, 0) {
 				return
 			}
 		} else if j.firstMarks == 0 || height < j.firstMarks || j.results[heights[covering(cancel)]].Time-taker.Time >= settle.ShortHold {

@@ -49,7 +49,7 @@ func (w *world) afflict(f Fault) {
 func (j *judge) released(taker protocol.ID) bool {
 	position, placed := j.positions[taker]
 	due := func(settled protocol.Stamp) bool {
-		return protocol.Releases(settled) && settled >= j.sequence[position].Time+protocol.SpanOf(venue.Delay)
+		return protocol.Releases(settled, j.sequence[position].Time, venue.Delay)
 	}
 	return placed && (due(j.head.Result.Settled()) || due(new(j.sequence[j.head.Result.Size-1]).Settled()))
 }
@@ -72,6 +72,18 @@ func (s *streamer) keepCancelling(order *ticket, ordered func(protocol.Entry)) {
 	look()
 }
 
+// quoteAndTake begins a world with no other traffic. A maker quotes, and another trader sends a taker at 4 s.
+func (w *world) quoteAndTake() (maker, other *streamer, quote, taker *ticket) {
+	w.begin()
+	w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
+	w.runUntil(2 * second)
+	maker, other = w.newStreamer(w.clients.key), w.newStreamer(w.clients.key)
+	w.runUntil(3 * second)
+	quote = maker.send(1, nil)
+	w.runUntil(4 * second)
+	return maker, other, quote, other.send(1, nil)
+}
+
 // cancelInAStall sends a taker just before a stall, and its maker's cancel some time into it, by the real client.
 // It returns when the cancel was ordered and when the taker was released, both counted from the stall's end.
 // The cancel is not raced if the taker was final, and had served its delay, before the cancel was sent.
@@ -81,14 +93,7 @@ func cancelInAStall(t *testing.T, seed uint64, stall func(*world, time.Duration)
 	s.Seed, s.Tick, s.Delay = seed, 50*ms, 40*ms
 	w := newWorld(s, nil)
 	outcome := w.guard(func() {
-		w.begin()
-		w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
-		w.runUntil(2 * second)
-		maker, other := w.newStreamer(w.clients.key), w.newStreamer(w.clients.key)
-		w.runUntil(3 * second)
-		quote := maker.send(1, nil)
-		w.runUntil(4 * second)
-		taker := other.send(1, nil)
+		maker, other, quote, taker := w.quoteAndTake()
 		w.runUntil(w.now + 50*ms + w.upTo(150*ms))
 		end := w.now + length
 		stall(w, length)
@@ -152,6 +157,43 @@ func TestNoStallReleasesATakerBeforeACancelThatItsMakerKeptSending(t *testing.T)
 				t.Errorf("only %d cancels raced a taker", races)
 			}
 		})
+	}
+}
+
+// The feed is idle, and the taker has served over half of its 3 s when the stall begins.
+func TestNoStallEndsALongDelayBeforeACancelThatCameWithinIt(t *testing.T) {
+	t.Parallel()
+	for name, stall := range stalls {
+		s := story(45 * second)
+		s.Seed, s.Tick, s.Delay = 1, 50*ms, 40*ms
+		w := newWorld(s, nil)
+		outcome := w.guard(func() {
+			maker, other, quote, taker := w.quoteAndTake()
+			w.runUntil(6500 * ms)
+			if !w.judge.released(taker.ID) {
+				t.Errorf("%s: the taker has not served 200 ms", name)
+			}
+			stall(w, 15*second)
+			var cancel protocol.Entry
+			w.after(100*ms, func() { maker.keepCancelling(quote, func(e protocol.Entry) { cancel = e }) })
+			for w.now < 35*second {
+				if w.runUntil(w.now + 100*ms); w.now > 21500*ms {
+					other.send(1, nil)
+				}
+			}
+			placed, first := w.judge.positions[taker.ID], uint64(0)
+			for at := w.judge.head.Result.Size - 1; at > placed; at-- {
+				if protocol.Releases(new(w.judge.sequence[at]).Settled(), w.judge.sequence[placed].Time, 3*second) {
+					first = at
+				}
+			}
+			if cancel.Position == 0 || first <= cancel.Position {
+				t.Errorf("%s: the taker went before position %d, and the cancel is at %d", name, first, cancel.Position)
+			}
+		})
+		if outcome.Violation != nil {
+			t.Fatal(name, outcome.Violation)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@
 package venue
 
 import (
+	"sort"
 	"time"
 
 	"tidewater/client"
@@ -41,13 +42,16 @@ func (v *Venue) Beats(taker, cancel int) bool {
 // Needed is the least delay, in whole milliseconds, with which a cancel that has a position takes effect before a taker.
 func (v *Venue) Needed(taker, cancel int) time.Duration {
 	settled := func(position int) protocol.Stamp { return (&protocol.Entry{Time: v.timeAt(position)}).Settled() }
-	told := cancel
-	for told > taker && !protocol.Releases(settled(told)) {
-		told--
+	// Past a settled time with no limit, the earlier ones tell nothing more.
+	var needed int
+	for at := cancel; at > taker; at-- {
+		longest := max(int((v.timeAt(at)-v.timeAt(taker))/protocol.Millisecond), 0)
+		needed = max(needed, sort.Search(longest, func(delay int) bool {
+			return !protocol.Releases(settled(at), v.timeAt(taker), time.Duration(delay)*time.Millisecond)
+		}))
+		if settled(at)%protocol.Millisecond == 0 {
+			break
+		}
 	}
-	gap := settled(told) - v.timeAt(taker)
-	if cancel < taker || gap < 0 {
-		return 0
-	}
-	return gap.Duration().Truncate(time.Millisecond) + time.Millisecond
+	return time.Duration(needed) * time.Millisecond
 }

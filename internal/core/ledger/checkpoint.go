@@ -101,7 +101,7 @@ func (c *Checkpoint) Result() protocol.Result {
 //	next grace, time since, and each lane's lag     8 each
 //	with hasMarks: each lane's loss and sightings   8, and see settle.Sightings
 //	with hasCrossover: the crossover                8
-//	with hasHold: the last output's time            8
+//	with hasHold: the last entry's time             8
 //	with hasNaming: the naming, and the copies      8; 4 and that many
 //	the order's snapshot                            the rest
 func (c *Checkpoint) encode() {
@@ -144,9 +144,9 @@ func (c *Checkpoint) encode() {
 		b[0] += hasCrossover
 		b = binary.BigEndian.AppendUint64(b, uint64(c.crossover))
 	}
-	if c.lastOutput != 0 {
+	if c.teller.Last != 0 {
 		b[0] += hasHold
-		b = binary.BigEndian.AppendUint64(b, uint64(c.lastOutput))
+		b = binary.BigEndian.AppendUint64(b, uint64(c.teller.Last))
 	}
 	if c.naming != 0 {
 		b[0] += hasNaming
@@ -210,8 +210,8 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 		}
 	}
 	if parts&hasHold != 0 {
-		if c.lastOutput = stamp(); c.lastOutput == 0 {
-			r.Fail(errors.New("its last output has no time"))
+		if c.teller.Last = stamp(); c.teller.Last == 0 {
+			r.Fail(errors.New("its last entry has no time"))
 		}
 	}
 	if parts&hasNaming != 0 {

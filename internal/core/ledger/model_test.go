@@ -28,7 +28,7 @@ type model struct {
 
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
 	lags, lost                            []protocol.Stamp
-	heldSince, told                       protocol.Stamp // the last output's time in edition 8, and what a certificate gives
+	heldSince, told                       protocol.Stamp // the last entry's time in edition 8, and what a certificate gives
 	sightings                             []settle.Sightings
 
 	time, settledTime protocol.Stamp // of the last block's entries, and after them
@@ -101,42 +101,67 @@ func (m *model) run(step step) {
 	for ended := false; !ended; base = max(base, m.rule.Settled()) {
 		limit := order.Missing
 		if held {
-			limit = base/ms*ms + 9998*ms
+			limit = base/ms*ms + 9936*ms
 		} else if bundles {
 			limit = m.settledTime + 9999*ms
 		}
 		var outputs []order.Output
 		outputs, ended = m.rule.AdvanceTo(limit, m.frontiers, nil)
-		if held && len(outputs) > 0 && m.mayTell() {
-			m.settledTime = max(m.settledTime, m.rule.Watermark()/ms*ms-9998*ms)
-		}
-		if m.time = m.rule.Watermark(); bundles {
+		if m.time = m.rule.Watermark(); held {
+			m.time = m.heldTime(m.time / ms * ms)
+		} else if bundles {
 			m.time = protocol.EntryTime(m.time, m.settledTime)
 		}
-		if held && len(outputs) > 0 {
-			if m.heldSince, m.told = m.time, m.settledTime; m.time%ms == 0 {
-				m.told = 0
-			}
-		}
+		size := len(m.feed)
 		for _, output := range outputs {
 			if m.place(m.rule.Ref(output.Slot)); output.Closes {
 				m.closeBatch()
 			}
 		}
+		if held && len(m.feed) > size {
+			m.heldSince = m.time
+		}
 		if bundles {
 			m.settledTime = max(m.settledTime, m.settledNow(step.block.Edition)/ms*ms)
 		}
 	}
-	if m.mayTell() {
-		m.told = m.settledTime
+	if m.told = m.settledTime - m.code()*ms + m.code(); m.code() == 1 {
+		if m.told = m.feed[len(m.feed)-1].Settled(); m.heldSince%ms < 63 {
+			m.told = 0
+		}
 	}
 	if m.horizon = m.rule.Watermark(); bundles {
 		m.holdHorizon(min(m.horizon-before, 200*ms))
 	}
 }
 
-// mayTell reports whether no taker of edition 8 still has part of a delay of 200 ms to serve.
-func (m *model) mayTell() bool { return m.heldSince == 0 || m.settledTime >= m.heldSince+200*ms }
+// code names the longest delay that all entries have served, once edition 8 has one.
+func (m *model) code() protocol.Stamp {
+	if m.heldSince == 0 {
+		return 0
+	}
+	code := protocol.Stamp(1)
+	for unit := 50 * ms; code < 63; unit *= 2 {
+		for _, delay := range []protocol.Stamp{4 * unit, 5 * unit, 6 * unit, 7 * unit} {
+			if code == 63 || m.settledTime < m.heldSince+delay {
+				return code
+			}
+			code++
+		}
+	}
+	return code
+}
+
+// heldTime returns the time of a stage's entries in edition 8.
+func (m *model) heldTime(watermark protocol.Stamp) protocol.Stamp {
+	switch lag := (watermark - m.settledTime) / ms; {
+	case lag <= 9936:
+		return watermark + ms + 9999 - lag
+	case m.heldSince >= watermark+ms:
+		return m.heldSince
+	}
+	return watermark + ms + 63 - m.code()
+}
 
 // settledNow returns the settled time after a stage.
 func (m *model) settledNow(edition protocol.Edition) protocol.Stamp {

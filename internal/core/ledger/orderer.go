@@ -113,7 +113,6 @@ type orderState struct {
 	naming      Naming
 	crossover   Crossover
 	settled     protocol.Stamp
-	lastOutput  protocol.Stamp // the time of the last output's entries, or zero until the rules take the long hold
 	horizonState
 	// These are nil until the rules take marks.
 	lost      []protocol.Stamp // each lane's highest Marks.Lost

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/settle"
 	"tidewater/protocol"
 )
 
@@ -63,6 +64,7 @@ type sealState struct {
 	edge    protocol.Edge
 	batches uint64 // batches begun
 	open    bool   // whether the next position joins the last batch
+	teller  settle.Teller
 	// unplaced lists the names that were output and took no position. The feed does not show
 	// them, and a restored Orderer must know that they are out. With at most f faulty, none is an ID.
 	unplaced []protocol.Ref
@@ -73,6 +75,9 @@ type sealState struct {
 func (s *Sealer) Seal(in *Ordered) *Sealed {
 	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Crossover: in.Crossover, Entries: make([]protocol.Entry, 0, in.Calls), Txs: in.Txs}
 	s.leaves = s.leaves[:0]
+	if in.Rules.LongHold {
+		s.teller.Begin()
+	}
 	units := 0
 	for from := 0; from < len(in.Txs); {
 		to := s.nameCalls(in, from)
@@ -95,7 +100,7 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 		out.Checkpoint = s.finishCheckpoint(*in.checkpoint, in.Pending)
 		out.Result.Checkpoint = out.Checkpoint.Hash()
 	case in.Rules.LongHold:
-		out.Result.SetHeldSettled(in.settled)
+		out.Result.SetHeldSettled(s.teller.Certified(in.settled))
 	default:
 		out.Result.SetSettled(in.settled)
 	}
@@ -153,7 +158,7 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 			if !s.open {
 				s.batches, s.open = s.batches+1, true
 			}
-			time := in.timeOf(i)
+			time := s.nextTime(in, i)
 			out.addEntry(position, s.batches-1, time, &tx.ID, &tx.Ref)
 			for call := range later[:calls-1] {
 				position++
@@ -170,6 +175,18 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 	}
 	s.reach.numbered = s.edge.Size() + uint64(len(out.Entries))
 	return units
+}
+
+// nextTime returns the time of the entries of Txs[i], which take the next positions.
+func (s *Sealer) nextTime(in *Ordered, i int) protocol.Stamp {
+	stage := in.stageOf(i)
+	switch {
+	case in.Rules.LongHold:
+		return s.teller.Place(stage.watermark, stage.settled)
+	case in.Rules.SettledTime:
+		return protocol.EntryTime(stage.watermark, stage.settled)
+	}
+	return stage.watermark
 }
 
 // addEntry writes in place, since the entries have their room.

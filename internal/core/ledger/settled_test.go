@@ -1,15 +1,14 @@
 package ledger
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/core/pool"
 	"tidewater/internal/core/settle"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -69,8 +68,8 @@ func TestNoTakerIsReleasedBeforeACancelThatCameBeforeItWasFinal(t *testing.T) {
 			s.list(cancel, start+stall)
 			idle(s, n, start+stall)
 			n.wantFeed(taker, cancel)
-			if waited := n.feed[1].Settled() - n.feed[0].Time; waited >= 0 && protocol.Releases(n.feed[1].Settled()) {
-				t.Errorf("the taker has served %v of its delay", waited.Duration())
+			if protocol.Releases(n.feed[1].Settled(), n.feed[0].Time, 0) {
+				t.Errorf("the cancel's entry releases the taker: %+v", n.feed)
 			}
 		})
 	}
@@ -82,86 +81,161 @@ func setUpLongHold(t *testing.T) (*script, *node) {
 	return s, n
 }
 
-// releases returns before which position a venue executes each call, if it delays them all. One that is live reads every certificate too.
-func releases(blocks []*Sealed, length time.Duration, live bool) (before []uint64) {
-	takers := client.Delay[bool]{Length: length}
-	release := func(settled protocol.Stamp, next uint64) {
-		for range takers.Due(settled) {
-			before = append(before, next)
-		}
+// A reader gives the settled times of a block's entries and of its result.
+type reader struct {
+	entry  func(*protocol.Entry) protocol.Stamp
+	result func(*protocol.Result) protocol.Stamp
+}
+
+var (
+	todaysReader = reader{(*protocol.Entry).Settled, (*protocol.Result).Settled}
+	// releasedReader is that of 0.6.0, which knows no limits.
+	releasedReader = reader{
+		func(e *protocol.Entry) protocol.Stamp { return (e.Time/ms + e.Time%ms - 10_000) * ms },
+		func(r *protocol.Result) protocol.Stamp {
+			if r.HasCheckpoint() {
+				return 0
+			}
+			return protocol.Stamp(protocol.NewReader(r.Checkpoint[:]).Uint64())
+		},
 	}
+)
+
+// releases returns before which position a venue executes each call, if it delays them all, and in which block.
+// One that is live reads every certificate too.
+func (r reader) releases(blocks []*Sealed, length time.Duration, live bool) (before []uint64, in []int) {
+	takers := client.Delay[bool]{Length: length}
 	for i, block := range blocks {
+		release := func(settled protocol.Stamp, next uint64) {
+			for range takers.Due(settled) {
+				before, in = append(before, next), append(in, i)
+			}
+		}
 		for _, entry := range block.Entries {
-			release(entry.Settled(), entry.Position)
+			release(r.entry(&entry), entry.Position)
 			takers.Add(entry, true)
 		}
-		if live || i == len(blocks)-1 {
-			release(block.Result.Settled(), block.Result.Size)
+		if live {
+			release(r.result(&block.Result), block.Result.Size)
 		}
 	}
-	return before
+	return before, in
 }
 
-// An idle certificate can give a time that no entry after a long stall can.
-func TestTrapALiveReaderAndAReplayReleaseTheSameTakersThroughStalls(t *testing.T) {
-	held := 0
-	for seed := range uint64(20) {
+// playStalls plays random traffic through random stalls, and ends with an entry. Some outputs are forged, and take no position.
+// It returns the true settled time after each block.
+func playStalls(t *testing.T, random *rand.Rand) (n *node, blocks []*Sealed, settled []protocol.Stamp) {
+	s, n := setUpLongHold(t)
+	now, passed, rarity := start, start, 2+random.IntN(8)
+	for i := 150; i >= 0; i-- {
+		if now += []protocol.Stamp{0, 20 * ms, 90 * ms, 300 * ms, 2 * second}[random.IntN(5)] + 2; random.IntN(12) == 0 {
+			// The first kind leaves a lag near the longest that an entry gives.
+			near := max(passed+protocol.LongestLag-now+protocol.Stamp(random.IntN(20)-5)*ms, 0)
+			now += []protocol.Stamp{near, near, 15 * second, 400 * 86400 * second}[random.IntN(4)]
+		}
+		for i == 0 || random.IntN(rarity) == 0 {
+			if i > 0 && random.IntN(4) == 0 {
+				s.list(s.newRef(randomName(s.random, now+second), pool.Invalid), now-1)
+			} else if s.list(s.newBundle(now+second, none, 1), now-1); i == 0 {
+				break
+			}
+		}
+		if random.IntN(3) > 0 {
+			s.see(0, 1, 2, 3, 4)
+		}
+		ordered, sealed := n.final(s.cut(now))
+		passed = ordered.settled
+		if blocks, settled = append(blocks, sealed), append(settled, passed); !sealed.Result.HoldsTakers() {
+			t.Fatalf("%+v does not show its edition", sealed.Result)
+		}
+		if sealed.Checkpoint != nil {
+			n.restore(sealed.Checkpoint)
+		}
+	}
+	return n, blocks, settled
+}
+
+func TestLiveReadersAndReplaysReleaseAlikeAndNeverEarly(t *testing.T) {
+	limited, released := 0, 0
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		n, blocks, settled := playStalls(t, random)
+		lengths := []time.Duration{0, 200 * time.Millisecond, time.Second, 24 * time.Hour}
+		for range 60 {
+			lengths = append(lengths, time.Duration(random.Int64N(int64(300*time.Millisecond)<<random.IntN(8))))
+		}
+		for _, length := range lengths {
+			for i, r := range []reader{todaysReader, releasedReader} {
+				live, _ := r.releases(blocks, length, true)
+				live = slices.DeleteFunc(live, func(before uint64) bool { return before == uint64(len(n.feed)) })
+				if replay, _ := r.releases(blocks, length, false); !slices.Equal(live, replay) {
+					t.Fatalf("seed %d, reader %d, delay %v: live %v, replayed %v", seed, i, length, live, replay)
+				}
+			}
+			_, in := todaysReader.releases(blocks, length, true)
+			for position, block := range in {
+				if short := n.feed[position].Time + protocol.SpanOf(length) - settled[block]; short > 0 {
+					t.Fatalf("seed %d, delay %v: position %d went %v early", seed, length, position, short.Duration())
+				}
+			}
+			released += len(in)
+		}
+		var told, last protocol.Stamp
+		for _, block := range blocks {
+			for _, entry := range block.Entries {
+				if entry.Settled() < told || entry.Time < last {
+					t.Fatalf("seed %d: %+v follows the time %d and the settled time %d", seed, entry, last, told)
+				}
+				if told, last = entry.Settled(), entry.Time; told%ms != 0 && protocol.Releases(told, 0, time.Second) {
+					limited++
+				}
+			}
+			if given := block.Result.Settled(); given != 0 && given < told {
+				t.Fatalf("seed %d: %+v follows the settled time %d", seed, block.Result, told)
+			}
+			told = max(told, block.Result.Settled())
+		}
+	}
+	if limited < 30 || released < 30_000 {
+		t.Errorf("only %d entries had a limit of a second or more, and %d takers went", limited, released)
+	}
+}
+
+// The feed is idle, and a taker has served 550 ms when the stall begins.
+func TestALongStallEndsOnlyTheDelaysThatWereServed(t *testing.T) {
+	for _, forged := range []bool{false, true} {
 		s, n := setUpLongHold(t)
-		random, now := rand.New(rand.NewPCG(seed, 1)), start
-		var blocks []*Sealed
-		for i := range 150 {
-			if now += []protocol.Stamp{20 * ms, 90 * ms, 300 * ms}[random.IntN(3)]; random.IntN(12) == 0 {
-				now += []protocol.Stamp{9700 * ms, 15 * second, 400 * 86400 * second}[random.IntN(3)]
-			}
-			if random.IntN(3) == 0 && i < 140 {
-				s.list(s.newBundle(now+second, none, 1), now-ms)
-			}
-			if random.IntN(3) > 0 {
-				s.see(0, 1, 2, 3, 4)
-			}
-			_, sealed := n.final(s.cut(now))
-			if blocks = append(blocks, sealed); !sealed.Result.HoldsTakers() {
-				t.Fatalf("%+v does not show its edition", sealed.Result)
-			}
-			if sealed.Checkpoint != nil {
-				n.restore(sealed.Checkpoint)
+		s.list(s.newBundle(start+20*second, none, 1), start+ms)
+		n.final(s.cut(start + 50*ms))
+		n.final(s.cut(n.feed[0].Time + 550*ms))
+		s.see(0, 1, 2, 3, 4)
+		idle(s, n, start+second)
+		if forged { // it is output, but tells no reader anything
+			s.list(s.newRef(randomName(s.random, start+20*second), pool.Invalid), start+15*second)
+			n.final(s.cut(start + 16*second))
+		}
+		s.list(s.newBundle(start+40*second, none, 1), start+20*second)
+		n.final(s.cut(start + 21*second))
+		for length, want := range map[time.Duration]bool{200 * time.Millisecond: true, 500 * time.Millisecond: true, 600 * time.Millisecond: false, time.Second: false} {
+			if got := protocol.Releases(n.feed[1].Settled(), n.feed[0].Time, length); got != want {
+				t.Errorf("with a forgery %v, the entry after the stall ends a delay of %v: %v", forged, length, got)
 			}
 		}
-		for _, length := range []time.Duration{0, 50 * time.Millisecond, 200 * time.Millisecond, time.Second, time.Minute} {
-			live, replay := releases(blocks, length, true), releases(blocks, length, false)
-			// Only a live reader knows the last certificate that took no checkpoint.
-			for _, before := range live[min(len(replay), len(live)):] {
-				replay = append(replay, max(before, uint64(len(n.feed))))
-			}
-			if !slices.Equal(live, replay) || length < time.Second && len(live) < len(n.feed)/2 {
-				t.Errorf("seed %d, delay %v: live %v, replayed %v", seed, length, live, replay)
-			}
-		}
-		for _, entry := range n.feed {
-			if !protocol.Releases(entry.Settled()) {
-				held++
-			}
-		}
-	}
-	if held < 20 {
-		t.Errorf("only %d entries held takers", held)
 	}
 }
 
-// The feed is idle, and a taker has served 500 ms of its second when the stall begins.
-func TestALongStallEndsNoDelayOfOver200Milliseconds(t *testing.T) {
+func TestAnIdleFeedEndsADelayWithinAQuarterMore(t *testing.T) {
 	s, n := setUpLongHold(t)
 	s.list(s.newBundle(start+20*second, none, 1), start+ms)
-	idle(s, n, start+600*ms)
-	s.see(0, 1, 2, 3, 4)
-	idle(s, n, start+second)
-	s.list(s.newBundle(start+40*second, none, 1), start+20*second)
-	n.final(s.cut(start + 21*second))
-	var ended error
-	if settled := n.feed[1].Settled(); protocol.Releases(settled) && settled >= n.feed[0].Time+second {
-		ended = errors.New("the first entry after the stall releases the taker")
+	n.final(s.cut(start + 50*ms))
+	for wait := 200 * ms; wait < 2*3600*second; wait += wait / 7 {
+		n.final(s.cut(n.feed[0].Time + wait + ms))
+		s.see(0, 1, 2, 3, 4)
+		_, sealed := n.final(s.cut(n.feed[0].Time + wait + 2*ms))
+		if length := max(wait*4/5, 200*ms).Duration(); sealed.Checkpoint == nil && !protocol.Releases(sealed.Result.Settled(), n.feed[0].Time, length) {
+			t.Errorf("a delay of %v has not ended after %v", length, wait.Duration())
+		}
 	}
-	knownbug.Always(t, ended)
 }
 
 func TestAHoldEndsAfter9SecondsBeforeEdition8(t *testing.T) {

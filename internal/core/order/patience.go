@@ -7,7 +7,7 @@ import (
 )
 
 // longestPatience ends the wait for edges of any strength. It leaves promise 4 two seconds for agreement.
-// Like the deadline, it must be under protocol.LongestStage, or a block would never end.
+// Like the deadline, it must be under protocol.LongestLag, or a block would never end.
 const longestPatience = 3 * protocol.Second
 
 // LongestWait is how far the watermark can pass a key that is still pending.

@@ -15,9 +15,6 @@ const (
 	// ShortHold is the most by which marks could hold the settled time behind the watermark before edition 8.
 	// It is under protocol.LongestStage, the most by which an entry can say that the settled time trails.
 	ShortHold = 9 * protocol.Second
-	// Served is how far the settled time must be past the last entry before a certificate gives more than that entry
-	// did. It is the manual's delay, so a venue on an idle feed waits no longer for it.
-	Served = 200 * protocol.Millisecond
 	// maxWaiting bounds one lane's sightings. Past it the last is replaced, which can only hold the time longer.
 	maxWaiting = 64
 )

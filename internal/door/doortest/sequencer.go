@@ -272,6 +272,8 @@ func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archi
 	if !s.censors {
 		ordered, s.pending = s.pending, nil
 	}
+	// Follow marks an old edition's entry whose digits could be a limit's code, and it then differs from its receipt's.
+	placed := max(now, now.WholeMilliseconds()+10*protocol.Microsecond)
 	for _, item := range ordered {
 		if _, repeat := s.positions[item.ID]; repeat {
 			continue
@@ -280,7 +282,7 @@ func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archi
 		for call := range item.Body.Calls() {
 			id, position := item.ID.Call(call), uint64(len(s.positions))
 			s.positions[id] = position
-			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: batch, Time: now, ID: id, Ref: item.Ref})
+			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: batch, Time: placed, ID: id, Ref: item.Ref})
 			if bundle := item.Body.Bundle(); bundle != nil {
 				bodies.AddCall(bundle, call)
 			} else {

@@ -29,6 +29,10 @@ unhex = bytes.fromhex
 SERVER = {frame["kind"]: unhex(frame["bytes"]) for frame in VECTORS["server_frames"]}
 
 
+def settled_of(vector: dict[str, int]) -> float:
+    return 0 if vector["code"] == 1 else vector["settled_ms"] + vector["code"] / 64
+
+
 def verdict(check: Callable[..., object], *arguments: object) -> str:
     try:
         check(*arguments)
@@ -267,15 +271,15 @@ class VectorTest(TestCase):
 
     def test_settled_times(self) -> None:
         for vector in SETTLED["entries"]:
-            self.assertEqual(Entry(0, 0, int(vector["time"]), b"", b"").settled_ms, 0 if vector["holds"] else vector["settled_ms"])
+            self.assertEqual(Entry(0, 0, int(vector["time"]), b"", b"").settled_ms, settled_of(vector))
         for vector in SETTLED["certificates"]:
             frame = decode(unhex(SETTLED["caught_up"]), unhex(vector["frame"]))
-            self.assertEqual(open_page(GENESIS, frame, vector["size"]).settled_ms, vector["settled_ms"])
+            self.assertEqual(open_page(GENESIS, frame, vector["size"]).settled_ms, settled_of(vector))
             self.assertEqual(verdict(open_page, GENESIS, frame, vector["size"] - 1), "bad_proof")
             self.assertEqual(Page([], vector["size"] - 1, frame.certificate).settled_ms, 0)
 
     def test_only_an_entry_of_edition_8_holds_takers(self) -> None:
-        held = next(vector for vector in SETTLED["entries"] if vector["holds"])
+        held = next(vector for vector in SETTLED["entries"] if vector["code"] > 1)
         blocks = [
             (decode(unhex(SETTLED["caught_up"]), unhex(vector["frame"])).certificate, vector["edition_8"]) for vector in SETTLED["certificates"]
         ]
@@ -286,7 +290,13 @@ class VectorTest(TestCase):
                 for position, holds in (seam.size - 1, first_holds), (seam.size, second_holds):
                     entry = Entry(position, 0, int(held["time"]), b"", b"")
                     noted = note_edition(genesis, entry, certificate)
-                    self.assertEqual((noted, noted.settled_ms), (entry, 0 if holds else held["settled_ms"]))
+                    self.assertEqual((noted, noted.settled_ms), (entry, settled_of(held) if holds else held["settled_ms"]))
+
+    def test_a_limited_time_ends_the_same_delays_as_in_go(self) -> None:
+        for vector in SETTLED["entries"] + SETTLED["certificates"]:
+            for length in {max(vector["longest_ms"], 0), vector["longest_ms"] + 1} if vector["settled_ms"] else ():
+                due = Delay(length, [((vector["settled_ms"] - 3_600_000) * 10_000, "taker")]).due(settled_of(vector))
+                self.assertEqual(list(due), ["taker"] if length <= vector["longest_ms"] else [])
 
     def test_a_delay_gives_each_item_once_its_length_is_settled(self) -> None:
         delay: Delay[str] = Delay(200)

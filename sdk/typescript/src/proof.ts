@@ -43,7 +43,7 @@ export interface FeedEntry extends Entry {
   /** In either format, it has the `account`, `nonce`, `payload` and `expiry`. */
   readonly transaction: Transaction | BundledCall;
   /** For `settledBefore`. It is set on some entries that followed a long stall before edition 8. */
-  readonly holdEnded?: true;
+  readonly unlimited?: true;
 }
 
 /** Verified entries at consecutive positions. */

@@ -10,24 +10,33 @@ import { settledVectors, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis), { entries, certificates, caught_up, ...unknown } = settledVectors;
 
+const given = ({ settled_ms, code }) => (code === 1 ? 0 : settled_ms + code / 64);
+
+test("a limited time ends the same delays as in Go", () => {
+  for (const vector of [...entries, ...certificates].filter(({ settled_ms }) => settled_ms > 0)) {
+    const ends = (length) => [...new Delay(length, [{ time: String(BigInt(vector.settled_ms - 3_600_000) * 10_000n) }]).due(given(vector))].length > 0;
+    assert.deepEqual([vector.longest_ms < 0 || ends(vector.longest_ms), ends(vector.longest_ms + 1)], [true, false]);
+  }
+});
+
 test("entries and certificates give the same settled times as in Go", async () => {
   assert.deepEqual(unknown, {});
-  assert.deepEqual(entries.map(settledBefore), entries.map(({ settled_ms, holds }) => (holds ? 0 : settled_ms)));
-  for (const { frame, size, settled_ms, edition_8 } of certificates) {
+  assert.deepEqual(entries.map(settledBefore), entries.map(given));
+  for (const { frame, size, edition_8, ...vector } of certificates) {
     const decoder = new Decoder(genesis);
     assert.throws(() => decoder.decode(fromHex(caught_up)), { code: "malformed" });
     decoder.decode(fromHex(frame));
     const { certificate } = decoder.decode(fromHex(caught_up));
-    assert.equal(settledAfter(certificate), settled_ms);
+    assert.equal(settledAfter(certificate), given(vector));
     // A term's seam tells the edition of its entries, and the page's own certificate that of the last term.
     const later = { result: { checkpoint: edition_8 ? "00".repeat(32) : `${"00".repeat(7)}01${"00".repeat(24)}` } };
-    for (const [committees, given, position, holding] of [
+    for (const [committees, last, position, holding] of [
       [[{}], certificate, 0, edition_8], [[{}, { seam: certificate }], later, size - 1, edition_8], [[{}, { seam: certificate }], later, size, !edition_8],
     ]) {
-      const noted = noteEditions(committees, entries.map(({ time }) => ({ position, time })), given);
-      assert.deepEqual(noted.map(settledBefore), entries.map((entry) => (entry.holds && holding ? 0 : entry.settled_ms)));
+      const noted = noteEditions(committees, entries.map(({ time }) => ({ position, time })), last);
+      assert.deepEqual(noted.map(settledBefore), entries.map((entry) => (holding ? given(entry) : entry.settled_ms)));
     }
-    assert.deepEqual(await openCaughtUp(genesis, certificate, size), { entries: [], next: size, certificate, settled: settled_ms });
+    assert.deepEqual(await openCaughtUp(genesis, certificate, size), { entries: [], next: size, certificate, settled: given(vector) });
   }
 });
 

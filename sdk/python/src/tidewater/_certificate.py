@@ -3,6 +3,7 @@ from typing import NamedTuple
 
 from ._bytes import STAMPS_PER_MS, Reader
 from ._json import Value
+from ._settled import settled_after
 
 MAX_OPERATORS = 125
 _COMMIT = Struct(">Q32sQQ32sQQQ32s")
@@ -32,9 +33,9 @@ class Certificate(NamedTuple):
         return _COMMIT.pack(*self[:-1])
 
     @property
-    def settled_ms(self) -> int:
+    def settled_ms(self) -> float:
         """The settled time after the block, in Unix milliseconds. It is 0 if the block takes a checkpoint, or holds takers after a long stall."""
-        return 0 if any(self.checkpoint[8:]) else (int.from_bytes(self.checkpoint[:8]) + 1) // STAMPS_PER_MS
+        return 0 if any(self.checkpoint[8:]) else settled_after(int.from_bytes(self.checkpoint[:8]))
 
     @property
     def holds_takers(self) -> bool:

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from typing import Generic
 
 from ._bundle import MAX_CALLS, call_id
-from ._bytes import STAMPS_PER_MS, Reader, T
+from ._bytes import Reader, T
 from ._certificate import Certificate
 from ._errors import bad_proof, malformed
 from ._frames import Kind, Proof
 from ._genesis import Genesis
 from ._receipt import Entry, EntryBeforeEdition8, Receipt, prove, read_entry
+from ._settled import entry_code, releases
 from ._unit import Transaction, Unit, read_transaction, read_unit
 
 _MAX_ENTRIES = 47_662
@@ -26,7 +27,7 @@ class Page:
     certificate: Certificate
 
     @property
-    def settled_ms(self) -> int:
+    def settled_ms(self) -> float:
         """The settled time after the last entry, in Unix milliseconds, or 0 if the page does not give one."""
         return self.certificate.settled_ms if self.next == self.certificate.size else 0
 
@@ -43,8 +44,8 @@ class Delay(Generic[T]):
     def add(self, entry: Entry, item: T) -> None:
         self.held.append((entry.time, item))
 
-    def due(self, settled_ms: int) -> Iterator[T]:
-        while self.held and self.held[0][0] <= (settled_ms - self.length_ms) * STAMPS_PER_MS:
+    def due(self, settled_ms: float) -> Iterator[T]:
+        while self.held and releases(settled_ms, self.held[0][0], self.length_ms):
             yield self.held.popleft()[1]
 
 
@@ -95,8 +96,8 @@ def open_page(genesis: Genesis, frame: Proof, start: int, check_signatures: bool
 
 
 def note_edition(genesis: Genesis, entry: Entry, certificate: Certificate) -> Entry:
-    """Gives a verified entry's longest lag the meaning that it had in its edition. That changes only with the committee."""
-    if entry.time % STAMPS_PER_MS:
+    """Gives a verified entry's long lag the meaning that it had in its edition. That changes only with the committee."""
+    if not entry_code(entry.time):
         return entry
     seams = (committee.seam for committee in genesis.committees)
     of_its_term = next((seam for seam in seams if seam and entry.position < seam.size), certificate)

@@ -5,11 +5,12 @@ from struct import Struct
 from typing import NamedTuple
 
 from ._bundle import check_id
-from ._bytes import STAMPS_PER_MS, Reader, digest
+from ._bytes import Reader, digest
 from ._certificate import Certificate, certificate_fields, parse_certificate
 from ._errors import bad_proof
 from ._genesis import Genesis
 from ._json import Value, parse
+from ._settled import entry_code, settled_before
 from ._tree import fold_path, fold_proof
 
 _ENTRY = Struct(">QQQ32s32s")
@@ -25,23 +26,19 @@ class Entry(NamedTuple):
     ref: bytes
 
     @property
-    def settled_ms(self) -> int:
-        """The settled time before the entry's block, in Unix milliseconds. It is 0 while takers are held after a long stall."""
-        return _settled_by_digits(self.time) if self.time % STAMPS_PER_MS else 0
+    def settled_ms(self) -> float:
+        """The settled time before the entry's block, or 0 while takers are held after a long stall. Give it to a `Delay` with its fraction."""
+        return settled_before(self.time, entry_code(self.time))
 
 
 class EntryBeforeEdition8(Entry):
-    """An entry whose longest lag is a settled time like any other."""
+    """An entry whose long lag is no code."""
 
     __slots__ = ()
 
     @property
-    def settled_ms(self) -> int:
-        return _settled_by_digits(self.time)
-
-
-def _settled_by_digits(time: int) -> int:
-    return sum(divmod(time, STAMPS_PER_MS)) - 10_000
+    def settled_ms(self) -> float:
+        return settled_before(self.time, 0)
 
 
 def read_entry(reader: Reader) -> Entry:
