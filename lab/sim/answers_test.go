@@ -92,14 +92,18 @@ func TestWhatIsOrderedJustBeforeItExpiresIsNotRefused(t *testing.T) {
 // The block that orders them takes a checkpoint, at which the ledger forgets them. The archive has them only after a sync.
 func TestWhatIsOrderedLongAfterItsExpiryIsNotRefusedWhileTheDiskIsSlow(t *testing.T) {
 	t.Parallel()
+	eachOverdue(t, orderLateOnASlowDisk)
+}
+
+func orderLateOnASlowDisk(t *testing.T, way overdue) {
 	outcome := direct(t, story(3*second), func(w *world) {
-		w.stayBeforeCrossover()
+		way.edition(w)
 		w.clients.stopped = true
 		w.runUntil(4 * second) // past the storm, in which doors shed
 		for range 6 {
 			// They are pending, and overdue, until their bodies can be fetched.
-			w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }
-			w.machines[1].process.write([]pool.Item{w.fresh(500 * ms)}, 0, false)
+			w.withholdBodies()
+			way.write(w, w.fresh(500*ms))
 			w.runUntil(w.now + 3*second)
 			w.network.loses = nil
 			w.machines[1].slowDisk = spell{w.now + 6*second, 4 * second}
@@ -109,5 +113,24 @@ func TestWhatIsOrderedLongAfterItsExpiryIsNotRefusedWhileTheDiskIsSlow(t *testin
 	mustSee(t, outcome, "positions", 6)
 	if refused := outcome.Seen["refusals of what was admitted"]; refused > 0 {
 		t.Errorf("%d were refused", refused)
+	}
+}
+
+// Promise 4 counts no report after the expiry, so this rule is what keeps an operator from escaping it.
+func TestTheJudgeNoticesThatWhatWasAdmittedIsListedLate(t *testing.T) {
+	t.Parallel()
+	w := newWorld(story(0), nil)
+	v := w.guard(func() {
+		w.begin()
+		w.clients.stopped = true
+		w.runUntil(3 * second)
+		item := w.fresh(2 * second)
+		w.submit([]pool.Item{item}, everyone, 0, false)
+		w.runUntil(4 * second)
+		w.judge.reports[2][item.ID] = item.ID.Expiry() + 1
+		w.finish()
+	}).Violation
+	if v == nil || v.Rule != RuleInTime {
+		t.Errorf("the judge says %v", v)
 	}
 }

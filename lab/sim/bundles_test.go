@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"tidewater/client/sender"
@@ -33,9 +32,7 @@ func TestOnAStreamALiarBringsNoCallAheadOfOneThatSomeOperatorsRefused(t *testing
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			calls := tradeThroughRefusals(t, seed, func(s *streamer) []*ticket { return []*ticket{s.send(1+s.random.IntN(2), nil)} })
-			if ordered := len(slices.DeleteFunc(slices.Clone(calls), func(c *ticket) bool { return !c.ordered() })); ordered < len(calls)/2 {
-				t.Errorf("only %d of %d bundles have receipts", ordered, len(calls))
-			}
+			expectReceiptsOrTooFast(t, calls)
 		})
 	}
 }
@@ -47,19 +44,7 @@ func TestOnAStreamACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *
 	streamStory(t, story(10*second), func(s *streamer) {
 		s.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }
 		s.machines[0].process.write([]pool.Item{s.fresh(second)}, 0, false)
-		for operator := range s.Operators - 1 {
-			s.legs[operator+1].lag += second // the blackout comes first
-		}
-		order = s.send(1, nil)
-		s.runUntil(s.now + 200*ms)
-		for operator, m := range s.machines {
-			s.legs[operator].lag %= second
-			m.end(Kill, 4*second)
-		}
-		unready := func(m *machine) bool { return m.process == nil || m.process.desk.Unready() != "" }
-		for limit := s.now + 10*second; s.now < limit && slices.ContainsFunc(s.machines, unready); {
-			s.runUntil(s.now + 10*ms)
-		}
+		s.blackOutAfter(func() { order = s.send(1, nil) })
 		s.chain.Lifetime = 5 * second
 		cancel = s.send(1, order)
 		s.runUntil(s.now + second)

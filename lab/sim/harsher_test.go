@@ -12,15 +12,20 @@ import (
 func TestASurgeCollapsesNothingThoughWorkIsDear(t *testing.T) {
 	t.Parallel()
 	const from, to = 5 * second, 13 * second
-	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from})
-	s.Slowness, s.MaxExpiry = crowdSlowness, 12*second
-	w := newWorld(s, nil)
-	w.dearWork = true
-	if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
-		t.Fatal(outcome.Violation)
-	}
-	if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
-		t.Errorf("it carried %d a second, and %d before the surge", ordered*callsEach/6, usualRate)
+	for seed := *storySeed; seed < *storySeed+16; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from})
+			s.Seed, s.Slowness, s.MaxExpiry = seed, crowdSlowness, 12*second
+			w := newWorld(s, nil)
+			w.dearWork = true
+			if outcome := w.guard(func() { w.begin(); w.runUntil(to + orderWithin) }); outcome.Violation != nil {
+				t.Fatal(outcome.Violation)
+			}
+			if _, ordered := w.crowd.served(to-6*second, to, orderWithin); ordered*callsEach/6 < usualRate {
+				t.Errorf("it carried %d a second, and %d before the surge", ordered*callsEach/6, usualRate)
+			}
+		})
 	}
 }
 
