@@ -286,13 +286,18 @@ func strangers(t *testing.T, n *network) []string {
 }
 
 func TestANetworkFromTheReleaseRotatesItsKeys(t *testing.T) {
-	r := releases[1]
+	for _, r := range []release{releases[1], releases[len(releases)-1]} {
+		t.Run(r.dir, r.rotatesItsKeys)
+	}
+}
+
+func (r release) rotatesItsKeys(t *testing.T) {
 	receipts := r.receipts(t)
 	if written := receipts[len(receipts)-1].Certificate.Result.Time.Time(); time.Now().Before(written) {
 		t.Skipf("this machine's clock is before %v, when the data was written", written)
 	}
 	n := r.start(t)
-	n.ceremony(t).rotate(0, 1, 2, 3, 4).enact()
+	r.underLoad(t, n, func() { n.ceremony(t).rotate(0, 1, 2, 3, 4).enact() })
 	c := dial(t, n.Genesis)
 	eventually(t, "the new keys certify a block", func() bool {
 		latest, err := c.Certificate(within(t), 0)

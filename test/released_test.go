@@ -28,6 +28,8 @@ type release struct {
 	final int
 	// byID releases counted transactions by their IDs, so new rules need not wait for any to expire.
 	byID bool
+	// trades says that the stored rules admit calls.
+	trades bool
 }
 
 var releases = []release{
@@ -37,6 +39,7 @@ var releases = []release{
 	{dir: "9cd0952/killed", workload: "workload.json", final: 201},
 	{dir: "c82f203/killed", workload: "workload.json", final: 201},
 	{dir: "5c5849b/killed", workload: "workload.json", final: 206, byID: true},
+	{dir: "f6eab41c/killed", workload: "workload.json", final: 190, byID: true, trades: true},
 }
 
 // start runs today's program on a copy of the released operators' data.
@@ -72,6 +75,19 @@ func (r release) start(t *testing.T) *network {
 	return n
 }
 
+// underLoad trades before, during and after an act, if the release's rules admit calls.
+func (r release) underLoad(t *testing.T, n *network, act func()) {
+	t.Helper()
+	if !r.trades {
+		act()
+		return
+	}
+	l := startLoad(t, n)
+	act()
+	l.awaitProgress(t)
+	l.finish(t, n)
+}
+
 func (r release) receipts(t *testing.T) (receipts []protocol.Receipt) {
 	t.Helper()
 	for line := range strings.Lines(readText(t, "testdata", r.dir, "receipts.jsonl")) {
@@ -93,6 +109,7 @@ func (r release) opensWhole(t *testing.T) {
 	last := receipts[len(receipts)-1].Certificate.Result
 	reopened := protocol.StampOf(time.Now())
 	n := r.start(t)
+	r.underLoad(t, n, func() {})
 	for i, operator := range n.Genesis.Operators {
 		c, size := dial(t, n.Genesis, operator.ClientURL), uint64(0)
 		eventually(t, "new blocks order what was in flight", func() bool {
@@ -118,7 +135,7 @@ func (r release) opensWhole(t *testing.T) {
 		}
 
 		// It was sent before the stop, and only the stored lanes can have carried it over.
-		if !slices.ContainsFunc(feed[r.final:], func(e protocol.Entry) bool { return e.ID.Expiry() < reopened }) {
+		if !slices.ContainsFunc(feed[r.final:], func(e protocol.Entry) bool { return e.ID.UnitExpiry() < reopened }) {
 			t.Errorf("operator %d ordered nothing that was in flight at the stop", i)
 		}
 
@@ -127,8 +144,9 @@ func (r release) opensWhole(t *testing.T) {
 			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", i, report)
 		}
 
-		if readText(t, n.data(i), "owner") == readText(t, "testdata", r.dir, operator.Name, "owner") {
-			t.Errorf("the release would start again on what operator %d has now stored", i)
+		// Until the rules change, a release whose rules this one trades under may come back.
+		if same := readText(t, n.data(i), "owner") == readText(t, "testdata", r.dir, operator.Name, "owner"); same != r.trades {
+			t.Errorf("operator %d's folder is left to the release: %v", i, same)
 		}
 
 		log := readText(t, n.LogPath(i))

@@ -50,19 +50,31 @@ func (r release) crossesTheSeam(t *testing.T) {
 	t.Parallel()
 	n := r.start(t)
 	release := n.thisRelease(t)
-	ready := fmt.Sprintf("Its rules are edition 5. Edition %d needs the approvals of 4 operators: see tidewater rules --help.\n", rules.Known.Newest()) +
-		"Until then, operators of this release take no calls.\n"
+	ready := fmt.Sprintf("Edition %d needs the approvals of 4 operators: see tidewater rules --help.\n", rules.Known.Newest())
+	if r.trades {
+		ready = "Its rules are edition 7. " + ready
+	} else {
+		ready = "Its rules are edition 5. " + ready + "Until then, operators of this release take no calls.\n"
+	}
 	for began, status := time.Now(), ""; !strings.HasSuffix(status, ready); time.Sleep(100 * time.Millisecond) {
 		if status, _ = run(t, n.dir, "status"); time.Since(began) > 6*time.Minute || r.byID && time.Since(began) > hang {
 			t.Fatalf("status still says:\n%s", status)
 		}
 	}
-	failWith(t, "approve new rules", n.dir, "submit", "before")
-	if !checkAsksForRules(t, n) {
-		t.Error("start --check does not ask for new rules")
+	if checkAsksForRules(t, n) == r.trades {
+		t.Errorf("start --check asks for new rules: %v", r.trades)
 	}
+	var l *load
+	if r.trades {
+		l = startLoad(t, n)
+	} else {
+		failWith(t, "approve new rules", n.dir, "submit", "before")
+	}
+	before := readText(t, n.data(0), "owner")
 	release.run(append(release.approveRules(), "--force")...)
-	l := startLoad(t, n)
+	if !r.trades {
+		l = startLoad(t, n)
+	}
 
 	c := dial(t, n.Genesis)
 	traded := trade(t, c)
@@ -72,6 +84,7 @@ func (r release) crossesTheSeam(t *testing.T) {
 	if checkAsksForRules(t, n) {
 		t.Error("start --check still asks for new rules")
 	}
+	eventually(t, "the folder shuts out the earlier release", func() bool { return readText(t, n.data(0), "owner") != before })
 
 	// A new disk gets the bundles, and the reports of both editions, from its peers.
 	must(t, n.Stop(1))
