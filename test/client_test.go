@@ -28,11 +28,25 @@ import (
 	"tidewater/protocol"
 )
 
-// trader sends one transaction at a time without waiting, as an order and its cancel are sent.
+// sending is a way to send calls.
+type sending int
+
+const (
+	inLine    sending = iota // format 1 by default, with at most callsInLine open
+	unordered                // format 1 with Config.Unordered
+	onAStream
+)
+
+const callsInLine = 4
+
+var everySending = []sending{inLine, unordered, onAStream}
+
+// trader sends one call at a time without waiting, as an order and its cancel are sent.
 type trader struct {
 	*client.Client
-	// ordered says that its client keeps the order. It then has at most orderedCalls open.
-	ordered bool
+	sending sending
+	stream  *client.Stream
+	key     *protocol.PrivateKey
 	open    sync.WaitGroup
 
 	mu       sync.Mutex
@@ -40,51 +54,73 @@ type trader struct {
 	longest  time.Duration
 }
 
-const orderedCalls = 4
-
-func newTrader(t *testing.T, config client.Config) *trader {
+func newTrader(t *testing.T, config client.Config, sending sending) *trader {
 	t.Helper()
+	config.Unordered = sending == unordered
 	c, err := client.Dial(within(t), config)
 	must(t, err)
 	t.Cleanup(c.Close)
-	return &trader{Client: c, ordered: !config.Unordered}
+	stream, err := c.Stream(client.StreamConfig{Lifetime: 25 * time.Second})
+	must(t, err)
+	return &trader{Client: c, sending: sending, stream: stream, key: protocol.GenerateKey()}
 }
 
 func (tr *trader) trade(ctx context.Context, t *testing.T, every time.Duration) {
-	key := protocol.GenerateKey()
 	wait.Every(ctx, every, func() {
-		if tr.ordered && tr.Pending() >= orderedCalls {
+		if tr.sending == inLine && tr.Pending() >= callsInLine {
 			return
 		}
 		tr.mu.Lock()
 		call, sent := len(tr.outcomes), time.Now()
 		tr.outcomes = append(tr.outcomes, client.Outcome{})
 		tr.mu.Unlock()
-		tx, err := tr.Sign(key, uint64(call), []byte("quote"))
 		tr.open.Add(1)
-		err = errors.Join(err, tr.Send(client.Batch{Txs: []protocol.Tx{tx}, Done: func(outcomes []client.Outcome) {
+		err := tr.send(uint64(call), func(outcomes []client.Outcome) {
 			defer tr.open.Done()
 			tr.mu.Lock()
 			defer tr.mu.Unlock()
 			tr.outcomes[call], tr.longest = outcomes[0], max(tr.longest, time.Since(sent))
-		}}))
-		if err != nil {
+		})
+		if err == nil {
+			return
+		}
+		tr.open.Done()
+		tr.mu.Lock()
+		tr.outcomes = tr.outcomes[:call]
+		tr.mu.Unlock()
+		if tr.sending != onAStream || !errors.Is(err, client.ErrNotSent) { // a Stream takes no call while it reaches no operator
 			t.Error(err)
 		}
 	})
 	tr.open.Wait()
 }
 
+func (tr *trader) send(nonce uint64, done func([]client.Outcome)) error {
+	payload := []byte("quote")
+	if tr.sending == onAStream {
+		_, err := tr.stream.Send(done, client.Call{Key: tr.key, Nonce: nonce, Payload: payload})
+		return err
+	}
+	tx, err := tr.Sign(tr.key, nonce, payload)
+	if err != nil {
+		return err
+	}
+	return tr.Send(client.Batch{Txs: []protocol.Tx{tx}, Done: done})
+}
+
 // judge demands a true receipt for every call, in the order of the calls. Only an Unordered client may mark a swap.
 func (tr *trader) judge(t *testing.T, g *protocol.Genesis) {
 	t.Helper()
+	if len(tr.outcomes) == 0 {
+		t.Error("it sent no call")
+	}
 	var last uint64
 	for call, outcome := range tr.outcomes {
 		receipt, err := outcome.Receipt()
 		if err != nil || receipt.Verify(g) != nil {
 			t.Fatalf("call %d has no true receipt: %v", call, err)
 		}
-		if outcome.OutOfOrder && !tr.ordered {
+		if outcome.OutOfOrder && tr.sending == unordered {
 			continue
 		}
 		if receipt.Entry.Position < last {
@@ -126,8 +162,8 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 				paces = append(paces, 5)
 			}
 			for i, every := range paces {
-				for _, unordered := range []bool{true, false} {
-					tr := newTrader(t, client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused" && i < strict, Unordered: unordered})
+				for _, sending := range everySending {
+					tr := newTrader(t, client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused" && i < strict}, sending)
 					traders = append(traders, tr)
 					trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
 				}
@@ -153,7 +189,7 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			for i, tr := range traders {
 				// On starved cores the network itself can stall. client/sender has the strict demand, in virtual time.
 				held := func(o client.Outcome) bool {
-					return i/2 >= strict && !tr.ordered && errors.Is(o.Err, client.ErrNotSent)
+					return i/len(everySending) >= strict && tr.sending == unordered && errors.Is(o.Err, client.ErrNotSent)
 				}
 				if at := slices.IndexFunc(tr.outcomes, held); at >= 0 {
 					knownbug.Sometimes(t, tr.outcomes[at].Err)
@@ -182,7 +218,10 @@ func TestOwnOrderHoldsAcrossADroppedLine(t *testing.T) {
 		}
 		return conn, err
 	}
-	ordered, unordered := newTrader(t, client.Config{Genesis: n.Genesis, Dial: dial}), newTrader(t, client.Config{Genesis: n.Genesis, Dial: dial, Unordered: true})
+	var traders []*trader
+	for _, sending := range everySending {
+		traders = append(traders, newTrader(t, client.Config{Genesis: n.Genesis, Dial: dial}, sending))
+	}
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
 		defer stop()
@@ -197,11 +236,13 @@ func TestOwnOrderHoldsAcrossADroppedLine(t *testing.T) {
 		}
 	}()
 	var trading sync.WaitGroup
-	trading.Go(func() { ordered.trade(ctx, t, 5*time.Millisecond) })
-	unordered.trade(ctx, t, 5*time.Millisecond)
+	for _, tr := range traders {
+		trading.Go(func() { tr.trade(ctx, t, 5*time.Millisecond) })
+	}
 	trading.Wait()
-	ordered.judge(t, n.Genesis)
-	unordered.judge(t, n.Genesis)
+	for _, tr := range traders {
+		tr.judge(t, n.Genesis)
+	}
 }
 
 // tunnelTo answers a CONNECT.
