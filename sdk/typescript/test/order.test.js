@@ -61,12 +61,20 @@ async function assertInOrder(receipts) {
   assert.deepEqual(positions, positions.toSorted((a, b) => a - b));
 }
 
+/** Signs `count` calls, in runs of `each` from one account. */
+function inRuns(client, count, each) {
+  const keys = upTo(count / each).map(() => Key.generate());
+  return upTo(count).map((nonce) => client.sign(keys[Math.floor(nonce / each)], "quote", { ...LONG, nonce }));
+}
+
+const assertRunsInOrder = (receipts, each) => Promise.all(upTo(receipts.length / each).map((run) => assertInOrder(receipts.slice(run * each, (run + 1) * each))));
+
 test("bytes submitted together keep their order, among checked transactions and forgeries", async (t) => {
-  const { client } = await connect(t, 0, {}), transactions = await numbered(client, 12);
-  await assertInOrder(transactions.map((transaction, index) => {
+  const { client } = await connect(t, 0, {}), transactions = await Promise.all(inRuns(client, 300, 12));
+  await assertRunsInOrder(transactions.map((transaction, index) => {
     if (index % 5 === 0) void assert.rejects(client.submit(transaction.bytes.with(-40, transaction.bytes.at(-40) ^ 1)), { code: "bad_signature" });
     return client.submit(index % 3 === 2 ? transaction : transaction.bytes);
-  }));
+  }), 12);
 });
 
 test("default nonces rise, across clients too, so that a rollup which forgets old nonces drops no order", async (t) => {
@@ -81,6 +89,7 @@ test("chains of sign and submit keep the order of the sign calls", async (t) => 
   const { client } = await connect(t, 0, {}), keys = [key, Key.generate(), Key.generate()], signed = [];
   await Promise.all(upTo(300).map((nonce) => client.sign(keys[nonce % 3], "quote", { ...LONG, nonce }).then(() => signed.push(nonce))));
   assert.deepEqual(signed, upTo(300));
+  await assertRunsInOrder(inRuns(client, 300, 12).map((signing) => signing.then((transaction) => client.submit(transaction))), 12);
   const wallet = (ms) => ({ publicKey: key.publicKey, sign: (message) => sleep(ms).then(() => key.sign(message)) });
   await assertInOrder([wallet(60), wallet(30), key, wallet(0)].map(async (signer) => client.submit(await client.sign(signer, "slow", LONG))));
 });
@@ -224,7 +233,7 @@ test("a replay only asks for what has expired, and its pace lets nothing else ex
 const behead = (frame) => Buffer.concat([frame.subarray(0, 2), Buffer.of(0, 0, 0, 1), frame.subarray(6 + 124 + frame.readUint32BE(6 + 56))]);
 
 /**
- * Has the operator behind a proxy refuse some frames of one transaction. It gets a stand-in of the same account
+ * Has the operator behind a proxy refuse some frames of one transaction. It gets a stand-in
  * that expires too late, and the proxy trades the two IDs in what either side says.
  */
 async function overload(proxy, transactions, refuses) {
@@ -247,7 +256,7 @@ test("a cancel does not pass an order that only some operators admitted", async 
 });
 
 test("receipts keep the order of the calls through refusals by lot and cut connections", async (t) => {
-  const { client, proxies } = await connect(t, 0, {}), transactions = await numbered(client, 12), outcomes = [];
+  const { client, proxies } = await connect(t, 0, {}), transactions = await Promise.all(inRuns(client, 60, 12)), outcomes = [];
   const lot = (...seeds) => createHash("sha256").update(seeds.join()).digest()[0] / 256;
   // Two operators refuse nothing, so every call is alive.
   for (const [index, proxy] of proxies.slice(0, 3).entries()) await overload(proxy, transactions, (nonce) => lot(index, nonce) < 0.6);
@@ -256,7 +265,7 @@ test("receipts keep the order of the calls through refusals by lot and cut conne
     if (lot("cut", nonce) < 0.25) proxies[nonce % 3].cut();
     await sleep(5);
   }
-  await assertInOrder(outcomes);
+  await assertRunsInOrder(outcomes, 12);
 });
 
 /** Submits a call that every operator reads before the line drops, and refuses with `code` from then on. */
