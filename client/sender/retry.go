@@ -1,13 +1,17 @@
 package sender
 
-import "time"
+import (
+	"time"
+
+	"tidewater/protocol/advice"
+)
 
 const (
 	// A forwarded frame that was refused or lost goes to another node after quickRetry.
 	// One that all were sent is sent again after slowRetry, in case they
 	// lost it; any sooner would double the load on a network that is merely slow.
 	quickRetry = 50 * time.Millisecond
-	slowRetry  = 3 * time.Second
+	slowRetry  = advice.ResendWithin
 	// resendCredit is how many transactions may be sent again before the budget has earned them. It is
 	// small, so that a stalled network is not sent its whole backlog twice.
 	resendCredit = 100

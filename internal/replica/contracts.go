@@ -71,9 +71,10 @@ type listingForExecution interface {
 	// reviewHeld rechecks the held bundles. Call it when IDs may have become
 	// decided without a call of noteDecided since the last rewind.
 	reviewHeld()
-	// beginSweep takes what is pending at a published checkpoint and not in the own lane, in the order to list it in.
+	// notePublished takes the last of the blocks that have just been published.
 	notePublished(*ledger.Ordered)
 	withdrawBodiless([]ownReport, *ledger.Frozen)
+	// beginSweep takes what is pending at a published checkpoint and not in the own lane, in the order to list it in.
 	beginSweep(unreported []swept)
 	// forgetRelays drops all that waits to be relayed or swept, after a jump to a peer's checkpoint.
 	forgetRelays()

@@ -196,7 +196,7 @@ func (r *reportReader) block(b history.Block) error {
 	return nil
 }
 
-// beginNaming follows the rule of ledger.Naming. What the last release may have listed counts by reference.
+// beginNaming follows the rule of ledger.Naming. It gives 1 if the network has always counted by ID, as the witness demands.
 func (r *reportReader) beginNaming() {
 	const slackMs = 10_000
 	r.naming = 1

@@ -37,9 +37,9 @@ func (w *Writer) Mark(marks Marks, at protocol.Stamp) {
 	w.sightings.Add(at, marks.Seen)
 }
 
-// TakeMarks says that every operator can read marks.
+// TakeMarks says that the rules allow marks.
 func (l *Lanes) TakeMarks() { l.takesMarks = true }
 
 // Premature reports whether a header has marks before that. It must be neither
-// stored nor passed on, since the last release could not read it.
+// stored nor passed on, since the rules before edition 7 have none.
 func (l *Lanes) Premature(h *Header) bool { return h.Marked() && !l.takesMarks }
