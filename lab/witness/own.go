@@ -2,14 +2,13 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"tidewater/client"
 	"tidewater/protocol"
@@ -18,8 +17,8 @@ import (
 // outcomeLimit is how long the Go client may take to end a transaction: max_expiry_ms plus Config.Patience.
 const outcomeLimit = 40 * time.Second
 
-// openRequests is how many of its calls the trader gives the Go client at once. All are of one account, so they wait in line.
-const openRequests = 3
+// callsInRow is how many calls the trader gives the Go client for one account, before it takes another. They wait in line.
+const callsInRow = 3
 
 // request is a transaction that went through the product's Go client, and what the client said of it.
 type request struct {
@@ -54,13 +53,15 @@ func (t *traffic) trade(ctx context.Context, d *rand.Rand) error {
 	streamed, streamDice := make(chan error, 1), dice(d.Uint64(), 0)
 	go func() { streamed <- t.tradeOnStream(ctx, streamDice, c) }()
 	// Most calls are close enough together for a slip in the order to show.
-	key, open := pick(d, t.keys...), semaphore.NewWeighted(openRequests)
-	for sleep(ctx, pick[time.Duration](d, 0, 0, 1, 40)*time.Millisecond) && open.Acquire(ctx, 1) == nil {
+	var key ed25519.PrivateKey
+	for call := 0; sleep(ctx, pick[time.Duration](d, 0, 0, 1, 40)*time.Millisecond); call++ {
+		if call%callsInRow == 0 {
+			key = pick(d, t.keys...)
+		}
 		r := &request{sent: t.sign(d, key, "traded", lifetime, d.IntN(200), nil)}
 		t.leaving([]*sent{r.sent}, nil)
 		t.with(func() { t.requests = append(t.requests, r) })
 		if err := c.Send(client.Batch{Txs: []protocol.Tx{r.body}, Done: func(outcomes []client.Outcome) {
-			defer open.Release(1)
 			t.with(func() {
 				r.outcomes, r.position, r.err = r.outcomes+len(outcomes), outcomes[0].Entry.Position, outcomes[0].Err
 				r.marked = outcomes[0].OutOfOrder
@@ -112,16 +113,19 @@ func (e *evidence) judgeBursts(v *verdict, placed map[hash]entry) {
 // judgeRequests checks the outcomes that the Go client reported. It keeps
 // an account's order whatever happens, so a mark excuses no swap.
 func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
-	var top *request
+	tops := map[protocol.PublicKey]*request{}
 	for _, r := range e.requests {
 		at, ordered := placed[r.id]
 		outage := e.nearOutage(r.at)
 		v.require(checkOutcomes, r.outcomes == 1 && (r.err == nil && ordered && at.Position == r.position || r.err != nil && outage && (!client.Final(r.err) || !ordered && errors.Is(r.err, client.ErrNever))),
 			"%v, sent at %v, had %d outcomes: position %d, error %v; the feed has %v", r.id, e.clock(r.at), r.outcomes, r.position, r.err, at)
-		switch {
+		account := protocol.Tx(r.body).Account()
+		switch top := tops[account]; {
 		case r.err != nil || !ordered:
-		case top == nil || r.position > top.position:
-			top = r
+		case top == nil:
+			tops[account] = r
+		case r.position > top.position:
+			tops[account] = r
 			v.count(checkClientOrder, 1)
 		default:
 			v.require(checkClientOrder, false, "%s (marked: %v)", e.slip(top, r), top.marked || r.marked)
