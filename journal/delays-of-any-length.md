@@ -14,7 +14,7 @@ Reading the code showed a second fault, at any delay. The ledger spent that ordi
 
 A settled time may be **limited**: it counts only for delays that every earlier entry has served in full. Such a time releases all of a venue's takers or none. So it does not matter which time goes with the limit, and any later entry can repeat it. "Held" is the limit that allows no delay. The ledger no longer raises the settled time past its marks.
 
-`settle.Teller` writes it, in the sealer, which knows what takes a position. `protocol.Releases` reads it. A `Delay` keeps no more state.
+`settle.Teller` writes it, in the sealer, which knows what takes a position. `protocol.Releases` reads it. A `Delay` keeps no more state. 1bcbfd9e changed edition 8's entries, results and checkpoint to this.
 
 | Option | Verdict |
 |---|---|
