@@ -1,6 +1,6 @@
 # Signed clocks date a reader's certificates
 
-This replaces the empty call of [bug-lying-upstream.md](bug-lying-upstream.md).
+This replaces the empty call of [bug-lying-upstream.md](bug-lying-upstream.md). A check now [holds only for the reader's limit](bug-step-hides-a-trailing-upstream.md), which closes most of the first item under "Left".
 
 **Problem.** A follower with `--via` dated certificates by its wall clock, and asked for proof only when that disagreed with the feed.
 An upstream that trailed by just the clock's error raised no doubt, so the follower denied receipts as `ready`. An expected failure showed it.

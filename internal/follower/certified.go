@@ -35,22 +35,20 @@ func (f *follower) clockNodes() recency.Nodes {
 
 func (c *certified) reached() protocol.Stamp { return protocol.Stamp(c.time.Load()) }
 
-// doubt says why the follower cannot be shown to have all the positions of a recent certificate, or nothing.
-// Only the judge calls it.
-func (c *certified) doubt() string {
+// backing returns the stopwatch's reading until which the follower can be shown to have all the positions of a recent
+// certificate, and why it cannot after that. Only the judge calls it.
+func (c *certified) backing() (until time.Duration, doubt string) {
 	if head := c.archive.Head(); head != nil {
 		c.open = append(c.open[max(len(c.open)-int(maxAge/judgeInterval), 0):], &head.Result)
 	}
 	for ; len(c.open) > 0 && c.open[0].Size <= c.next.Load(); c.open = c.open[1:] {
 		c.time.Store(int64(c.open[0].Time))
 	}
-	switch now, known := c.clock.Now(); {
-	case !known:
-		return noClocks
-	case (now - c.reached()).Duration() > maxAge:
-		return noCertificate
+	until, known := c.clock.CurrentUntil()
+	if !known {
+		return until, noClocks
 	}
-	return ""
+	return until, noCertificate
 }
 
 func (c *certified) run(ctx context.Context) error {

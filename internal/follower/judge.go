@@ -30,8 +30,10 @@ type verdict struct {
 	final protocol.Stamp
 	// reason is why the follower is behind, once that claim is too old.
 	reason string
-	// refuted says that the certificates are too old, or of too uncertain an age, to back that claim.
-	refuted bool
+	// After backedUntil, the certificates are too old, or of too uncertain an age, to back that claim. doubt says which.
+	// It is empty if the claim needs no backing.
+	backedUntil time.Duration
+	doubt       string
 	// size is a size that the feed has reached. current says that ready nodes
 	// report it as the present size.
 	size    uint64
@@ -70,7 +72,10 @@ func (v *verdict) state(now time.Duration) desk.State {
 	age := now - v.met.asOf
 	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed,
 		Advice: v.advice, Cutback: v.cutback}
-	if age > maxAge || v.refuted {
+	switch {
+	case v.doubt != "" && now > v.backedUntil:
+		state.Behind = cmp.Or(v.reason, v.doubt)
+	case age > maxAge:
 		state.Behind = cmp.Or(v.reason, "its last word from the operators is too old")
 	}
 	return state
@@ -139,8 +144,7 @@ func (j *judge) judge() error {
 		v.reason = tooFew
 	}
 	if j.certified != nil {
-		doubt := j.certified.doubt()
-		v.refuted, v.reason = doubt != "", cmp.Or(v.reason, doubt)
+		v.backedUntil, v.doubt = j.certified.backing()
 	}
 	state := v.state(j.now())
 	j.client.SetClock(state.Clock)

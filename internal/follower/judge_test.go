@@ -95,3 +95,13 @@ func (r *running) lacksCertificates(t *testing.T) bool {
 	r.ask(t, http.MethodGet, "/v1/status", "", &status)
 	return strings.Contains(status.Reason, noCertificate)
 }
+
+// After a pause, questions that have waited are answered before the judge runs.
+func TestAFreshClaimLapsesWithTheCertificateThatBacksIt(t *testing.T) {
+	v := verdict{met: &claim{asOf: time.Minute}, backedUntil: time.Minute + time.Second, doubt: noCertificate}
+	for after, want := range map[time.Duration]string{time.Second: "", 2 * time.Second: noCertificate} {
+		if got := v.state(time.Minute + after).Behind; got != want {
+			t.Errorf("%v later, it is behind by %q", after, got)
+		}
+	}
+}

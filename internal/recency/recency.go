@@ -4,12 +4,15 @@
 // A wall clock may be wrong by just as much. So a reader has the operators sign their clocks over a nonce, and takes the
 // median of 2f+1. An honest operator's clock had reached that time after the nonce was made. The reader counts on from the moment
 // when it made the nonce, on its stopwatch. So delays and liars can make a certificate seem older, but never younger.
+//
+// A check holds only for the reader's limit. Whatever was certified after a later step of the operators' clocks is within that limit too.
 package recency
 
 import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,13 +24,9 @@ import (
 )
 
 const (
-	// A check holds for checkLife. That bounds what a step of the operators' clocks, or a stopwatch that stood still, can hide.
-	checkLife = time.Minute
-	// Run checks once in checkEvery, and once in retryEvery while the reader is behind.
-	checkEvery = 10 * time.Second
-	retryEvery = 500 * time.Millisecond
-	// skew is how far the operators' clocks may differ before a check counts as disproved.
-	skew = protocol.Second / 2
+	// checksPerLimit is how many checks Run begins within the limit, so that a few can be slow or lost.
+	checksPerLimit = 6
+	warnEvery      = 10 * time.Second
 )
 
 // Config describes a reader. Its functions must be safe for concurrent use.
@@ -43,10 +42,10 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// check says that the operators' time is at most the stopwatch plus lead.
+// check says that the operators' time was at most signed when the stopwatch read asked.
 type check struct {
-	asked time.Duration
-	lead  protocol.Stamp
+	asked  time.Duration
+	signed protocol.Stamp
 }
 
 // Clock is safe for concurrent use.
@@ -55,36 +54,50 @@ type Clock struct {
 	warnings rate.Sometimes
 
 	mu     sync.Mutex
-	checks []check // oldest first
+	checks []check
 }
 
 // New returns a clock that does not know the time yet.
 func New(config Config) *Clock {
-	return &Clock{config: config, warnings: rate.Sometimes{Interval: checkEvery}}
+	return &Clock{config: config, warnings: rate.Sometimes{Interval: warnEvery}}
 }
 
 // Now returns the latest that the operators' time can be, if a check still holds.
 func (c *Clock) Now() (now protocol.Stamp, known bool) {
 	certified := c.config.Certified()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	elapsed := c.config.Stopwatch()
-	c.forget(certified, elapsed)
-	if len(c.checks) == 0 {
+	checks, elapsed := c.holding()
+	if len(checks) == 0 {
 		return 0, false
 	}
-	lead := protocol.MaxStamp
-	for _, held := range c.checks {
-		lead = min(lead, held.lead)
+	now = protocol.MaxStamp
+	for _, held := range checks {
+		now = min(now, held.signed+protocol.SpanOf(elapsed-held.asked))
 	}
-	return max(lead+protocol.SpanOf(elapsed), certified), true
+	return max(now, certified), true
 }
 
-// forget drops the checks that have lapsed, and those that a time which the operators have reached disproves. It needs the lock.
-func (c *Clock) forget(reached protocol.Stamp, elapsed time.Duration) {
-	c.checks = slices.DeleteFunc(c.checks, func(held check) bool {
-		return elapsed-held.asked > checkLife || held.lead+protocol.SpanOf(elapsed)+skew < reached
-	})
+// CurrentUntil returns the reading of the stopwatch after which the reader is behind if nothing more comes, if a check still holds.
+func (c *Clock) CurrentUntil() (until time.Duration, known bool) {
+	certified := c.config.Certified()
+	checks, _ := c.holding()
+	until = math.MinInt64
+	for _, held := range checks {
+		until = max(until, held.asked+c.config.Limit-max(held.signed-certified, 0).Duration())
+	}
+	return until, len(checks) > 0
+}
+
+// holding returns the checks that have not lapsed, and the stopwatch's reading.
+func (c *Clock) holding() (_ []check, elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	elapsed = c.config.Stopwatch()
+	return c.unlapsed(elapsed), elapsed
+}
+
+// unlapsed returns a copy. It needs the lock.
+func (c *Clock) unlapsed(elapsed time.Duration) []check {
+	return slices.DeleteFunc(slices.Clone(c.checks), func(held check) bool { return elapsed-held.asked > c.config.Limit })
 }
 
 // Check asks for the operators' clocks once, and logs a failure.
@@ -109,11 +122,9 @@ func (c *Clock) Check(ctx context.Context) {
 		}
 		return
 	}
-	signed := median(clocks)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.forget(signed, c.config.Stopwatch())
-	c.checks = append(c.checks, check{asked, signed - protocol.SpanOf(asked)})
+	c.checks = append(c.unlapsed(c.config.Stopwatch()), check{asked, median(clocks)})
 }
 
 func median(clocks []protocol.SignedClock) protocol.Stamp {
@@ -125,22 +136,12 @@ func median(clocks []protocol.SignedClock) protocol.Stamp {
 	return times[len(times)/2]
 }
 
-// Run keeps checking until ctx ends.
+// Run keeps checking until ctx ends. No check waits for the one before.
 func (c *Clock) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
 	for ctx.Err() == nil {
-		if c.due() {
-			c.Check(ctx)
-		}
-		wait.Sleep(ctx, retryEvery)
+		running.Go(func() { c.Check(ctx) })
+		wait.Sleep(ctx, c.config.Limit/checksPerLimit)
 	}
-}
-
-// due reports whether the last check is old, or the reader behind. It may only seem so, after a slow check or a freeze of the operators' clocks.
-func (c *Clock) due() bool {
-	if now, known := c.Now(); !known || (now-c.config.Certified()).Duration() > c.config.Limit {
-		return true
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.checks) == 0 || c.config.Stopwatch()-c.checks[len(c.checks)-1].asked > checkEvery
 }

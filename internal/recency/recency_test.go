@@ -78,7 +78,11 @@ func (v *venue) read(t *testing.T) (current func() bool) {
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // for an upstream that is holding an answer
 	return func() bool {
 		now, known := clock.Now()
-		return known && (now-v.shown()).Duration() <= limit
+		current := known && (now-v.shown()).Duration() <= limit
+		if until, _ := clock.CurrentUntil(); current != (v.at() <= until) {
+			t.Errorf("current is %v at %v, but until is %v", current, v.at(), until)
+		}
+		return current
 	}
 }
 
@@ -139,7 +143,7 @@ func TestACurrentFeedPassesWhateverTheWallClockAndFLiarsSay(t *testing.T) {
 			}
 			current := v.read(t)
 			synctest.Wait()
-			if expect(t, current, true, 5*time.Minute); v.asked.Load() > 30 {
+			if expect(t, current, true, 5*time.Minute); v.asked.Load() > 1+checksPerLimit*int64(5*time.Minute/limit) {
 				t.Errorf("it asked %d times", v.asked.Load())
 			}
 		})
@@ -155,9 +159,9 @@ func TestItFollowsAStepOfTheOperatorsClocks(t *testing.T) {
 	}{
 		"they lose a minute":                        {lost: time.Minute, within: time.Second, current: true},
 		"they gain a minute":                        {lost: -time.Minute, within: time.Second, current: true},
-		"the upstream hides a gain":                 {lost: -time.Minute, trails: time.Minute, within: checkEvery + time.Second},
-		"it hides a gain, and gives no clocks":      {lost: -time.Minute, trails: time.Minute, silent: true, within: checkLife},
-		"it hides half of one, and gives no clocks": {lost: -time.Minute, trails: time.Minute / 2, silent: true},
+		"the upstream hides a gain":                 {lost: -time.Minute, trails: time.Minute, within: limit},
+		"it hides a gain, and gives no clocks":      {lost: -time.Minute, trails: time.Minute, silent: true, within: limit},
+		"it hides half of one, and gives no clocks": {lost: -time.Minute, trails: time.Minute / 2, silent: true, within: limit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -175,6 +179,21 @@ func TestItFollowsAStepOfTheOperatorsClocks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALongRoundTripLeavesNoGapBetweenChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVenue(t)
+		v.upstream = func(ask func(protocol.Hash) []protocol.SignedClock, nonce protocol.Hash) []protocol.SignedClock {
+			time.Sleep(time.Second)
+			defer time.Sleep(time.Second)
+			return ask(nonce)
+		}
+		v.trails = steady(3 * time.Second / 2)
+		current := v.read(t)
+		time.Sleep(limit)
+		expect(t, current, true, time.Minute)
+	})
 }
 
 func TestACrowdSharesOneRound(t *testing.T) {
