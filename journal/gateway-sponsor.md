@@ -31,7 +31,7 @@ The sponsor would never earn in calm times that way. So below three quarters of 
 
 On real processes, 15 new wallets each sent a transfer into 8,000 pieces of junk a second, in one run of each version. On 0.6.0, two were skipped and took 1.2 s. With a sponsor that began with no credit, all took under 0.3 s.
 
-`TestJunkGetsNoFirstTransactionSkipped` now runs a real gateway and executor, with 2,000 pieces of junk ahead in the block.
+`TestJunkGetsNoFirstTransactionSkipped` now runs a real gateway and executor, with 4,000 pieces of junk ahead in the block.
 
 **Cost.** A wallet's first transaction of an epoch takes two positions, and each send of a next nonce reads its carrier's credit. `BenchmarkTransfers` with one transfer a wallet is the worst case. It ran alternately on three cores of a busy machine, which the operators and senders shared.
 

@@ -23,6 +23,9 @@ import (
 	"tidewater/evm/rollup"
 )
 
+// errAborted has go-ethereum's words.
+var errAborted = fmt.Errorf("execution aborted (timeout = %v)", longestWait)
+
 // callAPI runs the EVM for wallets.
 type callAPI struct{ g *Gateway }
 
@@ -83,7 +86,7 @@ func simulate[T any](ctx context.Context, a callAPI, q question, run func(contex
 			}
 			answer, err := run(ctx, s)
 			if ctx.Err() != nil { // an EVM that is cancelled stops as if the call had ended
-				return none, errBusy
+				return none, errAborted
 			}
 			return answer, err
 		})

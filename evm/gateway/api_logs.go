@@ -78,6 +78,11 @@ func (f *logFilter) matches(log *types.Log) bool {
 		slices.EqualFunc(f.Topics, log.Topics[:len(f.Topics)], anyOf[common.Hash].has)
 }
 
+func (f *logFilter) mayBeIn(bloom types.Bloom) bool {
+	return bloom != (types.Bloom{}) && f.Address.mayBeIn(bloom) &&
+		!slices.ContainsFunc(f.Topics, func(topic anyOf[common.Hash]) bool { return !topic.mayBeIn(bloom) })
+}
+
 func (f *logFilter) check() error {
 	values := len(f.Address)
 	for _, topic := range f.Topics {
@@ -121,7 +126,7 @@ func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, 
 		if err != nil {
 			return nil, first, err
 		}
-		if header.Bloom == (types.Bloom{}) || !filter.Address.mayBeIn(header.Bloom) {
+		if !filter.mayBeIn(header.Bloom) {
 			continue
 		}
 		receipts, err := a.chain.Receipts(header)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -207,4 +208,14 @@ func TestAFilterKeepsItsPlaceIfItsAnswerIsRefused(t *testing.T) {
 			t.Errorf("with %d bytes free, the status is %d and the filter is at block %d", want.free, answer.Code, w.next)
 		}
 	}
+}
+
+func TestACallThatRunsOutOfTimeSaysSo(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		_, err := simulate(t.Context(), callAPI{r.Gateway}, question{}, func(ctx context.Context, _ *simulation) (bool, error) {
+			<-ctx.Done()
+			return true, nil
+		})
+		r.wantError(err, "execution aborted (timeout = 8s)")
+	})
 }

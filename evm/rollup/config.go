@@ -64,12 +64,13 @@ type Config struct {
 	// earlier positions.
 	From uint64 `json:"from"`
 	// RationFrom, if not nil, is a position from which junk is rationed, whatever the network's edition.
-	// It changes nothing before that, so executors that have not reached it may adopt it one at a time.
+	// It changes nothing before that. Only a chain that adopted it before edition 7 needs it.
 	RationFrom *uint64 `json:"rationFrom,omitempty"`
 	// RationOnlyFrom, if not nil, says that nothing before it is rationed, and all from it on. It is for an executor
 	// that cannot follow the edition, and must be a position that an executor's error or log gave.
 	RationOnlyFrom *uint64 `json:"rationOnlyFrom,omitempty"`
-	// KeylessFrom, if not nil, is the position from which keyless deployments are executed. It may be adopted like RationFrom.
+	// KeylessFrom, if not nil, is the position from which keyless deployments are executed.
+	// Executors that have not reached it may adopt it one at a time.
 	KeylessFrom *uint64 `json:"keylessFrom,omitempty"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`

@@ -25,7 +25,7 @@ import (
 	"tidewater/protocol"
 )
 
-const wallets, flood = 130, 2000
+const wallets, flood = 130, 4000
 
 func must[T any](value T, err error) T {
 	if err != nil {
