@@ -15,7 +15,7 @@ Start here. The later sections list the other entries by subject.
 | [Own order by the agreed rule](own-order-rule.md), and [one horizon for both formats](one-horizon.md) | [Late relays of format 1](bug-relayed-after-its-expiry.md) |
 | [Nodes keep no order for format 1](no-order-in-nodes.md). [The Go client](format-1-order-in-clients.md) and [TypeScript](format-1-order-in-typescript.md) do. | [Own order](own-order.md), [through a restart](own-order-through-a-restart.md), and the queues of [refusing by the frame](refusing-by-the-frame.md) |
 | [Counting reads](counting-reads.md) | The rule of [too few operators](too-few-operators.md) |
-| [The settled time](settled-time.md), and [takers after a stall](takers-after-a-stall.md) | The end of [holding the settled time](holding-the-settled-time.md) |
+| [The settled time](settled-time.md), [takers after a stall](takers-after-a-stall.md), and [delays of any length](delays-of-any-length.md) | The end of [holding the settled time](holding-the-settled-time.md) |
 | [Nonces for each key](nonces-for-each-key.md) | The shared window of [grants](grants.md) |
 | [Signed clocks](signed-clocks.md) | [The empty call](bug-lying-upstream.md) |
 | [Editions](editions.md), of which [old ones admit nothing](old-editions.md) | What [rolling upgrades](rolling-upgrades.md) kept for peers before 0.6.0 |
