@@ -66,10 +66,10 @@ func (n *node) runReplica(ctx context.Context) {
 		if tick {
 			events = append(events, n.replica.Tick)
 		}
-		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep(), OpenFor: n.desk.OpenFor()}
+		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
 		n.door.Pulse()
 		now.Clock = n.desk.Take(n.clock.Now)
-		now.Trail = n.clock.Now() - now.Clock
+		now.Trail, now.OpenFor = n.clock.Now()-now.Clock, n.desk.OpenFor()
 		arrivals := n.intake.Arrivals
 		n.replica.Pass(now, arrivals, events)
 		if next := n.replica.NextTick(); tick || next < due {

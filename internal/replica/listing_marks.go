@@ -15,6 +15,7 @@ import (
 // A mark releases takers, so the lane makes none until a cancel that was kept going through that spell has come.
 type reopening struct {
 	refused time.Duration // when the spell ended
+	openFor time.Duration // as of the last pass
 	empty   time.Duration // when the feed was last empty, so that no maker had anything to cancel
 	// proven is when it could first prove never for each cancel that expired before it came again, or zero.
 	proven time.Duration
@@ -35,13 +36,17 @@ func (r *reopening) over(now Moment, horizon protocol.Stamp) bool {
 	return r.proven >= resent && now.Since >= r.proven+advice.ReplaceWithin
 }
 
-// noteRefusing is called in each pass.
+// noteRefusing is called in each pass, before the lane is sealed. A door that hangs holds the frontier back, and
+// shows as a break only later. So a break drops the marks that the frontier has yet to reach.
 func (ls *listing) noteRefusing() {
 	openFor, r := ls.now.OpenFor, &ls.own.reopening
 	if !ls.reporting() {
 		openFor = 0
 	}
-	r.refused = max(r.refused, ls.now.Since-openFor)
+	if openFor < r.openFor {
+		ls.own.writer.Unmark()
+	}
+	r.refused, r.openFor = max(r.refused, ls.now.Since-openFor), openFor
 }
 
 // notePublished renews the own lane's marks, once a final block is executed.

@@ -31,3 +31,22 @@ func TestTrapMarksWaitUntilAnExpiredCancelCanBePlacedAgain(t *testing.T) {
 		}
 	}
 }
+
+// A door that hangs holds the frontier back, while blocks still become final. The cancels that it then refuses came first.
+func TestAMarkThatWaitedForAHungDoorIsDropped(t *testing.T) {
+	const hung, early, late = 100 * protocol.Second, 98 * protocol.Second, 99 * protocol.Second
+	for openFor, want := range map[time.Duration]protocol.Stamp{time.Hour + time.Second: late, 0: early, time.Millisecond: early} {
+		b := newBench(t).ready()
+		writer, acks := b.listing.own.writer, make([]uint64, b.Genesis.N())
+		b.now.Since, b.now.OpenFor = time.Hour, time.Hour
+		b.listing.noteRefusing()
+		writer.Mark(lane.Marks{Seen: early}, hung)
+		writer.Mark(lane.Marks{Seen: late}, hung+protocol.Millisecond)
+		writer.Seal(hung, acks)
+		b.now.Since, b.now.OpenFor = time.Hour+time.Second, openFor
+		b.listing.noteRefusing()
+		if got := writer.Seal(hung+protocol.Second, acks).Marks.Seen; got != want {
+			t.Errorf("with the doors open for %v, the lane marks %v, not %v", openFor, got, want)
+		}
+	}
+}

@@ -37,6 +37,9 @@ func (w *Writer) Mark(marks Marks, at protocol.Stamp) {
 	w.sightings.Add(at, marks.Seen)
 }
 
+// Unmark drops each Seen that still waits for a segment.
+func (w *Writer) Unmark() { w.sightings.Withdraw() }
+
 // TakeMarks says that the rules allow marks.
 func (l *Lanes) TakeMarks() { l.takesMarks = true }
 

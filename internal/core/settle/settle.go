@@ -48,6 +48,9 @@ func (s *Sightings) Pass(until protocol.Stamp) protocol.Stamp {
 	return s.seen
 }
 
+// Withdraw drops the sightings that have not been passed.
+func (s *Sightings) Withdraw() { s.waiting = nil }
+
 // Limit returns how far the lanes' marks let the settled time go.
 // All that enough lanes had listed by cleared must have been output.
 func Limit(lanes []Sightings, cleared protocol.Stamp) protocol.Stamp {

@@ -23,23 +23,31 @@ func (o *opening) note(now time.Duration, ready bool, doors int) {
 	if !ready {
 		doors = 0
 	}
-	if o.doors == 0 || doors < o.doors || now-o.checked > deskapi.MaxHold {
+	if o.broken(now, doors) {
 		o.since = now
 	}
 	o.checked, o.doors = now, doors
 }
 
-func (o *opening) length(now time.Duration) time.Duration {
+func (o *opening) broken(now time.Duration, doors int) bool {
+	return o.doors == 0 || doors < o.doors || now-o.checked > deskapi.MaxHold
+}
+
+func (o *opening) length(now time.Duration, doors int) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.doors == 0 || now-o.checked > deskapi.MaxHold {
+	if o.broken(now, doors) {
 		return 0
 	}
 	return now - o.since
 }
 
 // OpenFor returns how long the node has been ready, with all its doors taking frames.
-func (d *Desk) OpenFor() time.Duration { return d.opening.length(d.config.Now()) }
+// Call it after Take, so that it shows the loss of any door that Take did not wait for.
+func (d *Desk) OpenFor() time.Duration {
+	now := d.config.Now()
+	return d.opening.length(now, d.merge.leased(now))
+}
 
 func (d *Desk) noteOpening() {
 	now := d.config.Now()

@@ -29,11 +29,11 @@ func TestEveryBreakInTakingCancelsStartsTheOpeningAnew(t *testing.T) {
 		{look, true, 1, look},
 		{deskapi.MaxHold + look, true, 1, 0}, // the process stood still
 	} {
-		if now += step.gap; step.gap > deskapi.MaxHold && o.length(now) > 0 {
-			t.Error("a process that has just woken counts as open")
+		if now += step.gap; (step.gap > deskapi.MaxHold || step.doors < o.doors) && o.length(now, step.doors) > 0 {
+			t.Errorf("step %d: a process that has just woken or lost a door counts as open until the next look", i)
 		}
-		if o.note(now, step.ready, step.doors); o.length(now) != step.want {
-			t.Errorf("step %d: open for %v, not %v", i, o.length(now), step.want)
+		if o.note(now, step.ready, step.doors); o.length(now, step.doors) != step.want {
+			t.Errorf("step %d: open for %v, not %v", i, o.length(now, step.doors), step.want)
 		}
 	}
 }
