@@ -8,4 +8,10 @@ A break now drops the marks that the frontier has yet to reach. The desk also co
 
 Making marks wait for a lease's length instead would have cost every taker a second.
 
-The test is `TestAMarkThatWaitedForAHungDoorIsDropped`.
+## A door that cannot hear
+
+The tester then held only what the cores sent to their doors, for 5 s. The doors' leases lapsed, and they refused every cancel. The cores still heard them, counted them as open and went on marking, so takers won 54 of 156 races.
+
+A door now says that its lease has lapsed, in an optional message before each batch. A core of 0.6.0 skips it, so the link keeps its version. A door of 0.6.0 sends none, and has this fault until it is upgraded.
+
+The tests are `TestAMarkThatWaitedForAHungDoorIsDropped` and `TestADoorThatCannotHearItsCoreBreaksTheOpening`.

@@ -88,7 +88,7 @@ func (d *Door) Pulse() {
 			b.pulse.Events, b.pulse.Flow = nil, d.flow()
 			b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 			b.mu.Unlock()
-			s.desk.Hand(&b.pulse)
+			s.hand(&b.pulse)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (d *Door) handEvents(s *session, events []deskapi.Event) {
 		b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 		b.mu.Unlock()
 		if !s.over.Load() {
-			s.desk.Hand(&b.pulse)
+			s.hand(&b.pulse)
 		}
 	}
 }
@@ -138,7 +138,7 @@ func (d *Door) hand(b *Batch) {
 	if session != nil {
 		session.follow(b.frames)
 		d.refuseLost(session.lease.note(&b.out))
-		session.desk.Hand(&b.out)
+		session.hand(&b.out)
 	}
 	d.post(len(b.dismissals), func(i int) letter { return b.dismissals[i] })
 	var weights [2]int64

@@ -75,6 +75,12 @@ func (l *lease) pop() (unheard, []protocol.ID) {
 	return u, l.scratch
 }
 
+// hand gives the desk a batch, and tells it whether the lease has lapsed.
+func (s *session) hand(batch *deskapi.Batch) {
+	batch.Lapsed = s.lease.lapsed.Load()
+	s.desk.Hand(batch)
+}
+
 // Renew implements deskapi.Door.
 func (s *session) Renew(next deskapi.Lease) {
 	l := &s.lease

@@ -32,7 +32,7 @@ func newCutLink(t *testing.T) *cutLink {
 }
 
 func (l *cutLink) Hand(b *deskapi.Batch) {
-	kept := &deskapi.Batch{Sent: b.Sent, Pending: b.Pending, Events: slices.Clone(b.Events), Items: slices.Clone(b.Items), IDs: slices.Clone(b.IDs)}
+	kept := &deskapi.Batch{Sent: b.Sent, Pending: b.Pending, Lapsed: b.Lapsed, Events: slices.Clone(b.Events), Items: slices.Clone(b.Items), IDs: slices.Clone(b.IDs)}
 	l.upward = append(l.upward, func() { l.line.Hand(kept) })
 }
 
@@ -101,6 +101,27 @@ func TestADoorWithoutALeaseRefuses(t *testing.T) {
 		l.pass(deskapi.MaxTrail)
 		w.expectBehind("with a new lease", 3)
 		l.expectListed(txs[0], txs[4])
+	}
+}
+
+// Takers wait for the cancels that a door refused, so its core must learn of that though it hears the door well.
+func TestADoorThatCannotHearItsCoreBreaksTheOpening(t *testing.T) {
+	for _, cut := range []time.Duration{deskapi.LeaseTerm / 2, deskapi.MaxHold} {
+		l := newCutLink(t)
+		pass := func(span time.Duration) {
+			for range span / door.TickInterval {
+				l.pass(door.TickInterval)
+				l.desk.Tick()
+			}
+		}
+		pass(2 * time.Second)
+		l.downCut = true
+		pass(cut)
+		l.downCut = false
+		pass(deskapi.MaxTrail)
+		if open := l.desk.OpenFor(); open < time.Second != (cut > deskapi.LeaseTerm) {
+			t.Errorf("after a cut of %v, the node has been open for %v", cut, open)
+		}
 	}
 }
 

@@ -59,6 +59,8 @@ type queue struct {
 	sent     time.Duration // of the last batch
 	complete time.Duration // all that was read before it has come
 	passed   time.Duration // the lane has gone this far without waiting for the door
+	// refusing is until when, by the desk's stopwatch, the door counts as without a lease by its own word.
+	refusing time.Duration
 
 	window window
 	tally  tally
@@ -141,6 +143,9 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 		q.passed = max(q.passed-offset, 0)
 	}
 	q.heard, q.sent, q.offset = true, batch.Sent, offset
+	if batch.Lapsed {
+		q.refusing = batch.Sent + offset + deskapi.LeaseTerm // so that even a short lapse is seen
+	}
 	if !q.doubted {
 		q.complete = batch.Sent - batch.Pending
 	}

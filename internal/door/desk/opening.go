@@ -59,7 +59,7 @@ func (m *merge) leased(now time.Duration) (doors int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, q := range m.queues {
-		if q.heard && !q.left && now < q.complete+q.offset+deskapi.LeaseTerm {
+		if q.heard && !q.left && now >= q.refusing && now < q.complete+q.offset+deskapi.LeaseTerm {
 			doors++
 		}
 	}

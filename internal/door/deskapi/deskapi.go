@@ -68,8 +68,10 @@ type Batch struct {
 	// Pending is the age at Sent of the oldest frame that the door has read and not
 	// yet handed over, or zero if there is none.
 	Pending time.Duration
-	Flow    Flow
-	Events  []Event
+	// Lapsed says that the door refuses every frame, since it has no lease. It may be only the door that cannot hear.
+	Lapsed bool
+	Flow   Flow
+	Events []Event
 	// Items are the transactions of the Submit events, and IDs those of the Watch, Decline and Release events, in turn.
 	Items []Item
 	IDs   []protocol.ID

@@ -25,6 +25,8 @@ const (
 	kindDelivery                 // from the core
 	// kindUndecided comes before the delivery whose Undecided it holds.
 	kindUndecided kind = mutual.FirstOptional
+	// kindLapsed comes before a batch that is Lapsed, and has no fields.
+	kindLapsed = kindUndecided + 1
 )
 
 const (
@@ -96,6 +98,9 @@ func (t times) append(b []byte) []byte {
 }
 
 func appendBatch(b []byte, batch *deskapi.Batch) []byte {
+	if batch.Lapsed {
+		b = end(begin(b, kindLapsed))
+	}
 	b, start := begin(b, kindBatch)
 	b = appendNumbers(b, batch.Flow.Read, batch.Flow.Missed)
 	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
@@ -179,6 +184,7 @@ type decoder struct {
 	delivery  deskapi.Delivery
 	state     deskapi.State
 	undecided [8]byte // for the next delivery
+	lapsed    bool    // for the next batch
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -211,6 +217,7 @@ func (d *decoder) nextHeader() (kind, uint32, error) {
 		if size > maxOptional {
 			return 0, 0, fmt.Errorf("an optional message has %d bytes, and the limit is %d", size, maxOptional)
 		}
+		d.lapsed = d.lapsed || k == kindLapsed
 		var err error
 		if k == kindUndecided && int(size) == len(d.undecided) {
 			_, err = io.ReadFull(d.input, d.undecided[:])
@@ -258,6 +265,7 @@ func (d *decoder) readTimes() (times, error) {
 func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
+	b.Lapsed, d.lapsed = d.lapsed, false
 	b.Flow = deskapi.Flow{Read: r.Uint64(), Missed: r.Uint64()}
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))

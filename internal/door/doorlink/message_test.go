@@ -115,6 +115,7 @@ func decodeOne(genesis *protocol.Genesis, b []byte) (any, []byte, error) {
 func TestEveryValueArrivesAsItLeft(t *testing.T) {
 	genesis := genesisOf(t, "test")
 	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}, bundled(t, genesis, batchOf(t, genesis, 2)), deliveryOf(1, 100)
+	batch.Lapsed = true
 	for _, c := range []struct {
 		value   any
 		encoded []byte
