@@ -116,6 +116,19 @@ func TestWhatHasAHashIsSentOnceAndInOrderAfterEachCrash(t *testing.T) {
 	})
 }
 
+func TestAHashKeepsALowerNonceThatCameAfterOthersWereKept(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		first := r.hashGiven(0)
+		r.hashGiven(1)
+		r.Saved(1, []rollup.Outcome{{Hash: first.tx.Hash(), Account: first.account, Skipped: core.ErrInsufficientFunds}})
+		must(r.submit(t.Context(), first.tx)) // whose caller has hung up
+		<-r.sent
+		r.hashGiven(2)
+		r.crash()
+		r.wantSent(0, 1, 2)
+	})
+}
+
 func TestWhatWasCalledSkippedIsNotSentAfterACrash(t *testing.T) {
 	for _, bySend := range []bool{false, true} {
 		withFakeTime(t, func(_ *testing.T, r *rig) {

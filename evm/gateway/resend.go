@@ -53,11 +53,14 @@ func (g *Gateway) putWithLower(s *submission) error {
 	if u.sent[s.tx.Nonce()] != s {
 		return core.ErrNonceTooHigh
 	}
-	for ; s != nil && !s.queued; s = s.previous() {
-		if err := g.queue.Put(s.from, s.tx); err != nil {
+	for nonce, lower := range u.sent {
+		if nonce > s.tx.Nonce() || lower.queued {
+			continue
+		}
+		if err := g.queue.Put(s.from, lower.tx); err != nil {
 			return err
 		}
-		s.adopted, s.queued = true, true
+		lower.adopted, lower.queued = true, true
 	}
 	return nil
 }
@@ -86,13 +89,10 @@ func (u *user) adoptAll() {
 func (s *submission) adoptWithPrevious() {
 	s.user.mu.Lock()
 	defer s.user.mu.Unlock()
-	if previous := s.previous(); previous != nil && previous.adopted {
+	if previous := s.user.sent[s.tx.Nonce()-1]; previous != nil && previous.adopted {
 		s.adopted = true
 	}
 }
-
-// previous returns the submission of the nonce before, if that has no outcome yet. The caller holds the user's lock.
-func (s *submission) previous() *submission { return s.user.sent[s.tx.Nonce()-1] }
 
 // lose is told that a copy of s came to nothing, although another may succeed.
 func (g *Gateway) lose(s *submission, why *failure) {

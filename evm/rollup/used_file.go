@@ -33,7 +33,7 @@ func (c *Chain) checkFile(config Config) error {
 	case begun && used.KeylessFrom != c.keylessFrom:
 		return fmt.Errorf("its blocks were made with a keylessFrom of %d, so the rollup file must keep that", used.KeylessFrom)
 	case !begun && c.keylessFrom < c.Cursor():
-		return fmt.Errorf("it has reached position %d with no keyless deployments, so the rollup file's keylessFrom may not be earlier", c.Cursor())
+		return fmt.Errorf("it has reached position %d with no keyless deployments, so the rollup file's keylessFrom may not be earlier; if other executors use that value, replace this folder", c.Cursor())
 	}
 	return nil
 }
