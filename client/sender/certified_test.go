@@ -35,10 +35,11 @@ func TestARelaysHeadsFreeNoTurnBeforeACertificate(t *testing.T) {
 }
 
 // A node that has answered a Watch owes no heartbeats.
-func TestATurnWithNoProofEndsThoughNodesSendHeadsOnlyIfProbed(t *testing.T) {
-	s := newTill(t, Config{})
+func TestATurnWithNoProofEndsThoughRelaysSendHeadsOnlyIfProbed(t *testing.T) {
+	s := newTill(t, Config{Relayed: true})
 	s.place(1, time.Second)
-	s.wait(defaultPatience)
+	s.wait(lastWait)
+	s.Certified(&protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{Time: s.Clock(s.now)}}}, s.now)
 	for end := s.now.Add(lastWait); s.now.Before(end); s.now = s.now.Add(SweepEvery) {
 		s.Sweep(s.now)
 		s.probed = set{}

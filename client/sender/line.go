@@ -40,6 +40,7 @@ type turn struct {
 	// refused is a copy that operators may admit later.
 	refused *Flight
 	urged   time.Time // when the ID was last sent or asked about
+	pruned  set       // the nodes that no longer keep its part of the feed
 	// certified is when a certificate first showed that the feed is LanePatience past the ID's expiry.
 	certified time.Time
 }

@@ -184,10 +184,26 @@ func TestALostCallThatHoldsUpAnotherGetsItsProofSoonAfterItsExpiry(t *testing.T)
 	}
 }
 
-func TestATurnWithNoProofLastsUntilTheFeedHasPassedTheHorizon(t *testing.T) {
+func TestATurnWithNoProofLastsUntilAnHonestOperatorHasPrunedIt(t *testing.T) {
 	s := newTill(t, Config{})
 	s.place(1, time.Second)
-	s.wait(protocol.LanePatience.Duration())
+	s.wait(defaultPatience)
+	s.refuse(s.calls[0], protocol.CodePruned, 0)
+	s.refuse(s.calls[0], protocol.CodeTimeout, 1, 2, 3, 4)
+	s.wait(2 * lastWait)
+	s.place(1, stageLifetime)
+	s.expect(0)
+	s.refuse(s.calls[0], protocol.CodePruned, 1)
+	s.wait(2 * protocol.Heartbeat)
+	s.expect(0, 1)
+}
+
+func TestATurnThatIsCalledPrunedLastsUntilTheFeedHasPassedTheHorizon(t *testing.T) {
+	s := newTill(t, Config{})
+	s.place(1, time.Second)
+	s.wait(defaultPatience)
+	s.refuseAll(0, protocol.CodePruned)
+	s.wait(protocol.LanePatience.Duration() - defaultPatience)
 	s.place(1, 29*time.Second)
 	s.expect(0)
 	s.wait(2 * defaultPatience) // the search for its proof begins 5 s after its expiry

@@ -105,15 +105,19 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 }
 
-// runningFor returns how long the network has been seen to run since it passed an item's expiry.
+// runningFor returns how long the network has been seen to run since it passed an item's expiry. For a turn, none
+// of that counts while operators can still answer, since slow blocks can hold the horizon for longer than LanePatience.
 func (s *Sender) runningFor(it *item, now time.Time) time.Duration {
 	running := now.Sub(it.flight.quest.since)
-	if !it.hasTurn() || !s.config.Relayed {
+	switch {
+	case !it.hasTurn():
 		return running
-	} else if it.turn.certified.IsZero() {
-		return 0
+	case !s.config.Relayed && it.turn.pruned.count() >= s.Vouchers():
+		return running
+	case s.config.Relayed && !it.turn.certified.IsZero():
+		return min(running, now.Sub(it.turn.certified))
 	}
-	return min(running, now.Sub(it.turn.certified))
+	return 0
 }
 
 // patienceForProof returns how long to wait for a proof. It adds the time for which a dead lane

@@ -28,6 +28,9 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 		if len(s.awaited) > 0 && cannotKnow(refusal.Code) {
 			for it := s.awaited[refusal.ID]; it != nil; it = it.twin {
 				it.unsure = refusal.Code
+				if refusal.Code == protocol.CodePruned && it.hasTurn() {
+					it.turn.pruned.add(from.number)
+				}
 			}
 		}
 		if turnsAway(refusal.Code) {

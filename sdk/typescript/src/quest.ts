@@ -51,12 +51,16 @@ export class Quest {
     return pending.expiry < this.#reached && overMs > 0 && overMs > this.heldMs(nodes, pending);
   }
 
-  /** Returns the time for which a dead lane can hold up the proof, or 0 if no proof can come. A turn always lasts that long, whatever nodes say. */
+  /**
+   * Returns the time for which a dead lane can hold up the proof, or 0 if no proof can come. A turn lasts that long whatever
+   * nodes say, and also while operators can still answer, since slow blocks can hold the horizon for longer.
+   */
   heldMs(nodes: Nodes, { id, expiry, flight, refusals, holdsTurn }: Pending): number {
-    if (holdsTurn) return LANE_PATIENCE_MS;
+    const pruned = [...refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty;
+    if (holdsTurn) return pruned || nodes.relayed ? LANE_PATIENCE_MS : Infinity;
     // Followers give whole proofs, so these are too few operators.
     if (nodes.relayed && this.#statements.has(id)) return 0;
-    if ([...refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty) return 0;
+    if (pruned) return 0;
     return flight.bundle ? LANE_PATIENCE_MS : Math.max(expiry + LANE_PATIENCE_MS - this.#reached, 0);
   }
 

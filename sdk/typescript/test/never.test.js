@@ -72,6 +72,11 @@ test("a bundle or an ID of either format outwaits a held horizon, unless f+1 hav
   assert.deepEqual([held(false), held(true)], [120_000, 0]);
 });
 
+test("a turn outwaits a held horizon whatever nodes say, and lasts while operators can still answer", () => {
+  const held = (relayed, ...codes) => new Quest().heldMs({ relayed, faulty: 1 }, { expiry: -200_000, flight: {}, holdsTurn: true, refusals: new Map(codes.entries()) });
+  assert.deepEqual([held(false, "timeout", "pruned"), held(false, "pruned", "pruned"), held(true)], [Infinity, 120_000, 120_000]);
+});
+
 test("the first round asks enough relays for a proof, since an operator gives only its own statement", () => {
   const relays = { genesis, faulty: 0, shedding: () => false, links: Array(5).fill({ readyAt: 0 }), now: () => 2, time: () => 2 };
   assert.equal(new Quest().nodesToAsk(relays, 1), 3);
