@@ -24,4 +24,7 @@ The follower also judged its certificates only ten times a second. Questions tha
 **Check.** Nine followers read five operators: two behind the example nginx and HAProxy files, three in a ring, and four in a chain with round trips of 100 ms.
 Two keys were rotated, an operator hung and then died, and 27 threads asked for clocks. None was behind in any of 418 looks. That is one run, on four shared cores.
 
+With round trips of 300 ms, the fix at first left the chain's last two followers behind for a moment at a rotation, in 3 answers of 351 looks. The earlier code had none.
+Clocks of the new committee failed until the feed had brought its handover. The client now fetches that when a clock names it, and the next run had none in 423 looks.
+
 **Left.** A machine that is frozen together with its stopwatch can answer as if current for up to its limit after it wakes.

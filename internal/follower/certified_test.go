@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidewater/client"
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
@@ -59,6 +60,23 @@ func TestAChainChecksItsClocksWithANewCommittee(t *testing.T) {
 	network.Rotate()
 	network.KeepSealing()
 	start(t, Config{Genesis: unaware, Upstreams: []string{chainOf(t, network, 1).url}}).awaitReady(t)
+}
+
+// Otherwise checks would be lost until the feed had brought the change, which takes long down a chain.
+func TestAClockOfANewCommitteeBringsItsHandover(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.Settle()
+	unaware := network.Genesis.Keeping(nil)
+	seal(network, 1)
+	network.Rotate()
+	c, err := client.New(client.Config{Genesis: unaware, Relays: []string{network.URL()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := recency.Gather(t.Context(), unaware, recency.NodesOf(c, unaware, []string{network.URL()}).Sources(), protocol.Hash{1}, 1); err != nil {
+		t.Error(err)
+	}
 }
 
 // The upstream's feed, its Heads and its own signed clock all agree with the follower's wall clock.
