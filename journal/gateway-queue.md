@@ -1,6 +1,6 @@
 # A gateway keeps what it gave a hash for, and says "pending" only when it knows
 
-This replaces the ten minutes of resending in [the gateway that ended an ethers program](bug-gateway-breaks-ethers.md), and the first row of [the gateway that was behind](bug-behind-gateway-breaks-wallets.md).
+Its hold of 8 s [is now 25 s](gateway-second-look.md). This replaces the ten minutes of resending in [the gateway that ended an ethers program](bug-gateway-breaks-ethers.md), and the first row of [the gateway that was behind](bug-behind-gateway-breaks-wallets.md).
 
 ## The problem
 
