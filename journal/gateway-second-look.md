@@ -12,7 +12,7 @@ The tester is a model that wrote none of the code. It used real processes on fou
 | Five sizes of full disk, and I/O errors in seven system calls, during flushes and compactions | Each executor stopped with the cause, and later reached the same block. One that could not delete files went on. |
 | 23 variants of the rollup file | 13 gave the same block 0, and 10 a message that names the cause. |
 | A new wallet's 1, 5, 50 and 500 nonces amid 8,000 pieces of junk a second | All were executed, the slowest in 3.8 s. |
-| Proofs, overrides and access lists up to their limits | Each took under 1.3 s. An access list that never settles ends at 8 s. |
+| Proofs, overrides and access lists up to their limits | A single call took under 1.3 s. An access list that never settles ends at 8 s. |
 
 Reading found no way to burn the sponsor's credit without paying.
 
@@ -24,7 +24,7 @@ A proxy sent 515 requests of viem, ethers 5 and 6, web3.js and Foundry to both t
 
 - A ninth listener on a WebSocket ended an ethers program. The limit is now 1,024. At that number one block of 35,000 logs took 13 s of processor time and closed the socket, and 2.8 s once topics were tested against the bloom.
 - A filter with a `fromBlock` gave old logs as changes, and a subscription ignored its range.
-- Three refusals of a send had other words, and so had a call that ran out of time.
+- Four refusals of a send had other words, and so had a call that ran out of time.
 - A replacement was told `nonce too low`, which ethers reports as a nonce that has been used.
 
 ## How long a wallet waits
