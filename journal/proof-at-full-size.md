@@ -82,7 +82,7 @@ Those had IFMA. [The manual](../docs/performance.md) has their figures, of 7f2ad
 What do 21 operators order from 100,000 clients on 2.1 million TLS connections, healthy and with five faulty, once the doors' machines have room?
 No smaller set-up has those connections. By the first answer, each operator needs eight door machines of 4 cores. There are 140 generators of 4 cores, since a process may open 20,000 files, and one of 8 that also runs the checker.
 
-[The manual](../docs/performance.md#the-crowd) has the figures of the two runs, of 7f2ad47. They took about 390 core-hours, a quarter of it to start the machines.
+[The manual](figures-of-0-5-0.md#the-crowd) has the figures of the two runs, of 7f2ad47. They took about 390 core-hours, a quarter of it to start the machines.
 
 **Healthy, the crowd holds.** No operator shed anything in two minutes. The median generator's p99 was 752 ms, and one late generator raised the whole run's to 920. Both feed readers fell behind, by 11 and 27 million positions. I did not trace that.
 

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
+
+	"golang.org/x/sys/cpu"
 
 	"tidewater/lab/report"
 )
@@ -25,7 +28,10 @@ type burstCommand struct {
 var burstFiles = []string{"workloads/step.json", "workloads/step-slow.json", "workloads/step-five-dead.json", "workloads/aftermath.json"}
 
 // burstScales are the default scales of rates, by f. A larger committee leaves less of a core for calls.
-var burstScales = [...]float64{1: 0.24, 2: 0.2, 3: 0.18, 4: 0.16, 5: 0.15}
+var burstScales = [...]float64{1: 0.22, 2: 0.2, 3: 0.18, 4: 0.16, 5: 0.15}
+
+// withoutIFMA is how much of that a core carries if it must check signatures without those instructions.
+const withoutIFMA = 0.73
 
 func (c *burstCommand) Run(ctx context.Context) error {
 	if len(c.Files) == 0 {
@@ -40,6 +46,9 @@ func (c *burstCommand) Run(ctx context.Context) error {
 	}
 	if c.RateScale == 0 {
 		c.RateScale = burstScales[min(max(c.Committee/4, 1), len(burstScales)-1)]
+		if !cpu.X86.HasAVX512IFMA {
+			c.RateScale = math.Round(100*withoutIFMA*c.RateScale) / 100
+		}
 	}
 	var reports []*report.Report
 	var failed error
