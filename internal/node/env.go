@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"tidewater/internal/x"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,7 +62,6 @@ func (n *node) runSyncs(ctx context.Context) {
 					n.stop(fmt.Errorf("the disk failed; mend it and start again: %w", err))
 					return
 				}
-				x.Max("sync_max", time.Since(began).Seconds())
 				n.metrics.syncTime.Observe(time.Since(began).Seconds())
 			}
 			if ctx.Err() != nil { // an earlier call may have failed, and later calls depend on it
@@ -101,7 +99,6 @@ func (n *node) runStage(ctx context.Context, stage replica.Stage) {
 func (n *node) runWork(ctx context.Context, stage replica.Stage, work func() replica.Event) {
 	began := time.Now()
 	event := work()
-	x.Max(fmt.Sprint("stage_max_", int(stage)), time.Since(began).Seconds())
 	n.metrics.stageTime[stage].Observe(time.Since(began).Seconds())
 	n.post(ctx, event)
 }

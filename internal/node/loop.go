@@ -2,9 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
-	"syscall"
-	"tidewater/internal/x"
 	"time"
 
 	"tidewater/internal/core/lane"
@@ -31,10 +28,6 @@ const lanesPerPass = 64
 // runReplica is the replica's goroutine. Client frames wake it only as AwaitDoors
 // says: they are stamped already, and every pass takes those that are ready.
 func (n *node) runReplica(ctx context.Context) {
-	if x.On("prio") {
-		runtime.LockOSThread()
-		_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), -15)
-	}
 	ticker, due := wait.NewTimer(), protocol.Stamp(0)
 	defer ticker.Close()
 	defer n.taken.reach(protocol.MaxStamp)
@@ -84,8 +77,6 @@ func (n *node) runReplica(ctx context.Context) {
 			ticker.Reset(Until(due, now)-(time.Since(began)-now.Since), n.Genesis.Latest().Params.Tick.Duration()/20)
 		}
 		handed = AwaitDoors(n.replica, n.door, n.desk)
-		x.Max("pass_max", (time.Since(began) - now.Since).Seconds())
-		x.Max("door_trail", now.Trail.Duration().Seconds())
 		n.metrics.passTime.Observe((time.Since(began) - now.Since).Seconds())
 		clear(arrivals)
 		clear(events)

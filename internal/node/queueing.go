@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync/atomic"
-	"tidewater/internal/x"
 	"time"
 
 	"tidewater/internal/door/admit"
@@ -65,9 +64,6 @@ func (b backend) Strain() admit.Strain {
 	})
 	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
 	status := b.status.Load()
-	x.Max("q_replica", replica.Seconds())
-	x.Max("q_disk", disk.Seconds())
-	x.Max("q_blocks", time.Duration(q.blocks.Load()).Seconds())
 	return admit.Strain{Queueing: Queueing(replica, disk, time.Duration(q.blocks.Load())), Busy: q.processors.Share(),
 		Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Listed: status.Counts.Listed, Window: status.Window}
 }

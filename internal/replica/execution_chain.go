@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"tidewater/internal/x"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -91,11 +90,9 @@ func (c *chain) finalize(blocks []*consensus.Block, certificate *protocol.Certif
 	}
 }
 
-var xInFlight = maxInFlight + 60*int(x.B(x.On("inflight")))
-
 // toOrder returns the step that is to be ordered next and its parent, or nil.
 func (c *chain) toOrder() (s *step, parent *consensus.Block) {
-	if c.ordering == len(c.steps) || c.ordering-c.ordered == xInFlight {
+	if c.ordering == len(c.steps) || c.ordering-c.ordered == maxInFlight {
 		return nil, nil
 	}
 	return c.steps[c.ordering], c.parentOf(c.ordering)
@@ -110,7 +107,7 @@ func (c *chain) parentOf(i int) *consensus.Block {
 
 // toSeal returns the step that is to be sealed next, or nil.
 func (c *chain) toSeal() *step {
-	if c.sealing >= c.ordered || c.sealing-c.sealed == xInFlight {
+	if c.sealing >= c.ordered || c.sealing-c.sealed == maxInFlight {
 		return nil
 	}
 	return c.steps[c.sealing]

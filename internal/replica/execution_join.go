@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"sync/atomic"
-	"tidewater/internal/x"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -62,7 +61,7 @@ func (ex *execution) gaining() bool {
 
 // trailing reports whether the network goes on without this node.
 func (ex *execution) trailing() bool {
-	return ex.following() && (ex.isJoining() || !x.On("notrail") && ex.waitingToExecute() > nearHead || ex.gaining() && !ex.current())
+	return ex.following() && (ex.isJoining() || ex.waitingToExecute() > nearHead || ex.gaining() && !ex.current())
 }
 
 func (ex *execution) pause() catchup.Pause {

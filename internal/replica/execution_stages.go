@@ -2,8 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"tidewater/internal/x"
-	"time"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -66,34 +64,6 @@ func (ex *execution) execute() {
 		ex.guardCheckpoint()
 	}
 	c.notePace(ex.now.Since)
-	// Where is the oldest unpublished final block?
-	if dt := (ex.now.Since - xLast).Seconds(); true {
-		xLast = ex.now.Since
-		if ex.waitingToExecute() > 100e6 {
-			i := c.published
-			switch {
-			case i >= c.ordering && ex.yielding():
-				x.Add("held_yield", dt)
-			case i >= c.ordering:
-				x.Add("held_segments", dt)
-			case i >= c.ordered:
-				x.Add("held_order", dt)
-			case i >= c.sealing:
-				x.Add("held_bodies", dt)
-			case i >= c.sealed:
-				x.Add("held_seal", dt)
-			default:
-				x.Add("held_certificate", dt)
-			}
-		}
-		if c.sealing < c.ordered {
-			x.Add("seal_lacks_bodies", dt)
-		}
-		if ex.trailing() {
-			x.Add("trailing", dt)
-		}
-		x.Max("final_wait", ex.waitingToExecute().Seconds())
-	}
 }
 
 // inEpoch returns an Event that does f unless the steps were started over.
@@ -162,5 +132,3 @@ func (ex *execution) guardCheckpoint() {
 }
 
 func (ex *execution) checkpointDue() protocol.Stamp { return ex.chain.checkpointDue(ex.Genesis) }
-
-var xLast time.Duration

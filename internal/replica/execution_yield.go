@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"tidewater/internal/x"
 	"time"
 
 	"tidewater/internal/net/budget"
@@ -31,7 +30,7 @@ func (ex *execution) beginPass() {
 		y.meter.Fine(yieldRate, ex.now.Since, int((ex.now.Since - y.looked).Microseconds()))
 	}
 	y.looked = ex.now.Since
-	y.now = !x.On("noyield") && ex.now.Trail.Duration() > lateDoors && ex.trailing() && ex.exchange.quorumHeard() && y.meter.Left(ex.now.Since)
+	y.now = ex.now.Trail.Duration() > lateDoors && ex.trailing() && ex.exchange.quorumHeard() && y.meter.Left(ex.now.Since)
 }
 
 func (ex *execution) yielding() bool { return ex.yield.now }

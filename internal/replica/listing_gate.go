@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"tidewater/internal/x"
 
 	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/ledger"
@@ -63,7 +62,6 @@ func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 	// An operator that trails relays nothing, so every chain waits for as long as it trails. To pass
 	// them all through a full table would cost several times as much as to list them.
 	if arrival != nil && ls.gate.held.bytes > limit/8 && ls.execution.trailing() {
-		x.Add("gate_turned_away", 1)
 		ls.turnAway(arrival, run, protocol.CodeBusy)
 		return
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"tidewater/internal/x"
 	"time"
 
 	"tidewater/internal/core/backlog"
@@ -107,8 +106,7 @@ func (r *Replica) behind() string {
 		return "waiting for a block to take its reports"
 	case own.noRoom:
 		return "waiting for IDs that only its seat's lane lists to be ordered or abandoned"
-	case !x.On("nobehind") && (r.execution.waitingToExecute() > maxLag.Duration() || r.execution.trailing() && !r.execution.current()):
-		x.Max("behind_ordering", 1)
+	case r.execution.waitingToExecute() > maxLag.Duration() || r.execution.trailing() && !r.execution.current():
 		return "ordering blocks that are final already"
 	}
 	return ""

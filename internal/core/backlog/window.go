@@ -7,7 +7,6 @@ package backlog
 
 import (
 	"cmp"
-	"tidewater/internal/x"
 
 	"tidewater/internal/fifo"
 	"tidewater/protocol"
@@ -123,10 +122,7 @@ func (w *Window) Tick(now protocol.Stamp, hold Hold, bare bool) {
 	w.long.forget(w.worked - span)
 	kept := float64(peakMemory) / float64(peakMemory+elapsed)
 	w.peak, w.pulse = max(w.peak*kept, w.proven-w.brief.before), w.pulse*kept
-	x.Set("w_wary", w.wary.Duration().Seconds())
-	x.Set("w_usual", w.usual.Duration().Seconds())
-	x.Set("w_straggled", w.straggled.Duration().Seconds())
-	if oldest := w.waiting.First(); !x.On("nowary") && oldest != nil && w.worked-oldest.worked > min(cmp.Or(w.usual, protocol.Second)+slack, span) {
+	if oldest := w.waiting.First(); oldest != nil && w.worked-oldest.worked > min(cmp.Or(w.usual, protocol.Second)+slack, span) {
 		w.wary = maxDoublings * protocol.Second
 	}
 }
@@ -165,7 +161,7 @@ func (w *Window) Oldest() protocol.Stamp {
 // what one has admitted is ordered anyway, and a late relay would cost it another round.
 func (w *Window) HasRoom() bool {
 	s := w.State()
-	return s.Waiting < s.Limit || x.On("noadmit")
+	return s.Waiting < s.Limit
 }
 
 // Shallow reports whether less waits than became final in the last second.
@@ -178,7 +174,7 @@ func (w *Window) State() State {
 	mean := w.mean()
 	rate := min(w.proven-w.brief.before, mean)
 	least, earned := Least<<(maxDoublings-(w.wary+protocol.Second-1)/protocol.Second), rate*span.Duration().Seconds()
-	if (w.hold == Straggler || w.straggled > 0) && !x.On("nostraggler") {
+	if w.hold == Straggler || w.straggled > 0 {
 		// A long wait is mostly its queue by now, and must not be doubled.
 		wait := max(min(2*w.usual, 2*slack), w.usual) + slack
 		least, earned = Least, min(earned, rate*wait.Duration().Seconds())
@@ -187,7 +183,7 @@ func (w *Window) State() State {
 	if oldest := w.waiting.First(); oldest != nil {
 		s.Late = w.worked - oldest.worked - w.usual
 	}
-	if w.bare && !x.On("nogrowth") {
+	if w.bare {
 		s.Growth, s.Pace = w.growth()
 	}
 	return s

@@ -15,7 +15,6 @@ func NewRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	waiting := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: runtimeWaits})
 	registry.MustRegister(collectors.NewGoCollector(waiting), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(xs{})
 	return registry
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"tidewater/internal/x"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,9 +11,6 @@ import (
 // Sync uses fdatasync, which skips the journal when only times have changed.
 // Other systems keep os.File's Sync, which on macOS is F_FULLFSYNC.
 func (f osFile) Sync() error {
-	if x.On("nosync") {
-		return nil
-	}
 	raw, err := f.SyscallConn()
 	if err != nil {
 		return err
