@@ -45,3 +45,25 @@ I guessed that edition 8 would answer `timeout` for a pending ID, as edition 7 d
 ## Dead code
 
 `deadcode`, and a count of each field's reads and writes, found nothing that the change left unused. `Lanes.Premature` and `listing_expiry.go` serve only editions 6 and 7, and are needed while a network can still be on those.
+
+## The tests that the later fixes changed
+
+Another model, which wrote none of those fixes, read their changes to tests and judges, `evm/` included.
+
+| Strictness that was lost | Now |
+|---|---|
+| `lab/check` rounded a limited settled time down. Readers act on a time up to 63 ms later, so a false claim of that size passed. | It judges the time that readers act on. A planted claim of 40 ms too much fails, and passed before. |
+| The simulator's judge of takers passed over an entry by that same early time. | It judges every entry that releases the taker. |
+| The test of live readers and replays demanded that half of the takers go, for each seed and short delay. Its replacement only summed them over all seeds. | It demands both. |
+| Only one of the 63 codes was read as an entry from before edition 8, in Go's `NoteEditions`. | All are. The test fails if only that one is handled. |
+| The bound on a reader's requests for clocks came from the product's own constant. | It is the number, 601 in five minutes. |
+
+| Changed | Verdict |
+|---|---|
+| A turn with no proof ended after silence. | The old test demanded the bug. One replacement keeps its times, and the other demands f+1 answers of `pruned`. |
+| An upstream that hides half of a step in the clocks is caught within the limit, and no longer at once. | Weaker, but within the promise of 3 s. No disproof is left to test. Two neighbouring cases went from about 11 s and 60 s to the limit. |
+| The known bug of delays over 200 ms, and the tests that now use a delay of 24 h | The first is now a demand, on both sides of the time served. In the others those digits now mean the longest limit. |
+| The vectors of settled times, in three languages, and the ledger's model | They state the new rule exactly, and cover more. |
+| The gateway's hold, words, limit on subscriptions, and rewound filter | The same assertions with the new figures. The junk has doubled. |
+| A plain key's `cancel NONCE of KEY` gets other words. | It is still ignored. |
+| The door's opening | Stricter: a lost door counts at once. |

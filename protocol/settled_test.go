@@ -135,11 +135,14 @@ func TestOnlyAnEntryOfEdition8HoldsTakers(t *testing.T) {
 		g.chain.later.Store(&[]*Genesis{seatedAfter(results[0]), seatedAfter(results[1])})
 		page := Proven{Certificate: &Certificate{Commit: Commit{View: 2 << termViewBits, Result: results[2]}}}
 		for position := range uint64(30) {
-			page.Entries = append(page.Entries, Entry{Position: position, Time: EntryTime(sampleExpiry, 0)})
+			for lag := LongestLag + Millisecond; lag <= LongestStage; lag += Millisecond { // each is a code from edition 8 on
+				page.Entries = append(page.Entries, Entry{Position: position, Time: EntryTime(sampleExpiry, sampleExpiry-lag)})
+			}
 		}
 		page.NoteEditions(g)
 		for _, e := range page.Entries {
-			if old := int(e.Position/10) < firstHolding; Releases(e.Settled(), 0, 24*time.Hour) != old || old && e.Settled() != sampleExpiry-LongestStage {
+			old, plain := int(e.Position/10) < firstHolding, sampleExpiry-LongestStage+e.Time%Millisecond*Millisecond
+			if Releases(e.Settled(), 0, 24*time.Hour) != old || old && e.Settled() != plain {
 				t.Errorf("with edition 8 from term %d, position %d gives %d", firstHolding, e.Position, e.Settled())
 			}
 		}

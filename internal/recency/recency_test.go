@@ -143,7 +143,7 @@ func TestACurrentFeedPassesWhateverTheWallClockAndFLiarsSay(t *testing.T) {
 			}
 			current := v.read(t)
 			synctest.Wait()
-			if expect(t, current, true, 5*time.Minute); v.asked.Load() > 1+checksPerLimit*int64(5*time.Minute/limit) {
+			if expect(t, current, true, 5*time.Minute); v.asked.Load() > 601 {
 				t.Errorf("it asked %d times", v.asked.Load())
 			}
 		})

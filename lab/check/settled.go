@@ -21,8 +21,8 @@ func (c *checker) judgeSettled() {
 	var told, claimed protocol.Stamp
 	for i := range c.rows {
 		for ; len(commits) > 0 && commits[0].Result.Size <= uint64(min(i, c.placed)); commits = commits[1:] {
-			settled := commits[0].Result.Settled().WholeMilliseconds()
-			told, claimed = max(told, settled), max(claimed, settled)
+			settled := commits[0].Result.Settled()
+			told, claimed = max(told, settled.WholeMilliseconds()), max(claimed, claimOf(settled))
 		}
 		r := &c.rows[i]
 		if i < c.placed && told > 0 {
@@ -45,6 +45,11 @@ func (c *checker) judgeSettled() {
 				r.id, brief(c.at(last)), brief(c.at(claimed)))
 		}
 	}
+}
+
+// claimOf returns the time that a Delay takes a certificate to give. A limited one is written a millisecond early for each step of its code.
+func claimOf(settled protocol.Stamp) protocol.Stamp {
+	return settled.WholeMilliseconds() + settled%protocol.Millisecond*protocol.Millisecond
 }
 
 // inTime reports whether a row counts as received by a lane that lists it at a stamp.

@@ -42,6 +42,7 @@ func TestASettledTimeThatClaimsTooMuchIsAViolation(t *testing.T) {
 		"past what is left out": {func(s *story) {
 			s.order = s.order[:len(s.order)-1]
 		}, []int{promiseSeparated}, "had no position at a settled time"},
+		"ahead by less than its limit's code": {func(s *story) { s.ahead = 40 * ms }, []int{promiseSeparated}, "had no position at a settled time"},
 		"falling": {func(s *story) {
 			s.settled = func(now record.Time) record.Time { return now - 2*blockTime*record.Time(one(now == 5*time.Second)) }
 		}, []int{promiseSequence}, "gives a settled time of 4.8s, after one of 4.9s"},

@@ -63,6 +63,8 @@ type story struct {
 	stall    period // no block outputs anything in it
 	// settled, if not nil, gives the settled time after the block at a time.
 	settled func(now record.Time) record.Time
+	// ahead, if not zero, is how much more each certificate claims, in a limited time.
+	ahead record.Time
 
 	entries      []protocol.Entry
 	blocks       []history.Block
@@ -262,7 +264,9 @@ func (s *story) publish() *story {
 		page := s.output(now)
 		span := edge.Extend(protocol.Leaves(s.entries[len(s.entries)-len(page.Entries):]))
 		result := protocol.Result{Height: block.Height, Size: edge.Size(), Root: edge.Root(), Time: s.stamp(now)}
-		if s.settled != nil {
+		if s.ahead != 0 {
+			result.SetHeldSettled(protocol.Limited(s.stamp(s.settled(now)+s.ahead).WholeMilliseconds(), 24*3600*protocol.Second))
+		} else if s.settled != nil {
 			result.SetSettled(s.stamp(s.settled(now)))
 		}
 		certificate := s.certify(protocol.Commit{Block: block.Hash(), Result: result}, s.genesis.Quorum())

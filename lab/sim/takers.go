@@ -30,7 +30,7 @@ func (j *judge) checkTakers(final []stamps) {
 		return sort.Search(len(heights), func(i int) bool { return j.results[heights[i]].Size > e.Position })
 	}
 	j.eachPair(func(taker, cancel protocol.Entry) {
-		if cancel.Settled() < taker.Time || covering(taker) == 0 {
+		if cancel.Settled() < taker.Time && !protocol.Releases(cancel.Settled(), taker.Time, 0) || covering(taker) == 0 {
 			return
 		}
 		height := heights[covering(taker)-1] + 1 // the taker's, or a lower one

@@ -178,7 +178,9 @@ func TestLiveReadersAndReplaysReleaseAlikeAndNeverEarly(t *testing.T) {
 					t.Fatalf("seed %d, delay %v: position %d went %v early", seed, length, position, short.Duration())
 				}
 			}
-			released += len(in)
+			if released += len(in); length < time.Second && len(in) < len(n.feed)/2 {
+				t.Errorf("seed %d, delay %v: only %d of %d takers went", seed, length, len(in), len(n.feed))
+			}
 		}
 		var told, last protocol.Stamp
 		for _, block := range blocks {
