@@ -17,7 +17,7 @@ One machine gives each of 21 operators one core. It left three questions, which 
 
 So most runs had 21 operators and 12 generators, each on 8 virtual Zen 5 cores, as in [the manual](../docs/performance.md#twenty-one-operators). They played `workloads/step.json` and `aftermath.json`, unchecked. That took 177 core-hours, with the manual's runs.
 
-**Each row is one run unless it lists more.** Equal runs differ by ten points, so only large differences count. The machines stayed the same, and grew warmer. A share is of calls offered, with those held back as misses.
+**Each row is one run unless it lists more.** Equal runs differ by ten points, so only large differences count. The machines stayed the same, and grew warmer. A share is of calls offered, with those held back as misses. Two runs are left out: in one an operator was still touching memory at the start, and in the other the machines were given different starts.
 
 ## Why operators first fall behind
 
@@ -38,7 +38,7 @@ The first row's other columns are of its first run.
 
 **A collection or the step itself starts the fall.** Operators allocate alike, so they collect together: all 21 did within 4 s in one run. Doors then held the clock back by 0.1 to 0.5 s, and that was the run's only cut. With no collections the only cuts were in the first 5 s of the step. But four trailed all the same.
 
-**Once an operator trails, its voter gets no relief.** One went from listing 112,000 units a second to none within 6 s, and its voter stayed full. It first refuses as `busy`, since its gate turns chains away while it trails, and then as `behind`. Half of the voter's time still goes to taking in and logging the frames that it refuses, and a fifth or more to storing segments and retrying those that wait. Passes take 0.1 to 0.5 s. The oldest final block is mostly waiting for its seal to come back through such a pass, or yielding to the doors, though the seal is under half busy. It seldom lacks bodies.
+**Once an operator trails, its voter gets no relief.** One went from listing 112,000 units a second to none within 6 s, and its voter stayed full. It first refuses as `busy`, since its gate turns chains away while it trails, and then as `behind`. Half of the voter's time still goes to taking in and logging the frames that it refuses, and a fifth or more to storing segments and retrying those that wait. Its longest passes take 0.1 to 0.5 s. The oldest final block is mostly waiting for its seal to come back through such a pass, or yielding to the doors, though the seal is under half busy. It seldom lacks bodies.
 
 No switch removed this cause, since none makes the voter cheaper. Less load does: at 110,000 the same machines' voters were 19 to 40% busy, and none trailed. A slower machine brings it on: on one machine, two of three operators at half speed fell 7 and 9 s behind, and listed under a tenth of the others' rate on as much processor time.
 
