@@ -143,7 +143,7 @@ Eight at a time was too many for these. Each then ran once more, on quieter core
 
 | Check | On saturated cores |
 |---|---|
-| `standard-faults` | Twice with seed 900458182, an operator was not ready in 30 s. In the run that was kept, it was fetching old reports after an empty disk. That step took 29 s on 0.6.0, which broke `progress` instead. The seed was the same in the quiet run. |
+| `standard-faults` | Its rule `recovery` broke twice with seed 900458182. In the run that was kept, an operator was not ready in 30 s, and was fetching old reports after an empty disk. That step took 29 s on 0.6.0, which broke `progress` instead. The seed was the same in the quiet run. |
 | `byte-flood`, the copy | The honest p99 was 2,039 ms, and then 736 ms. |
 | `rejoining-overruns-memory`, `long-listing-calls-receipts-pruned`, `one-dead-one-slow-stalls-burst`, `one-operator-holds-follower-behind` | Their set-ups failed. The third is for a known bug of overload, and one run that holds does not show it fixed. |
 
