@@ -67,3 +67,4 @@ Another model, which wrote none of those fixes, read their changes to tests and 
 | The gateway's hold, words, limit on subscriptions, and rewound filter | The same assertions with the new figures. The junk has doubled. |
 | A plain key's `cancel NONCE of KEY` gets other words. | It is still ignored. |
 | The door's opening | Stricter: a lost door counts at once. |
+| The judge of [takers in a door's stall](check-of-takers-nonces-and-edges.md) asks the cores what is final, and no longer goes by receipts. | The old one was wrong, since a stalled door holds receipts too. The new one excuses takers that become final while it asks five cores, where the old one excused 60 ms. That time was not measured. It was read, and not run again. |
