@@ -131,6 +131,15 @@ One collapse on one machine was the lab's fault. Sessions went to loops in turn,
 - **Relays cause the aftermath.** Clients' relays do not. Operators' relays follow from refusals.
 - **`growth` explains five dead.** It does so only where machines are equal.
 
+## A check of the lab
+
+A tester, which is a model that did not write the lab, checked it with five operators on eight cores.
+
+- **The figures are true.** A separate count from the record of one `step-slow` run gave the same shares (75.24% in the burst, with 209,075 calls held back), and p99s within 0.4%. `worst 2 s` uses whole seconds, so a sliding window found up to 2.5 points less.
+- **Machines get a little more than their share.** Speeds of 0.2, 0.5 and 0.9 ran for about 24%, 54% and 90% of the time. No process was left after a run, an interrupt or a kill of the lab during a stall, in `run` or `solo`.
+- **Mended:** `tidelab trace` took memory without end for a hugely negative `--from`, and panicked on a step that is not a number.
+- **Open:** the end of a pause also ends a stall on the same operator. `--committee` does not renumber `groups`, `serve_only` or the lists in client faults, so it refuses most workloads with liars, and keeps any old number that is in range.
+
 ## What the next design must do
 
 1. **Make the voter at least twice as cheap by the clock,** and judge it on the slowest machine. With five dead nothing else can help. Take the logging of bodies off it first.

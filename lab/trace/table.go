@@ -26,6 +26,9 @@ var counter = regexp.MustCompile(`_(total|sum|count)(\{|$)`)
 // Print writes a table for each series, with a row for each step and a column for each folder. A counter is shown
 // as its rate, and a gauge at its highest. A dash is a step with no reading, or a restart.
 func (v View) Print(out io.Writer, folders []string) error {
+	if math.IsNaN(v.From+v.To+v.Step) || v.From < 0 {
+		return fmt.Errorf("the times must be numbers, and the first at least 0, not %g to %g by %g", v.From, v.To, v.Step)
+	}
 	if v.Step < Every.Seconds() {
 		return fmt.Errorf("the step must be at least the %v between two readings", Every)
 	}

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -44,5 +45,11 @@ func TestATraceShowsRatesPeaksGapsAndRestarts(t *testing.T) {
 	}
 	if err := (View{Match: regexp.MustCompile("nothing"), Step: 1}).Print(&out, []string{folder}); err == nil {
 		t.Error("a pattern that matches nothing gave no error")
+	}
+	for _, bad := range []View{{From: -100, Step: 1}, {Step: math.NaN()}} {
+		bad.Match = regexp.MustCompile("frames")
+		if err := bad.Print(&out, []string{folder}); err == nil {
+			t.Errorf("%+v gave no error", bad)
+		}
 	}
 }
