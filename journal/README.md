@@ -31,8 +31,9 @@ Start here. The later sections list the other entries by subject.
 |---|---|
 | [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
 | [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
-| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [latest](changed-tests-11.md) part | A second reading of every test that a fix changed. |
+| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [ninth](changed-tests-11.md) part | A second reading of every test that a fix changed. |
 | Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
+| [The tests that 0.7.0 changed](changed-tests-12.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
 | [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
@@ -204,6 +205,7 @@ Start here. The later sections list the other entries by subject.
 | [An operator that is behind](trailing.md) | Five ways in which a frame cost more the later it was. |
 | [The figures of release 87afc58](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
+| [Figures of release 0.5.0](figures-of-0-5-0.md) | Runs at full size that the manual used to give. |
 | [The baseline](baseline.md) | The first working version, beside the present one. |
 | [Timing what users call](interface-timings.md) | Submits, lookups, replay, audits, and a crowd of 10,000 clients. |
 | [Beside CometBFT](cometbft.md) | Rate and wait on one machine, with the same map. |
@@ -241,6 +243,9 @@ Start here. The later sections list the other entries by subject.
 | [The fourteenth independent check](independent-check-14.md) | Records of requests under faults, after edition 7 and the last fixes. |
 | [The fifteenth independent check](independent-check-15.md) | A fix that swapped calls with no fault, and two that were incomplete. |
 | [The sixteenth independent check](independent-check-16.md) | Records under faults after the last fixes, and crowds of slow readers. |
+| [The seventeenth independent check](independent-check-17.md) | Records under faults after edition 8, judged by the operators' stamps. |
+| Checks of [lines and marks](independent-check-of-lines.md), [the seam to edition 8](check-of-the-seam-to-edition-8.md), [takers, nonces and edges](check-of-takers-nonces-and-edges.md) and [the gateway](gateway-second-look.md) | What testers found in the parts that 0.7.0 adds, and what those cost. |
+| [Ten thousand seeds of edition 8](seeds-of-edition-8.md) | The three that failed. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
 | [A review of edition 7](review-of-edition-7.md) | Its switches against the promises, and whether edition 6 is unchanged. |

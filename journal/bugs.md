@@ -94,6 +94,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Small wrong answers, and some with no cure](bug-small-wrong-answers.md)
 - [A split swapped one client's format 1 calls](bug-swapped-after-a-split.md)
 - [A third copy at a follower missed a later refusal](bug-third-copy-misses-a-refusal.md)
+- [A turn that ended too soon, or never](bug-turn-ends-without-a-proof.md)
 - [A format 1 call that expired unanswered never got its proof](bug-unanswered-call-ends-unknown.md)
 - [Passwords in errors, hidden causes, wrong clocks and slow pages](bug-v5-m2-m3-client-causes.md)
 - [Transactions got neither receipt nor refusal](bug-w3-w4-unanswered.md)
@@ -125,6 +126,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 
 - [A door's clock stepped back](bug-a-doors-clock-steps-back.md)
 - [A door that had been frozen with its clocks stamped early](bug-a-frozen-door-stamps-early.md)
+- [A hung door let old marks out](bug-a-hung-door-lets-marks-out.md)
 - [An expired issuer went unnoticed, and a one-day certificate always paged](bug-certificate-alerts.md)
 - [Two checks passed doors that traders could not use](bug-checks-pass-unusable-doors.md)
 - [Clients stayed at a hung door, failed on a healthy network, or blamed an honest follower](bug-clients-stay-at-hung-doors.md)
@@ -175,6 +177,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Behind a follower, outcomes came late or never](bug-outcomes-behind-a-follower.md)
 - [A resend of what lies before a follower's start timed out](bug-resend-below-from.md)
 - [A follower in a ring refused what it got ordered](bug-ring-refuses-what-it-forwards.md)
+- [A step of the operators' clocks hid a trailing upstream](bug-step-hides-a-trailing-upstream.md)
 
 ## Disks, history and buckets
 
@@ -294,11 +297,13 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [ethers' `wait` failed for a payment that then executed](bug-ethers-wait-fails-for-a-payment.md)
 - [An executor on a full disk spun in silence](bug-executor-spins-on-a-full-disk.md)
 - [Five faults at the edges of the gateway's fixes](bug-gateway-behind-edges.md)
+- [A gateway that read from followers was behind for ever](bug-gateway-behind-followers.md)
 - [The gateway ended an ethers program, and served its batches one send at a time](bug-gateway-breaks-ethers.md)
 - [The gateway differed from go-ethereum, and passed probes while behind](bug-gateway-differs-from-go-ethereum.md)
 - [The gateway said "no" and "latest" when it did not know](bug-gateway-false-answers.md)
 - [A gateway simulated calls by its wall clock](bug-gateway-simulates-by-its-wall-clock.md)
 - [Amid junk, the gateway dropped the middle of a wallet's batch](bug-junk-breaks-a-wallets-batch.md)
+- [An executor that went back to 0.6.0 forked at `keylessFrom`](bug-keyless-from-forks-after-a-rollback.md)
 - [Naming `rationFrom` one executor at a time split them](bug-naming-a-ration-splits-executors.md)
 - [One caller could crowd out a gateway](bug-one-caller-crowds-a-gateway.md)
 - [The rollup took a failed read for "not found"](bug-rollup-failed-reads.md)
