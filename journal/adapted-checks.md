@@ -150,3 +150,25 @@ Eight at a time was too many for these. Each then ran once more, on quieter core
 `handover` also broke `progress` on saturated cores, here and on 0.6.0.
 
 Two new checks held too. One is `rolling-upgrade-from-f6eab41c` followed by the seam to edition 8, under a Stream client of 0.6.0: all 12,335 calls were ordered. In the other, a chain of four followers stays ready for a minute with an operator dead, while strangers ask for signed clocks.
+
+## A false alarm of `streams-under-faults`
+
+On d281c66f the unchanged check failed three runs of eight. Each time one answer broke three rules, among them "answers verify". Two of those records were kept. In both, a Stream had gathered two `Send`s into one bundle, which died in an outage. The second `Send` got the bundle's proof of never, which verified, and its call had no position.
+
+The checker demands that the proof's ID is that of a `Send`'s first call. That holds only for the first `Send` of a bundle. `NeverError` says that the ID is the bundle's, and by reading, 0.6.0 gives the same error. Why earlier runs did not meet this is not traced.
+
+The copy demands that the proof's bundle has the call. An `Await` must still get the very ID. Nobody else has read it.
+
+```diff
+ # found/support/ledgerbook/load.go, in tell
+-failure != nil || proof.Proof.ID != w.ID {
++failure != nil || !covers(proof.Proof.ID, w) {
++func covers(proven protocol.ID, w Word) bool {
++	for i := range protocol.MaxBundleCalls {
++		if (i == 0 || w.Via == "own" && proven.InBundle()) && proven.Call(i) == w.ID {
++			return true
++		}
++	}
++	return false
++}
+```
