@@ -28,6 +28,7 @@ type commands struct {
 	Load     loadCommand     `cmd:"" help:"Play all or part of a workload's traffic against running operators."`
 	Check    checkCommand    `cmd:"" help:"Check the generators' records against the running operators, and write a report."`
 	Trace    traceCommand    `cmd:"" help:"Show the metrics of a run's operators, second by second."`
+	Time     timeCommand     `cmd:"" help:"Show where each operator's time went, and which were last."`
 	Sim      simCommand      `cmd:"" help:"Run whole networks from seeds, on simulated time, disks and links, and check every promise."`
 	Machine  machineCommand  `cmd:"" hidden:""`
 }

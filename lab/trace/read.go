@@ -96,7 +96,10 @@ func (r Reading) addSystem(pid int) {
 	if system, err := procfs.NewDefaultFS(); err == nil {
 		if stat, err := system.Stat(); err == nil {
 			all := stat.CPUTotal
-			r["lab_machine_idle_seconds_total"], r["lab_machine_stolen_seconds_total"] = all.Idle+all.Iowait, all.Steal
+			for use, seconds := range map[string]float64{"user": all.User + all.Nice, "kernel": all.System, "packets": all.IRQ + all.SoftIRQ,
+				"disk": all.Iowait, "idle": all.Idle, "stolen": all.Steal} {
+				r["lab_machine_"+use+"_seconds_total"] = seconds
+			}
 		}
 	}
 }
