@@ -35,7 +35,7 @@ type soloCommand struct {
 	FirstCore  int            `help:"The first of those cores, counting from 0 among those that tidelab may use."`
 	LabCores   int            `placeholder:"N" help:"Keep the stand-ins, generators and checker to this many of the cores that follow. By default they have all the others."`
 	Program    string         `placeholder:"FILE" help:"The tidewater program to measure. By default it is the one beside tidelab."`
-	Profile    string         `placeholder:"PHASE" help:"Write a CPU profile of each of operator 0's processes during the phase with this label, beside its log."`
+	Profile    string         `placeholder:"PHASE" help:"Write a CPU profile and an allocation profile of each of operator 0's processes during the phase with this label, beside its log."`
 	Generator  generatorFlags `embed:""`
 	Generators int            `placeholder:"N" help:"Split the load over at least this many processes. By default there are as many as the rate and the limit on open files need."`
 	KeepData   bool           `help:"Keep the operator's data and the record. Each takes about 300 bytes a transaction."`

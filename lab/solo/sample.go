@@ -68,7 +68,8 @@ func (p *process) addUse(sum *record.Sample) error {
 	return errors.Join(statErr, statusErr, readErr)
 }
 
-// Profile writes, beside the logs, a CPU profile of each process over a phase, or over its first whole seconds.
+// Profile writes, beside the logs, each process's use of the processor and its allocations over a phase, or over its first
+// whole seconds.
 func (o *Operator) Profile(ctx context.Context, phase int) error {
 	w := o.Scene.Workload
 	if !o.Scene.Clock.SleepUntil(ctx, w.PhaseStart(phase)) {
@@ -76,16 +77,18 @@ func (o *Operator) Profile(ctx context.Context, phase int) error {
 	}
 	var group errgroup.Group
 	for _, p := range o.processes {
-		group.Go(func() error {
-			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", p.admin, max(math.Floor(float64(w.Phases[phase].Seconds)), 1))
-			answer, err := get(ctx, o.Scene, url)
-			if err != nil {
-				return fmt.Errorf("profiling %s: %w", p.name, err)
-			}
-			defer answer.Close()
-			profile, err := io.ReadAll(answer)
-			return errors.Join(err, os.WriteFile(filepath.Join(o.Logs, p.name+".pprof"), profile, 0o644))
-		})
+		for kind, suffix := range map[string]string{"profile": ".pprof", "allocs": ".allocs"} {
+			group.Go(func() error {
+				url := fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%.0f", p.admin, kind, max(math.Floor(float64(w.Phases[phase].Seconds)), 1))
+				answer, err := get(ctx, o.Scene, url)
+				if err != nil {
+					return fmt.Errorf("profiling %s: %w", p.name, err)
+				}
+				defer answer.Close()
+				profile, err := io.ReadAll(answer)
+				return errors.Join(err, os.WriteFile(filepath.Join(o.Logs, p.name+suffix), profile, 0o644))
+			})
+		}
 	}
 	return group.Wait()
 }
