@@ -99,42 +99,13 @@ func (b *Bodies) Size() (size int) {
 // order. It hashes each unit once, and checks no signature. If a body is
 // invalid or visit fails, Name returns that entry's index with the error.
 func (b *Bodies) Name(network Hash, visit func(i int, id ID, ref Ref) error) (failed int, err error) {
-	return b.name(network, Unit.Validate, visit)
+	return b.name(network, false, visit)
 }
 
 // NameByHeaders is Name for a caller that keeps only the names. It does not
 // hash a bundle's calls, so they may not be the ones that its header names.
 func (b *Bodies) NameByHeaders(network Hash, visit func(i int, id ID, ref Ref) error) (failed int, err error) {
-	return b.name(network, func(u Unit, network Hash) error {
-		if bundle := u.Bundle(); bundle != nil {
-			return bundle.validateShape(network, len(bundle))
-		}
-		return u.Validate(network)
-	}, visit)
-}
-
-func (b *Bodies) name(network Hash, validate func(Unit, Hash) error, visit func(i int, id ID, ref Ref) error) (failed int, err error) {
-	var id ID
-	var ref Ref
-	for i := range b.Txs {
-		unit, call := b.Unit(i), b.Call(i)
-		if (unit.Bundle() == nil) != (call.Bundle == nil) || call.Bundle != nil && b.Txs[i] != nil {
-			return i, errTxVersion
-		}
-		if !b.Continues(i) {
-			if err := validate(unit, network); err != nil {
-				return i, err
-			}
-			id, ref = unit.Names(network)
-		}
-		if call.Index < 0 || call.Index >= unit.Calls() {
-			return i, fmt.Errorf("a unit of %d calls has no call %d", unit.Calls(), call.Index)
-		}
-		if err := visit(i, id.Call(call.Index), ref); err != nil {
-			return i, err
-		}
-	}
-	return 0, nil
+	return b.name(network, true, visit)
 }
 
 // Bodies returns p's Txs and Calls.

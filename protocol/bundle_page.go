@@ -78,9 +78,12 @@ func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
 // Unpack computes the entries from the bodies, so the result needs no
 // VerifyBodies. It does not check that the entries are in the feed.
 func (p *BundlePage) Unpack(network Hash) (*Proven, error) {
-	for i, unit := range p.Units {
-		if err := unit.validate(network); err != nil {
-			return nil, fmt.Errorf("unit %d of the page at position %d: %w", i, p.Start, err)
+	invalid := func(unit int, err error) error {
+		return fmt.Errorf("unit %d of the page at position %d: %w", unit, p.Start, err)
+	}
+	for i := range p.Units {
+		if err := p.Units[i].validate(network); err != nil {
+			return nil, invalid(i, err)
 		}
 	}
 	if err := p.checkExtent(); err != nil {
@@ -89,21 +92,32 @@ func (p *BundlePage) Unpack(network Hash) (*Proven, error) {
 	bodies := Bodies{Txs: make([]Tx, 0, p.Count)}
 	entries, skip := make([]Entry, 0, p.Count), p.Skip
 	for _, unit := range p.Units {
-		position := p.Start + uint64(len(entries))
-		if unit.Bundle == nil {
-			id, ref := unit.Tx.Names(network)
-			entries = append(entries, Entry{Position: position, Batch: unit.Batch, Time: unit.Time, ID: id, Ref: ref})
-			bodies.AddTx(unit.Tx)
-			continue
-		}
-		placement := Placement{Position: position - uint64(skip), Batch: unit.Batch, Time: unit.Time, Bundle: unit.Bundle.Header().ID()}
 		for index := skip; index < unit.positions() && len(entries) < p.Count; index++ {
-			entries = append(entries, placement.Entry(index))
-			bodies.AddCall(unit.Bundle, index)
+			entries = append(entries, Entry{Position: p.Start + uint64(len(entries)), Batch: unit.Batch, Time: unit.Time})
+			if unit.Bundle == nil {
+				bodies.AddTx(unit.Tx)
+			} else {
+				bodies.AddCall(unit.Bundle, index)
+			}
 		}
 		skip = 0
 	}
+	failed, err := bodies.Name(network, func(i int, id ID, ref Ref) error {
+		entries[i].ID, entries[i].Ref = id, ref
+		return nil
+	})
+	if err != nil {
+		return nil, invalid(p.unitOf(failed), err)
+	}
 	return &Proven{Certificate: p.Certificate, Entries: entries, Proof: p.Proof, Txs: bodies.Txs, Calls: bodies.Calls}, nil
+}
+
+// unitOf returns the index of the unit that holds one of the page's entries.
+func (p *BundlePage) unitOf(entry int) (unit int) {
+	for entry += p.Skip; entry >= p.Units[unit].positions(); unit++ {
+		entry -= p.Units[unit].positions()
+	}
+	return unit
 }
 
 // BundlePage returns p in the form that can carry bundles. p must be contiguous, and have its bodies.
@@ -152,9 +166,13 @@ func (u *PagedUnit) positions() int {
 	return u.Bundle.Header().CallCount()
 }
 
+// validate leaves out a bundle's calls.
 func (u *PagedUnit) validate(network Hash) error {
 	if u.Bundle != nil {
-		return u.Bundle.Validate(network)
+		if len(u.Bundle) < BundleHeaderSize {
+			return errBundleCut
+		}
+		return u.Bundle.Header().Validate(network)
 	}
 	if err := u.Tx.Validate(network); err != nil {
 		return err

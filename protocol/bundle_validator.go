@@ -18,9 +18,13 @@ type callTree struct{ bundle, first, count int }
 // Validate returns an error or nil for each bundle. The slice is valid until
 // the next call.
 func (v *BundleValidator) Validate(g *Genesis, bundles []Bundle) []error {
+	return v.validate(g.network, g.Params.MaxPayload, bundles)
+}
+
+func (v *BundleValidator) validate(network Hash, maxPayload int, bundles []Bundle) []error {
 	v.failures, v.calls, v.trees = v.failures[:0], v.calls[:0], v.trees[:0]
 	for i, b := range bundles {
-		failure := b.validateShape(g.network, g.Params.MaxPayload)
+		failure := b.validateShape(network, maxPayload)
 		if v.failures = append(v.failures, failure); failure == nil {
 			v.trees = append(v.trees, callTree{i, len(v.calls), b.Header().CallCount()})
 			for _, call := range b.Calls() {

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 )
 
 const (
@@ -99,6 +100,9 @@ func (f *folder) subtree(low, high uint64, from, to int) Hash {
 	if high-low == 1 {
 		return f.entries[from].Leaf()
 	}
+	if size := high - low; f.visit == nil && size == uint64(to-from) && size >= leastLevelled && bits.OnesCount64(size) == 1 {
+		return fullSubtree(f.entries[from:to])
+	}
 	at := split(low, high)
 	middle := from + sort.Search(to-from, func(i int) bool { return f.entries[from+i].Position >= at })
 	left := f.subtree(low, at, from, middle)
@@ -107,6 +111,23 @@ func (f *folder) subtree(low, high uint64, from, to int) Hash {
 		f.visit(from, middle, to, left, right)
 	}
 	return join(&left, &right)
+}
+
+// leastLevelled is the least subtree that is faster to hash a level at a time.
+const leastLevelled = 16
+
+var spareLevels = sync.Pool{New: func() any { return new([]Hash) }}
+
+// fullSubtree returns the root of some entries, whose count is a power of two.
+func fullSubtree(entries []Entry) Hash {
+	levels := spareLevels.Get().(*[]Hash)
+	defer spareLevels.Put(levels)
+	all := AppendLeaves(slices.Grow((*levels)[:0], 2*len(entries)), entries)
+	for width := len(entries); width > 1; width /= 2 {
+		all = appendJoins(all, all[len(all)-width:])
+	}
+	*levels = all
+	return all[len(all)-1]
 }
 
 // Start returns the first entry's position.

@@ -28,6 +28,8 @@ type Feed struct {
 	PayloadBytes int
 	// BundleCalls, unless zero, makes about half of the units bundles, of up to so many calls.
 	BundleCalls int
+	// Bundles, if set, makes every unit a bundle, and chooses its account and how many calls it has.
+	Bundles func() (account *protocol.PrivateKey, calls int)
 
 	random *rand.Rand
 	edge   protocol.Edge
@@ -76,8 +78,7 @@ func (f *Feed) Next(count int) Block {
 	}
 	entries, bodies := make([]protocol.Entry, 0, count), protocol.Bodies{Txs: make([]protocol.Tx, 0, count)}
 	for i := 0; i < count; i = len(entries) {
-		if f.BundleCalls > 0 && f.random.IntN(2) == 0 {
-			bundle := f.bundle(min(1+f.random.IntN(2*f.BundleCalls), f.BundleCalls, count-i), templates[0].Expiry())
+		if bundle := f.nextBundle(count-i, templates[0].Expiry()); bundle != nil {
 			for call := range bundle.Calls() {
 				bodies.AddCall(bundle, call)
 			}
@@ -101,11 +102,35 @@ func (f *Feed) Next(count int) Block {
 	return b
 }
 
-// bundle signs so many calls, with up to two accounts.
-func (f *Feed) bundle(count int, expiry protocol.Stamp) protocol.Bundle {
+// Crowd is for Feed.Bundles. Its accounts are seldom the same, and sign about so many calls at a time.
+func Crowd(random *rand.Rand, calls int) func() (*protocol.PrivateKey, int) {
+	accounts := make([]*protocol.PrivateKey, 1<<14)
+	return func() (*protocol.PrivateKey, int) {
+		i := random.IntN(len(accounts))
+		if accounts[i] == nil {
+			accounts[i] = protocol.KeyFromSeed([32]byte{2, byte(i), byte(i >> 8)})
+		}
+		return accounts[i], 1 + random.IntN(2*calls-1)
+	}
+}
+
+// nextBundle returns nil if the next unit is to be a transaction.
+func (f *Feed) nextBundle(room int, expiry protocol.Stamp) protocol.Bundle {
+	switch {
+	case f.Bundles != nil:
+		account, calls := f.Bundles()
+		return f.bundle(min(calls, room), expiry, account)
+	case f.BundleCalls > 0 && f.random.IntN(2) == 0:
+		return f.bundle(min(1+f.random.IntN(2*f.BundleCalls), f.BundleCalls, room), expiry, f.Keys[:2]...)
+	}
+	return nil
+}
+
+// bundle has some accounts take turns at signing so many calls.
+func (f *Feed) bundle(count int, expiry protocol.Stamp, accounts ...*protocol.PrivateKey) protocol.Bundle {
 	calls := make([]protocol.UnsignedCall, count)
 	for i := range calls {
-		calls[i] = protocol.UnsignedCall{Key: f.Keys[i%2], Nonce: f.random.Uint64(), Payload: make([]byte, f.PayloadBytes)}
+		calls[i] = protocol.UnsignedCall{Key: accounts[i%len(accounts)], Nonce: f.random.Uint64(), Payload: make([]byte, f.PayloadBytes)}
 	}
 	return must(protocol.SignBundle(f.Genesis.Network(), expiry, protocol.ID{}, calls))
 }
