@@ -68,6 +68,7 @@ const (
 	KindCutback        FrameKind = 142
 	KindTally          FrameKind = 144
 	KindLate           FrameKind = 145
+	KindAllowance      FrameKind = 146
 )
 
 // Frame is a pointer to the type that a FrameKind names, or an *Unknown.
@@ -152,6 +153,12 @@ type Head struct {
 // the next, while Heads keep coming.
 type Advice struct {
 	// Rate is how many transactions a second to send for each account. Zero lifts the advice.
+	Rate float32
+}
+
+// Allowance says how much one connection may send in an overload. It holds until the next.
+type Allowance struct {
+	// Rate is in calls a second, by their weights. Zero lifts the limit.
 	Rate float32
 }
 
@@ -296,6 +303,11 @@ func (h *Head) AppendFrame(b []byte) []byte {
 // AppendFrame implements Frame.
 func (a *Advice) AppendFrame(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(b, byte(KindAdvice)), math.Float32bits(a.Rate))
+}
+
+// AppendFrame implements Frame.
+func (a *Allowance) AppendFrame(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(b, byte(KindAllowance)), math.Float32bits(a.Rate))
 }
 
 // AppendFrame implements Frame.

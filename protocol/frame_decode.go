@@ -92,11 +92,9 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		head.Ready, head.Slow = flags&flagReady != 0, flags&flagSlow != 0
 		return head
 	case KindAdvice:
-		advice := &Advice{Rate: math.Float32frombits(r.Uint32())}
-		if !(advice.Rate >= 0) { // also if it is not a number
-			r.Fail(errors.New("an advised rate must not be negative"))
-		}
-		return advice
+		return &Advice{Rate: r.Rate()}
+	case KindAllowance:
+		return &Allowance{Rate: r.Rate()}
 	case KindCutback:
 		return new(r.Cutback())
 	case KindError:
@@ -170,6 +168,15 @@ func PeekSubmit(b []byte) (PackedSubmit, bool) {
 	}
 	return PackedSubmit{b[1]&flagReceipts != 0, b[1]&flagForward != 0, int(count), b[SubmitOverhead:], nil},
 		err == nil && len(rest) == 0 && count <= MaxFrameItems
+}
+
+// Rate reads a rate of calls.
+func (r *Reader) Rate() float32 {
+	rate := math.Float32frombits(r.Uint32())
+	if !(rate >= 0) { // also if it is not a number
+		r.Fail(errors.New("an advised rate must not be negative"))
+	}
+	return rate
 }
 
 // Cutback reads a Cutback's fields.

@@ -54,6 +54,8 @@ const (
 	MaxFrameBytes = 8 << 20
 	// MaxWaiting bounds State.Waiting.
 	MaxWaiting = 1 << 20
+	// MaxGrants bounds State.Grants.
+	MaxGrants = 1 << 14
 	// MaxSpared bounds Sieve.Spared, and MaxKnown Sieve.Known.
 	MaxSpared = 1 << 14
 	MaxKnown  = 1 << 17
@@ -238,4 +240,16 @@ type State struct {
 	// that await a receipt or follow the feed.
 	Beat    bool
 	Waiting []Stream
+	// Granting says that Grants replaces this door's last list. A stream that it leaves out has no limit. Nobody changes it.
+	Granting bool
+	Grants   []Grant
+}
+
+// Grant is one stream's allowance in an overload.
+type Grant struct {
+	Stream Stream
+	// Rate is protocol.Allowance's, and above zero.
+	Rate float32
+	// Cutback is the part of its calls, from 0 to 1, that a client of release 0.6.0 should hold back to keep to that.
+	Cutback float32
 }
