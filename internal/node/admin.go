@@ -9,10 +9,12 @@ import (
 
 // Summary is what an operator says of itself, to anyone who asks.
 type Summary struct {
-	Operator int    `json:"operator"`
-	View     uint64 `json:"view"`
-	Leader   int    `json:"leader"`
-	Voting   bool   `json:"voting"`
+	Operator int `json:"operator"`
+	// State is a replica.State. It is absent in earlier releases.
+	State  string `json:"state,omitempty"`
+	View   uint64 `json:"view"`
+	Leader int    `json:"leader"`
+	Voting bool   `json:"voting"`
 	// NextKey is the key that the operator is ready to use in a new committee.
 	NextKey *protocol.PublicKey `json:"next_key,omitempty"`
 	// Edition is the edition of the rules in force, and NewestEdition the latest
@@ -50,7 +52,7 @@ type Summary struct {
 
 func (n *node) summary() Summary {
 	status, now := n.status.Load(), n.clock.Now()
-	s := Summary{Operator: n.self, View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
+	s := Summary{Operator: n.self, State: status.State.String(), View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
 		Edition: rules.Reached(status.Consensus.Edition), NewestEdition: rules.Known.Newest(),
 		NextKey: n.nextKey.Load(), Forked: status.Forked, History: n.history()}
 	s.Doors, s.EarlierDoors = n.liveDoors()

@@ -110,6 +110,9 @@ func (g gauges) collect(out monitor.Scrape) {
 	out.Feed(monitor.Feed{InStep: g.desk.Unready() == "", Lag: (now - s.Result.Time).Duration(), Epoch: g.Genesis.Latest().Epoch, Positions: s.Result.Size,
 		Missing: summary.Missing, Lost: summary.Lost, PrunedByPeers: summary.PrunedByPeers, Log: g.log, Scrubber: g.scrubber})
 	out.Bucket(g.bucket)
+	for state := range replica.State(replica.States) {
+		gauge("state", "1 for how the node stands to the network.", monitor.One(s.State == state), "state", state.String())
+	}
 	gauge("voting", "1 if the node may vote in the current view.", monitor.One(s.Consensus.Voting))
 	gauge("leading", "1 if the node leads the current view.", monitor.One(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))

@@ -18,9 +18,11 @@ import (
 // the time and the stores. It refers to none of those three, nor to agreement.
 type common struct {
 	Config
-	// Only the Replica sets now and seat.
-	now  Moment
-	seat seat
+	// Only the Replica sets these.
+	now                Moment
+	seat               seat
+	state, stateBefore State
+	stateSince         time.Duration
 
 	pool     *pool.Pool
 	checker  *pool.Checker
@@ -65,10 +67,6 @@ func newCommon(config Config) common {
 // maxLag is how far the final watermark may trail the clock before the node
 // stops listing what it does not have to.
 const maxLag = protocol.MaxLag
-
-// following reports whether the network is making blocks final and this node
-// hears of them, though its own ordering may trail.
-func (c *common) following() bool { return c.now.Clock-c.lanes.Watermark() <= maxLag }
 
 // sendSynced sends something signed, which must not be forgotten once it is out.
 func (c *common) sendSynced(to int, class peer.Class, message []byte) {

@@ -31,7 +31,7 @@ func (xc *exchange) passOn(s *lane.Segment) {
 	if next == d.leader {
 		next = (next + 1) % n
 	}
-	if !d.needed || next != xc.Self || s.Lane == d.leader || xc.execution.trailing() {
+	if !d.needed || next != xc.Self || s.Lane == d.leader || xc.state.leftBehind() {
 		return
 	}
 	if s.Txs <= maxSpelledTxs && d.sent.Take(detourRate, xc.now.Since, 512+s.Txs*pool.StubSize) {

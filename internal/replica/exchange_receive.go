@@ -67,7 +67,7 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 
 // charge blames a peer for work that came to nothing, unless this node is the one that cannot keep up.
 func (xc *exchange) charge(from, futile int) {
-	if !xc.execution.trailing() {
+	if !xc.state.leftBehind() {
 		xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, futile)
 	}
 }
@@ -101,7 +101,7 @@ func (xc *exchange) accept(from int, w *waiting) {
 		xc.passOn(s)
 	}
 	// What the others make final without this node needs no relay. The sweep takes what is left.
-	if s.Lane != xc.Self && !xc.execution.trailing() {
+	if s.Lane != xc.Self && !xc.state.leftBehind() {
 		xc.listing.noteEntries(s.Lane, unusual)
 	}
 }
@@ -118,7 +118,7 @@ func (xc *exchange) accuse(f *lane.Fork) {
 
 // chaseSegments asks for the segments that the lanes lack, unless they are here and only wait to be worked on.
 func (xc *exchange) chaseSegments() {
-	if xc.execution.isJoining() {
+	if xc.state == Joining {
 		return
 	}
 	waited, late := xc.waitedFor(), 0

@@ -196,13 +196,14 @@ func TestAPeerIsNotChargedForASegmentThatCameTwice(t *testing.T) {
 func TestANodeThatTrailsStillChargesForFalseSegments(t *testing.T) {
 	b := newBench(t)
 	b.execution.joining.restoring = true
+	b.noteState()
 	b.deliver(1, b.sealed(1, pool.Short, singles(1000)...))
 	w, futile := b.exchange.inbox.queueOf(1, 1).waiting[0], &b.exchange.inbox.senders[1].futile
 	for range futileRate.Burst/w.Len() + 1 {
 		b.exchange.misled(1, w)
 	}
-	if !b.execution.trailing() || futile.Left(b.now.Since) {
-		t.Errorf("trailing: %v, and the peer has budget left: %v", b.execution.trailing(), futile.Left(b.now.Since))
+	if !b.state.leftBehind() || futile.Left(b.now.Since) {
+		t.Errorf("trailing: %v, and the peer has budget left: %v", b.state.leftBehind(), futile.Left(b.now.Since))
 	}
 }
 

@@ -20,11 +20,7 @@ const (
 	lateAfter  = 6 * time.Second
 	// joinBuffer is how much of the lanes is kept while a checkpoint is fetched.
 	joinBuffer = 8 * protocol.Second
-	// After a join, old data waits until no final block has been nearHead old for
-	// settleFor, but for no more than maxYield.
-	settleFor = time.Second
-	maxYield  = 20 * time.Second
-	// After a start, old data waits until the node is current, for up to startYield. After
+	// After a start, old data waits until the node is in step, for up to startYield. After
 	// a blackout its peers need their processors too, and all receipts wait for them.
 	// It waits as long after a join, while nothing becomes final.
 	startYield = 10 * time.Second
@@ -46,33 +42,23 @@ type joining struct {
 	fetching  bool // one has been found
 	restoring bool // the ledger is being rebuilt from it
 
-	joinedAt, yieldUntil time.Duration
+	joinedAt time.Duration
 }
 
-func (ex *execution) isJoining() bool { return ex.joining.fetching || ex.joining.restoring }
+// hasCheckpoint reports whether a peer's is being fetched or restored.
+func (ex *execution) hasCheckpoint() bool { return ex.joining.fetching || ex.joining.restoring }
 
 func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
-
-// gaining reports whether the node has joined and not yet settled at the head.
-func (ex *execution) gaining() bool {
-	j := &ex.joining
-	return ex.isJoining() || ex.now.Since < min(j.yieldUntil, j.joinedAt+maxYield)
-}
-
-// trailing reports whether the network goes on without this node.
-func (ex *execution) trailing() bool {
-	return ex.following() && (ex.isJoining() || ex.waitingToExecute() > nearHead || ex.gaining() && !ex.current())
-}
 
 func (ex *execution) pause() catchup.Pause {
 	switch {
 	case ex.yielding() && ex.fetchingCheckpoint():
 		return catchup.PauseJoin
-	case ex.now.Since < startYield && !ex.current():
+	case ex.now.Since < startYield && ex.state != InStep:
 		return catchup.PauseAll
-	case ex.now.Since < ex.joining.joinedAt+startYield && !ex.following(): // all receipts may be waiting for this node
+	case ex.now.Since < ex.joining.joinedAt+startYield && ex.finalLag() > maxLag: // all receipts may be waiting for this node
 		return catchup.PauseAll
-	case ex.gaining() || ex.trailing():
+	case ex.state.leftBehind():
 		return catchup.PauseMost
 	}
 	return catchup.PauseNothing
@@ -112,13 +98,10 @@ func (ex *execution) tickJoining() {
 	j.ticked = ex.now.Since
 	j.now.Store(int64(ex.now.Since))
 	waited, status := ex.waitingToExecute(), ex.machine.Status()
-	if waited > nearHead && ex.gaining() {
-		j.yieldUntil = ex.now.Since + settleFor
-	}
 	j.service.Yield(ex.pause())
 	j.service.Tick(ex.now.Since)
 	stuck, kept := stuckAfter, lateAfter
-	if ex.gaining() { // the first block needs every lane's segments and frames since the checkpoint
+	if ex.state == Joining || ex.stateBefore == Joining && ex.state != InStep { // the first block needs every lane's segments and frames since the checkpoint
 		stuck *= 2
 	} else if ex.chain.starved { // what it lacks is sure to be kept for no longer
 		kept = retainFor
@@ -145,12 +128,12 @@ func (ex *execution) tickJoining() {
 		return
 	}
 	chosen := j.service.Status()
-	if j.fetching = chosen.Vouched; j.fetching {
+	if j.fetching = chosen.Vouched; j.fetching && ex.state == Joining {
 		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
 		ex.exchange.dropWaitingBefore(chosen.Time)
 	}
 	// The next checkpoint costs far less than the frames up to it, if the doors have missed those. But it must be on its way.
-	coming := (ex.following() || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
+	coming := (ex.finalLag() <= maxLag || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
 	j.service.AwaitNext(j.fetching && coming && ex.exchange.lacksMuch())
 }
 
@@ -200,7 +183,7 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.counts.Joins++
 	ex.markFolder(block)
 	ex.noteFinalRules(block)
-	ex.joining.joinedAt, ex.joining.yieldUntil = ex.now.Since, ex.now.Since+settleFor
+	ex.joining.joinedAt = ex.now.Since
 	runs, passed := ex.unpublished(certificate), ex.chain.retained
 	ex.chain.retained = nil
 	ex.install(state)

@@ -65,6 +65,7 @@ func (ex *execution) publish(steps []*step) {
 		ex.archived.Store(int64(watermark))
 	})
 	ex.chain.publish(steps)
+	ex.published = ex.now.Clock
 	ex.listing.noteRoom(last.block, last.ordered.Room)
 	ex.listing.notePublished(last.ordered)
 	for _, s := range steps {
@@ -176,7 +177,7 @@ func (ex *execution) letGo() {
 }
 
 func (ex *execution) trace(s *step) {
-	if ex.Observe == nil || !ex.current() {
+	if ex.Observe == nil || ex.now.Clock-s.sealed.Result.Time > maxLag {
 		return
 	}
 	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }

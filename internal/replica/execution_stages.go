@@ -45,7 +45,7 @@ func (ex *execution) takeFinal(b *consensus.Block) {
 
 // execute moves every step as far as it can go.
 func (ex *execution) execute() {
-	if ex.isJoining() || ex.edition.outdated {
+	if ex.state == Joining || ex.edition.outdated {
 		return
 	}
 	c := &ex.chain

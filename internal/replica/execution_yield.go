@@ -30,7 +30,7 @@ func (ex *execution) beginPass() {
 		y.meter.Fine(yieldRate, ex.now.Since, int((ex.now.Since - y.looked).Microseconds()))
 	}
 	y.looked = ex.now.Since
-	y.now = ex.now.Trail.Duration() > lateDoors && ex.trailing() && ex.exchange.quorumHeard() && y.meter.Left(ex.now.Since)
+	y.now = ex.now.Trail.Duration() > lateDoors && ex.state.leftBehind() && ex.exchange.quorumHeard() && y.meter.Left(ex.now.Since)
 }
 
 func (ex *execution) yielding() bool { return ex.yield.now }

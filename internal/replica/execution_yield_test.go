@@ -16,6 +16,7 @@ func (b *bench) trail() {
 	b.execution.chain.certify(block, 0)
 	b.execution.chain.finalize([]*consensus.Block{block}, nil, b.now.Since)
 	b.now.Since += time.Second
+	b.noteState()
 }
 
 func TestABacklogWaitsForLateDoorsButNotForEver(t *testing.T) {
@@ -52,7 +53,6 @@ func TestAnOperatorThatTrailsPutsOffTheRelaysThatItHadQueued(t *testing.T) {
 	}
 	b.trail()
 	b.execution.chain.ordering = 1
-	b.listing.relay.published = b.now.Clock
 	b.pass(time.Second)
 	if b.counts.Relayed > 0 {
 		t.Error("it relayed while it trailed")

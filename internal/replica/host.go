@@ -18,7 +18,7 @@ func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
 		return nil, false
 	}
 	due := func(watermark protocol.Stamp) bool { return h.blockDue(parent.Watermark(), watermark) }
-	if h.execution.isJoining() || h.futile(parent, h.view) || !due(h.lanes.Supported()) {
+	if h.state == Joining || h.futile(parent, h.view) || !due(h.lanes.Supported()) {
 		return nil, false
 	}
 	h.lanes.Synced(h.listing.syncedHeight())

@@ -61,7 +61,7 @@ func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 	}
 	// An operator that trails relays nothing, so every chain waits for as long as it trails. To pass
 	// them all through a full table would cost several times as much as to list them.
-	if arrival != nil && ls.gate.held.bytes > limit/8 && ls.execution.trailing() {
+	if arrival != nil && ls.gate.held.bytes > limit/8 && ls.state.leftBehind() {
 		ls.turnAway(arrival, run, protocol.CodeBusy)
 		return
 	}

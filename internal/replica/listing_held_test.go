@@ -114,6 +114,7 @@ func TestManyConnectionsOfOneAddressCrowdNoOtherOutOfTheGate(t *testing.T) {
 func TestAnOperatorThatTrailsPassesNoFloodThroughTheGate(t *testing.T) {
 	c, told := newBench(t).onChain(), new(refusals)
 	c.execution.chain.steps = append(c.execution.chain.steps, &step{final: true, finalAt: c.now.Since - 2*nearHead})
+	c.noteState()
 	c.flood(new(pool.Source), told)
 	held := &c.listing.gate.held
 	if held.bytes > maxHeldBytes/4 || int(c.counts.OutOfTurn) != len(held.entries) || len(held.entries) == 0 || len(*told) == 0 {

@@ -66,7 +66,7 @@ func (ls *listing) examine(losers []ledger.Loser) {
 
 // blameWithholders charges the listers that were asked for a run for keeping its bodies back.
 func (ls *listing) blameWithholders(run *pool.Run, stamp protocol.Stamp) {
-	if run.Listers.Len() > ls.Genesis.F() || ls.resuming() { // after an outage the lister may not be up yet
+	if run.Listers.Len() > ls.Genesis.F() || ls.state == Resuming { // after an outage the lister may not be up yet
 		return
 	}
 	for lane := range ls.exchange.askedForBodies(run.Name(), ls.now.Since-withheldFor).All() {

@@ -18,7 +18,7 @@ func (b *bench) blockAt(frontier protocol.Stamp) *consensus.Block {
 func TestARelayKeepsItsTurnUntilTheFirstBlockAfterAnOutage(t *testing.T) {
 	b := newBench(t).ready()
 	order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
-	b.now.Clock, b.listing.relay.resumeUntil = maxLag+1, 1
+	b.now.Clock, b.resumeUntil = maxLag+1, 1
 	b.hear(1, pool.Bodies, pool.Draft(order))
 	b.pass(2 * relayTries * relayRetry)
 	b.lanes.Finalize(b.blockAt(1))
@@ -34,7 +34,7 @@ func TestWhatFPlusOneLanesListKeepsItsOrderThoughASegmentIsLate(t *testing.T) {
 	for late := 1; late <= 2; late++ {
 		b := benchOf(t, 5).ready()
 		order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
-		b.now.Clock, b.listing.relay.resumeUntil = maxLag+1, 1
+		b.now.Clock, b.resumeUntil = maxLag+1, 1
 		var missing []byte
 		for lister := 1; lister <= 2; lister++ {
 			b.hear(lister, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, uint64(10+lister))))

@@ -51,7 +51,6 @@ func (ls *listing) noteRefusing() {
 
 // notePublished renews the own lane's marks, once a final block is executed.
 func (ls *listing) notePublished(o *ledger.Ordered) {
-	ls.relay.published = ls.now.Clock
 	marks := lane.Marks{Lost: ls.own.lost}
 	if ls.execution.result().Size == 0 {
 		ls.own.reopening.empty = ls.now.Since

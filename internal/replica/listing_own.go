@@ -32,7 +32,7 @@ type ownLane struct {
 func (ls *listing) reporting() bool { return ls.mayList() && ls.own.room > ls.reserve() }
 
 func (ls *listing) mayList() bool {
-	return ls.maySign() && !ls.execution.isJoining() && !ls.lanes.Full()
+	return ls.maySign() && ls.state != Joining && !ls.lanes.Full()
 }
 
 // maySign says whether the lane may have another segment. A stale node waits until

@@ -30,6 +30,7 @@ func TestAJoiningLaneSignsOnlyIfItsDiskAndKeyAreSound(t *testing.T) {
 		}
 		before := seal()
 		b.execution.joining.fetching = true
+		b.noteState()
 		c.befall(&b.listing)
 		if signed := seal() > before; signed != c.signs || b.listing.mayList() {
 			t.Errorf("%s: it signed: %t, and may list: %t", name, signed, b.listing.mayList())

@@ -50,9 +50,6 @@ type relay struct {
 	retries retries
 	doubts  doubts
 	allowed [protocol.MaxOperators]budget.Meter
-	// resumeUntil is the certified height up to which the node is resuming.
-	resumeUntil uint64
-	published   protocol.Stamp // when a block last was
 }
 
 // sighting is a run in another lane.
@@ -75,7 +72,7 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	q, f, joining := &ls.relay, ls.Genesis.F(), ls.execution.isJoining()
+	q, f, joining := &ls.relay, ls.Genesis.F(), ls.state == Joining
 	segment := q.lines.begin(sightings{lister, ls.now.trueClock(), entries}, ls.lanes.Frontier(lister), f)
 	solvent := q.allowed[lister].Left(ls.now.Since)
 	for i, e := range entries {
@@ -115,7 +112,7 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 // moveLines relays the runs whose turn has come.
 func (ls *listing) moveLines() {
 	q := &ls.relay.lines
-	if !q.stirred || !ls.reporting() || ls.execution.trailing() {
+	if !q.stirred || !ls.reporting() || ls.state.leftBehind() {
 		return
 	}
 	q.stirred = false
@@ -190,12 +187,8 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	if ls.noteDeath(run); !ls.reporting() || run.IsBundle() && !ls.gate.enabled {
 		return refused
 	}
-	// An old run waits until the node is current, since it is most likely ordered, unless
-	// the node has missed nothing. Then what an honest lane lists cannot wait for a block.
 	few := run.Listers.Len() <= ls.Genesis.F()
-	timely := ls.execution.current() || ls.now.Clock-stamp <= maxLag || ls.resuming()
-	needed := ls.following() || ls.resuming() && !few
-	if (!timely || !needed) && (few || !ls.sharesLag()) {
+	if !ls.relays(few, stamp) {
 		return refused
 	}
 	open, unchecked, whole, calls := 0, false, true, run.Calls()/run.Len()
@@ -226,22 +219,19 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	return prepared
 }
 
-// sharesLag reports whether blocks keep becoming final here as elsewhere, however late they are. Promise 4
-// then rests on its relays of what f+1 lanes list. Those add no load, since they must be ordered anyway.
-func (ls *listing) sharesLag() bool {
-	silence := ls.now.Clock - ls.relay.published
-	return (silence <= maxLag || silence <= 2*maxLag && ls.hearsMost()) && !ls.execution.trailing()
-}
-
-// hearsMost reports whether 2f+1 lanes are up to date here. A long wait for a block is then theirs too.
-func (ls *listing) hearsMost() bool {
-	heard := 0
-	for l := range ls.Genesis.N() {
-		if ls.now.Clock-ls.lanes.Frontier(l) <= maxLag/2 {
-			heard++
-		}
+// relays reports whether the state allows the relay of a run that few or many lanes list, one of them at a stamp.
+func (ls *listing) relays(few bool, stamp protocol.Stamp) bool {
+	switch ls.state {
+	case InStep:
+		return true
+	case Late:
+		return !few
+	case Resuming:
+		return !few || ls.finalLag() <= maxLag
+	case Trailing: // only as the predecessor of what is swept
+		return ls.now.Clock-stamp <= maxLag
 	}
-	return heard > 2*ls.Genesis.F()
+	return false
 }
 
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
@@ -328,8 +318,9 @@ func (ls *listing) noteSupplied(run *pool.Run) {
 }
 
 func (ls *listing) chaseRelays() {
-	q, late := &ls.relay, !ls.execution.current() && !ls.resuming()
-	if q.lines.stirred, q.doubts.due = true, true; late && !ls.sharesLag() || !ls.reporting() || ls.execution.trailing() {
+	q := &ls.relay
+	q.lines.stirred, q.doubts.due = true, true
+	if ls.state == Stalled || ls.state.leftBehind() || !ls.reporting() {
 		return
 	}
 	for l := range ls.Genesis.N() {
@@ -341,7 +332,7 @@ func (ls *listing) chaseRelays() {
 			q.retries.end(next)
 			continue
 		}
-		if !late {
+		if ls.state != Late {
 			ls.try(&next)
 		} else if run.Listers.Len() > ls.Genesis.F() { // it uses up no try, and nobody is blamed
 			ls.seek(run, next.lane, run.Listers)
@@ -351,7 +342,7 @@ func (ls *listing) chaseRelays() {
 }
 
 func (ls *listing) try(next *retry) {
-	if ls.following() || !next.run.Whole() { // or it awaits only the first block after an outage
+	if ls.state == InStep || !next.run.Whole() { // or it awaits only the first block after an outage
 		next.tries++
 	}
 	if ls.seek(next.run, next.lane, next.run.Listers) && next.tries%withheldAfter == 0 {

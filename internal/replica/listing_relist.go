@@ -19,7 +19,7 @@ const strandedAfter = 3 * protocol.Second
 // stranded lane, so a short lane restarts at once if the watermark has stopped.
 func (ls *listing) stranded() bool {
 	watermark := ls.execution.result().Time
-	if _, txs := ls.lanes.Open(); txs <= lane.MaxSegmentTxs && !ls.following() {
+	if _, txs := ls.lanes.Open(); txs <= lane.MaxSegmentTxs && ls.finalLag() > maxLag {
 		watermark = ls.lanes.Watermark()
 	}
 	return ls.lanes.Stranded(watermark - strandedAfter)

@@ -34,7 +34,6 @@ func (ls *listing) replayOwn(s *lane.Segment) {
 func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 	own := ls.lanes.From(ls.Self, base.Cut[ls.Self].Height+1)
 	ls.own.writer.Recover(own)
-	ls.relay.resumeUntil = ls.machine.Status().Certified.Height + uint64(maxLag/ls.tick())
 	pending := map[protocol.Ref]bool{}
 	for _, tx := range wasPending {
 		if !tx.Listed && !tx.Done {
@@ -65,15 +64,6 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 		}
 	}
 	ls.precheck(own)
-}
-
-// resuming reports whether the network is still about where this node left it.
-func (ls *listing) resuming() bool {
-	// It is asked for each run, and the status is dear.
-	if q := &ls.relay; q.resumeUntil > 0 && ls.machine.Status().Certified.Height >= q.resumeUntil {
-		q.resumeUntil = 0
-	}
-	return ls.relay.resumeUntil > 0
 }
 
 // precheck verifies what the own lane lists and the feed lacks. The verdicts on

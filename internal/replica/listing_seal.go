@@ -7,7 +7,7 @@ import (
 )
 
 func (ls *listing) sealLane() {
-	now, joining := ls.sealTime(), ls.execution.isJoining()
+	now, joining := ls.sealTime(), ls.state == Joining
 	if ls.sameTick(ls.own.sealed, now) || !joining && (!ls.maySign() || !ls.rekeyLane()) {
 		return
 	}
@@ -47,7 +47,7 @@ func (ls *listing) mayKeepTime() bool {
 
 // acks promises nothing new during a join, which may drop what arrives meanwhile.
 func (ls *listing) acks() []uint64 {
-	if ls.execution.isJoining() {
+	if ls.state == Joining {
 		return slices.Clone(ls.lanes.Latest(ls.Self).Acks)
 	}
 	return ls.lanes.Acks()

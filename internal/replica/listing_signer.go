@@ -42,6 +42,8 @@ func (ls *listing) leaveChain(whole bool) {
 	}
 }
 
+func (ls *listing) rejoined() bool { return ls.own.rejoined }
+
 // suspend stops the lane from signing until rejoin.
 func (ls *listing) suspend() { ls.own.rejoined = false }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/core/pool"
@@ -29,8 +30,11 @@ type sweep struct {
 }
 
 func (ls *listing) beginSweep(unreported []swept) {
-	if !ls.execution.current() || !ls.mayList() {
+	if !ls.state.timely() || !ls.mayList() {
 		return
+	}
+	if ls.state == Trailing { // all but what has long been pending is final by now
+		unreported = slices.DeleteFunc(unreported, func(s swept) bool { return (ls.execution.result().Time - s.stamp).Duration() < nearHead })
 	}
 	var shares set.Set
 	for i := range unreported {

@@ -50,6 +50,8 @@ func (r *Replica) Start() {
 	r.started = true
 	r.succeed()
 	r.askKeyNote()
+	r.resumeUntil = r.machine.Status().Certified.Height + uint64(maxLag/r.tick())
+	r.noteState()
 	r.listing.resume(base, pending)
 }
 

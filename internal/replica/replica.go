@@ -142,19 +142,21 @@ type Replica struct {
 	// down says which links to each peer have ended, and not come back.
 	down [protocol.MaxOperators][peer.Classes]bool
 
-	pastDamage wal.Loc // a restart that reads the log from below here finds it damaged
-	started    bool
-	lead       lead
-	restUntil  time.Duration
-	polled     time.Duration
-	view       uint64 // as of the last tick
-	halt       halt
+	pastDamage  wal.Loc // a restart that reads the log from below here finds it damaged
+	started     bool
+	resumeUntil uint64 // the certified height up to which it can be Resuming, or zero
+	lead        lead
+	restUntil   time.Duration
+	polled      time.Duration
+	view        uint64 // as of the last tick
+	halt        halt
 }
 
 // Pass takes in what has happened since the last one: the client frames in order
 // of arrival, then the other events.
 func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.now = now
+	r.noteState()
 	r.exchange.beginPass()
 	r.execution.beginPass()
 	r.lanes.SetTime(now.Time)
@@ -206,7 +208,7 @@ func (r *Replica) Tick() {
 	r.exchange.noteLeader(status)
 	r.listing.noteStale(status.Stale)
 	r.noteHalt(status)
-	r.forecast.behind.Store(r.execution.isJoining() || r.following() && (!r.execution.current() || r.behind() != ""))
+	r.forecast.behind.Store(r.state.leftBehind() || r.state == InStep && r.behind() != "")
 	r.Author.Observe(status)
 	r.failOn(status.Err)
 }
@@ -223,7 +225,7 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 			r.Catchup().Connected(operator)
 		case peer.Lane:
 			r.exchange.connected(operator)
-			if r.listing.resuming() {
+			if r.state == Resuming {
 				r.exchange.resendOpen(operator)
 			}
 		}

@@ -36,7 +36,8 @@ func (r *Replica) Counts() Counts { return r.counts }
 
 // Status is a snapshot for monitoring and for the door.
 type Status struct {
-	// Behind says why the node is not in step with the network, or is empty.
+	State State
+	// Behind says why the node cannot serve clients, or is empty. Some causes are no matter of State.
 	Behind string
 	// Result is that of the last block published.
 	Result protocol.Result
@@ -49,8 +50,6 @@ type Status struct {
 	Horizon   protocol.Stamp
 	Crossover ledger.Crossover
 	Notary    Notary
-	// Following says that blocks are becoming final, whether or not ordering keeps up.
-	Following bool
 	Consensus consensus.Status
 	Counts    Counts
 	// Window is the own lane's.
@@ -64,7 +63,7 @@ type Status struct {
 
 // Status returns a snapshot. Call it between passes.
 func (r *Replica) Status() Status {
-	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), Following: r.following(),
+	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), State: r.state,
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(), Crossover: r.execution.storedCrossover(),
 		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
@@ -93,7 +92,7 @@ func (r *Replica) behind() string {
 		return "waiting to hear from a quorum of operators"
 	case !r.now.InStep:
 		return "setting its clock by the other operators'"
-	case r.execution.isJoining() || r.machine.Status().Behind:
+	case r.state == Joining || r.machine.Status().Behind:
 		return "fetching a checkpoint"
 	case r.machine.Status().Stale || own.stale:
 		return "waiting for a view in which it may vote again"
@@ -106,7 +105,7 @@ func (r *Replica) behind() string {
 		return "waiting for a block to take its reports"
 	case own.noRoom:
 		return "waiting for IDs that only its seat's lane lists to be ordered or abandoned"
-	case r.execution.waitingToExecute() > maxLag.Duration() || r.execution.trailing() && !r.execution.current():
+	case r.execution.waitingToExecute() > maxLag.Duration() || r.state == Trailing && r.now.Clock-r.execution.result().Time > maxLag:
 		return "ordering blocks that are final already"
 	}
 	return ""

@@ -127,6 +127,7 @@ func (b *bench) hear(author int, form pool.Form, runs ...*pool.Run) {
 }
 
 func (b *bench) settleDown() {
+	b.noteState()
 	for again := true; again; {
 		b.exchange.retryWaiting()
 		b.listing.moveSweep()
@@ -145,6 +146,7 @@ func (b *bench) settleDown() {
 
 // fetchAndRelay is the part of a tick that fetches and relays.
 func (b *bench) fetchAndRelay() {
+	b.noteState()
 	b.exchange.chaseWaiting()
 	b.listing.chaseRelays()
 	b.exchange.ask()

@@ -57,7 +57,7 @@ func (c *common) sealTime() protocol.Stamp {
 // Dozing reports whether the replica has nothing to do but keep time. Its ticks are then
 // far apart, so a Pass should follow any client's frame.
 func (r *Replica) Dozing() bool {
-	return r.idle() && r.following() && !r.execution.isJoining() && !r.exchange.hasWaiting()
+	return r.idle() && r.state == InStep && !r.exchange.hasWaiting()
 }
 
 // NextTick returns when, by the steered clock, Tick is next needed. Any Pass may bring that forward.

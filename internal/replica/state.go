@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+// State is how a replica stands to the network. It is set as each pass begins, and
+// docs/monitoring.md draws the transitions. Each state has one way to make progress.
+type State uint8
+
+// The states.
+const (
+	// InStep publishes blocks as they become final. It relays whatever another lane lists.
+	InStep State = iota
+	// Late does so too, but blocks are over maxLag old by then, at every operator. It
+	// relays only what f+1 lanes list, which must be ordered anyway and so adds no load.
+	Late
+	// Stalled sees no block become final, as when it or a quorum is cut off. It relays nothing.
+	Stalled
+	// Resuming has just started, and the network is about where it was left. It
+	// relays what f+1 lanes list, since the first block may be waiting for that.
+	Resuming
+	// Trailing has final blocks to order. It keeps and lists what its clients send, and relays nothing.
+	Trailing
+	// Joining is too far behind for that, and takes a peer's checkpoint. It keeps what its clients send, and lists nothing.
+	Joining
+
+	States = 6 // how many there are
+)
+
+func (s State) String() string {
+	return [States]string{"in_step", "late", "stalled", "resuming", "trailing", "joining"}[s]
+}
+
+// leftBehind reports whether a quorum has gone on without the replica.
+func (s State) leftBehind() bool { return s == Trailing || s == Joining }
+
+// timely reports whether the replica follows a network whose blocks become final in time.
+func (s State) timely() bool { return s == InStep || s == Trailing }
+
+// signs are all that the next state depends on.
+type signs struct {
+	joining bool // a peer's checkpoint is being fetched or restored
+	// unmoved says that few blocks have been certified since the start, and rejoined that the peers have vouched for the disk.
+	unmoved, rejoined bool
+	hearsMost         bool // 2f+1 lanes are up to date here, so a long wait for a block is theirs too
+
+	// These are ages: of the watermarks of the last final block and the last published, and of that publishing.
+	final, published, silence time.Duration
+	waited                    time.Duration // by the oldest final block that is not published
+}
+
+// next returns the state that follows s.
+func (s State) next(now signs) State {
+	limit := maxLag.Duration()
+	backlog := now.published - now.final
+	trails := now.waited > nearHead || now.published > limit && backlog > nearHead
+	if s.leftBehind() { // it comes well up to the head first, so that it does not flap
+		trails = max(now.waited, backlog) > nearHead/2
+	}
+	switch {
+	case now.joining:
+		return Joining
+	case trails && now.final <= limit:
+		return Trailing
+	case now.unmoved && (!now.rejoined || now.published > limit):
+		return Resuming
+	case now.published <= limit:
+		return InStep
+	case now.silence <= limit || now.silence <= 2*limit && now.hearsMost:
+		return Late
+	}
+	return Stalled
+}
+
+// noteState sets the state for a pass.
+func (r *Replica) noteState() {
+	age := func(at protocol.Stamp) time.Duration { return (r.now.Clock - at).Duration() }
+	if r.resumeUntil > 0 && r.machine.Status().Certified.Height >= r.resumeUntil {
+		r.resumeUntil = 0
+	}
+	now := signs{joining: r.execution.hasCheckpoint(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
+		final: r.finalLag().Duration(), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
+	if next := r.state.next(now); next != r.state {
+		r.state, r.stateBefore, r.stateSince = next, r.state, r.now.Since
+	}
+}
+
+// finalLag is the age of the last final block's watermark.
+func (c *common) finalLag() protocol.Stamp { return c.now.Clock - c.lanes.Watermark() }
+
+func (c *common) hearsMost() bool {
+	heard := 0
+	for l := range c.Genesis.N() {
+		if c.now.Clock-c.lanes.Frontier(l) <= maxLag/2 {
+			heard++
+		}
+	}
+	return heard > 2*c.Genesis.F()
+}
