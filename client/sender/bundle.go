@@ -50,7 +50,7 @@ type bundle struct {
 	// left means that a copy has been written. Two chains can make the very same bundle, so it may be a twin's.
 	left    bool
 	resends int
-	missing bool          // see Chain.noteHole
+	hole    bool          // it is among its chain's holes
 	refusal protocol.Code // the last refusal that f+1 nodes gave
 	pruned  set           // the nodes that say that they have pruned its time
 }
@@ -213,6 +213,9 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 			f.watcher = nil // the sweep asks, unless it is spurned
 		}
 	}
+	if s.refused(f) {
+		s.noteHole(f, now)
+	}
 	if f.refusals == nil || it.answers.count() < s.quorum(f) {
 		return
 	}
@@ -223,9 +226,6 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	}
 	if f.bundle.refusal = code; code == protocol.CodeNotEnabled && f.bundle.chain != nil {
 		f.bundle.chain.disabled = now.Add(adviceLife)
-	}
-	if f.bundle.shed() && s.shedding(now) && f.inLine() && s.widely(f, it.refusers) {
-		f.bundle.chain.noteHole(f)
 	}
 }
 
@@ -238,28 +238,4 @@ func (s *Sender) spurned(f *Flight, now time.Time) bool {
 	// A crowd gets its refusals only with the slow heartbeat.
 	early := waited < 2*protocol.Heartbeat && shedders != (set{}) || waited < protocol.SlowHeartbeat+protocol.Heartbeat && !s.queue.busy()
 	return (early || !s.awaits(f, shedders)) && s.shedding(now)
-}
-
-// resendDue reports whether a bundle that was sent to all needs another copy.
-// If any node admitted it, the others get it by relay. In an overload, only
-// urgent bundles are resent here: Sender.mend handles the rest.
-func (s *Sender) resendDue(f *Flight, now time.Time) bool {
-	b, waited := f.bundle, now.Sub(f.sent)
-	needed := f.holdsUp() || b.alone
-	switch {
-	case b.refusal == protocol.CodeNotEnabled:
-		return false
-	case s.widely(f, f.items[0].refusers):
-		return (!b.shed() || b.alone || needed && !s.shedding(now)) && waited > quickRetry<<min(b.resends, maxDoublings)
-	}
-	return needed && (b.alone || f.leads() && !s.shedding(now)) && waited > (f.lastExpiry-f.born).Duration()/2
-}
-
-// spares reports whether l needs no further copy of a bundle, since others refused it and l's node did not.
-func (f *Flight) spares(l *link) bool {
-	if f.bundle == nil {
-		return false
-	}
-	refusers := f.items[0].refusers
-	return l.sender.widely(f, refusers) && f.carried.has(l.number) && !refusers.has(l.number)
 }

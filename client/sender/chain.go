@@ -11,18 +11,13 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// A bundle is listed only once its predecessor is listed or decided. So
-// everything after a hole, an unlisted bundle, waits until the hole expires,
-// and much of it expires too. A chain therefore signs nothing behind a known
-// hole.
-
 // DefaultLifetime is how long a bundle lives unless its Chain says otherwise.
 const DefaultLifetime = 2 * time.Second
 
 var (
 	errNoWay  = NotSent(errors.New("no node can be reached"))
 	errNoTime = NotSent(errors.New("no node has confirmed this machine's clock, which has jumped"))
-	errBehind = NotSent(protocol.Errorf(protocol.CodeBusy, "earlier calls of the stream are overdue, and new ones would expire behind them"))
+	errBehind = NotSent(protocol.Errorf(protocol.CodeBusy, "earlier calls of the stream are refused or overdue, and new ones would expire behind them"))
 )
 
 // Chain is bundles that each come after the one before. The zero value is ready for use, with one Sender.
@@ -35,7 +30,7 @@ type Chain struct {
 	// The bundles from first to last are not known to be decided.
 	first, last *Flight
 	broken      bool      // one has died, and those may follow it
-	hole        *Flight   // the first that is missing, or nil
+	holes       []*Flight // those that were refused, and may not be filled
 	asked       time.Time // when Admit last was
 	disabled    time.Time // until when operators are taken to refuse all bundles
 	// gates has, by node, the last call that was sent behind a bundle which that node turned away. It is nil until the first.
@@ -59,10 +54,10 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	switch {
 	case s.wouldGoStale(life):
 		return ErrNotSent
+	case s.holed(c), c.first != nil && s.overdue(c, life, now.Sub(c.first.created)):
+		return errBehind
 	case s.config.IgnoreAdvice:
 		return nil
-	case c.first != nil && s.blocked(c, life, now.Sub(c.first.created)):
-		return errBehind
 	}
 	var space [8]advice.Share
 	shares := space[:0]
@@ -81,12 +76,11 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	return nil
 }
 
-// blocked reports whether a chain waits for a bundle that is not listed: it has died or is refused, or the agreed
+// overdue reports whether a chain waits for a bundle that is not listed: it has died, or the agreed
 // time has passed it by more than any cycle explains, or has stood still for longer than operators admit anything.
-func (s *Sender) blocked(c *Chain, life, waited time.Duration) bool {
-	passed := s.view.time - s.view.reach - s.stopwatch(c.first.created)
-	refused := c.hole != nil && s.queue.busy() || s.open >= advice.WindowFloor && s.widely(c.first, c.first.items[0].shedders)
-	return c.broken || refused || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Latest().Params.Deadline) || waited > life+protocol.MaxLag.Duration()
+func (s *Sender) overdue(c *Chain, life, waited time.Duration) bool {
+	passed := s.view.time - s.view.reach - s.stopwatch(c.first.awaited)
+	return c.broken || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Latest().Params.Deadline) || waited > life+protocol.MaxLag.Duration()
 }
 
 // AdmitUrgent is Admit for calls that are to go Alone. They pass the advice and a chain that is behind.
@@ -153,17 +147,9 @@ func (c *Chain) end(f *Flight, err error) {
 		c.first, b.next = b.next, nil
 	}
 	if c.broken = err != nil && c.first != nil; c.first == nil {
-		c.last = nil
+		c.last, c.holes = nil, nil
 	} else {
 		c.first.due = time.Time{}
-	}
-	if c.hole != nil && !c.hole.inLine() {
-		c.hole = nil
-		for next := c.first; next != nil && c.hole == nil; next = next.bundle.next {
-			if next.bundle.missing {
-				c.hole, next.due = next, time.Time{}
-			}
-		}
 	}
 }
 
@@ -209,34 +195,4 @@ func (f *Flight) inLine() bool {
 // leads reports whether f is the first of its chain, and so holds up the rest.
 func (f *Flight) leads() bool {
 	return f.bundle != nil && f.bundle.chained && f.bundle.chain.first == f
-}
-
-// holdsUp reports whether a later bundle follows f, or its chain was offered calls since its last copy.
-func (f *Flight) holdsUp() bool {
-	return f.bundle.next != nil || f.inLine() && f.bundle.chain.asked.After(f.sent)
-}
-
-// noteHole notes that nearly all nodes have refused the last copy of one of its bundles for load.
-func (c *Chain) noteHole(f *Flight) {
-	if f.bundle.missing = true; c.hole == nil || f.call < c.hole.call {
-		c.hole = f
-	}
-}
-
-// mend sends a chain again if f is its hole, once its last bundle has had time to be refused too. Each such try draws a new lot.
-// A chain that goes on growing would be sent many times over, and so would a crowd's.
-func (s *Sender) mend(f *Flight, now time.Time) {
-	if !f.inLine() || f.bundle.chain.hole != f || !f.holdsUp() || s.source == nil || !s.queue.busy() || s.config.IgnoreAdvice {
-		return
-	}
-	c := f.bundle.chain
-	if !c.last.bundle.missing && now.Sub(c.last.sent) < 2*protocol.Heartbeat || now.Sub(f.sent) < quickRetry<<min(f.bundle.resends, maxDoublings) {
-		return
-	}
-	for c.hole = nil; f != nil; f = f.bundle.next {
-		if f.bundle.missing && f.open > 0 && !f.lapsed(s.Clock(now)) {
-			s.retry(f, now)
-		}
-		f.bundle.missing = false
-	}
 }

@@ -239,7 +239,8 @@ func TestARefusedBundleIsSentAgainThoughTheBudgetIsSpent(t *testing.T) {
 		v.treat(code, 1)
 		v.run(250*time.Millisecond, 2)
 		v.run(2*time.Second, 0)
-		if ordered, never := v.tally(); ordered != int(v.nonce) {
+		// It signs nothing from the refusal until the second copy is confirmed.
+		if ordered, never := v.tally(); ordered+v.notSent != int(v.nonce) || v.notSent > 2*int((quickRetry+SweepEvery)/step) {
 			t.Errorf("after %v, of %d calls %d are ordered, %d never and %d not sent", code, v.nonce, ordered, never, v.notSent)
 		}
 	}

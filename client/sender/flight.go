@@ -46,7 +46,7 @@ type Flight struct {
 	firstExpiry protocol.Stamp
 	lastExpiry  protocol.Stamp
 	created     time.Time
-	awaited     time.Time      // since when its receipts are expected: created, or its replay after an outage
+	awaited     time.Time      // since when its receipts are expected: created, its replay after an outage, or its last try as a hole
 	born        protocol.Stamp // created, by the operators' clocks
 	late        bool           // this attempt has had every node probed
 	sent        time.Time      // the latest attempt

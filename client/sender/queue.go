@@ -203,7 +203,7 @@ func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
 	}
 	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < s.Clock(now)
 	s.noteAttempt(f, l, now)
-	if !s.queue.busy() && f.forAll() && !f.unasked && !l.strained(now) { // a busy client gets Tallies unasked
+	if f.isHole() || !s.queue.busy() && f.forAll() && !f.unasked && !l.strained(now) { // a busy client gets Tallies unasked, but seldom
 		l.askToConfirm(f)
 	}
 	if asks {

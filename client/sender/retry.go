@@ -32,10 +32,13 @@ func (s *Sender) retryDue(f *Flight, now time.Time) bool {
 	if waited < quickRetry || f.lapsed(s.Clock(now)) || s.source == nil || f.awaiting || f.unsigned() {
 		return false
 	}
+	if f.bundle != nil && s.resendDue(f, now) {
+		return true
+	}
 	if f.roaming {
 		return f.stranded() || waited > relayRetry || s.refusedBy(f, f.carrier)
 	}
-	return f.bundle != nil && s.resendDue(f, now) || waited > slowRetry
+	return waited > slowRetry
 }
 
 // stranded reports whether f is to be forwarded, and is on no connection.
@@ -61,7 +64,7 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 // free, so that the client always makes progress. So is a flight that is on no
 // connection, or that holds up others.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
-	return f == s.queue.oldest || f.leads() || f.stranded() || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
+	return f == s.queue.oldest || f.leads() || f.isHole() || f.stranded() || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
 }
 
 // retry sends f again.
@@ -71,6 +74,9 @@ func (s *Sender) retry(f *Flight, now time.Time) {
 		f.bundle.resends, f.items[0].shedders = f.bundle.resends+1, set{}
 	} else {
 		s.inquire(f, now)
+	}
+	if f.isHole() {
+		f.awaited = now
 	}
 	source := s.source
 	if f.roaming {

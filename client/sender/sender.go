@@ -87,6 +87,7 @@ type Sender struct {
 	ended      Reports
 	heldBack   int       // how many outcomes in ended are of calls that Start held back
 	upset      time.Time // when something last happened that any open flight may have to act on
+	holedAt    time.Time // when a chain last got a hole
 	answered   time.Time // when the newest flight with a receipt was made
 	rushed     uint64    // the calls up to this are replayed with no pause
 

@@ -45,7 +45,7 @@ func TestTrapACrowdsRefusedCallsCostOnlyTheirProofs(t *testing.T) {
 		v.run(time.Second/2, 0)
 	}
 	v.run(3*time.Second, 0)
-	if _, never := v.tally(); never != 3 || len(v.copies[0]) != 3 || v.asked > 3*v.Vouchers() {
+	if _, never := v.tally(); never != 1 || v.notSent != 2 || len(v.copies[0]) != 3 || v.asked > 3*v.Vouchers() {
 		t.Errorf("%d calls ended as never, after %d copies and %d questions", never, len(v.copies[0]), v.asked)
 	}
 }
@@ -79,14 +79,6 @@ func TestTrapALongerWaitOrAStallIsNoOverload(t *testing.T) {
 		if ordered, never := v.tally(); ordered != int(v.nonce) {
 			t.Errorf("%v longer: of %d calls, %d are ordered, %d never and %d not sent", longer, v.nonce, ordered, never, v.notSent)
 		}
-	}
-}
-
-func TestAChainWithNoWindowHoldsNothingBack(t *testing.T) {
-	v := newVenue(t, 5, near)
-	v.config.IgnoreAdvice, v.advising, v.judge = true, true, shedAll
-	if v.run(5*time.Second, 1); v.notSent > 0 || len(v.copies[0]) != int(v.nonce) {
-		t.Errorf("of %d calls it held back %d, and wrote %d", v.nonce, v.notSent, len(v.copies[0]))
 	}
 }
 

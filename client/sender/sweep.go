@@ -83,7 +83,7 @@ func (s *Sender) visit(f *Flight, now time.Time) (work int) {
 		s.failAll(f, ErrUnasked)
 	}
 	f.swept, f.due = now, now.Add(min(now.Sub(f.sent)/restParts, protocol.Heartbeat))
-	if f.inLine() && !f.leads() && (f.refusals == nil || f.bundle.missing && f.bundle.chain.hole != f && !s.awaits(f, f.items[0].shedders)) { // the first stands for it
+	if f.inLine() && !f.leads() && f.refusals == nil { // the first stands for it
 		f.due = f.due.Add(max((f.lastExpiry - s.Clock(f.due)).Duration(), 0))
 	}
 	return work
@@ -99,7 +99,7 @@ func (s *Sender) pursue(f *Flight, now time.Time) {
 	case s.retryDue(f, now) && s.mayResend(f, now):
 		s.retry(f, now)
 	}
-	if s.mend(f, now); !s.spurned(f, now) {
+	if !s.spurned(f, now) {
 		s.raiseAlarm(f, now)
 		s.chase(f, now)
 	}
@@ -107,7 +107,7 @@ func (s *Sender) pursue(f *Flight, now time.Time) {
 
 // untroubled reports whether f is too new to need anything, and so all newer flights are too.
 func (s *Sender) untroubled(f *Flight, now time.Time) bool {
-	return f.created.After(s.upset) && f.created.After(s.answered) &&
+	return f.created.After(s.upset) && f.created.After(s.answered) && f.created.After(s.holedAt) &&
 		now.Sub(f.created) < min(protocol.Heartbeat, s.config.Patience) &&
 		s.view.time <= s.stopwatch(f.created)+s.view.reach+orderingSlack
 }

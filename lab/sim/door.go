@@ -112,7 +112,7 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 	d := &draft{process: b.process}
 	for i := range frames {
 		f, items := &frames[i], make([]pool.Item, len(frames[i].Items))
-		if b.now < b.Storm && b.oneIn(16) && !b.shedsNothing {
+		if b.shedsAll || b.now < b.Storm && b.oneIn(16) && !b.shedsNothing {
 			b.shed(f)
 		}
 		for at, item := range f.Items {
@@ -130,7 +130,7 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 func (p *process) shed(f *desk.Frame) {
 	refused := make([]bool, len(f.Items))
 	for i, item := range f.Items {
-		if refused[i] = !f.Admitted(i); !refused[i] && p.oneIn(2) {
+		if refused[i] = !f.Admitted(i); !refused[i] && (p.shedsAll || p.oneIn(2)) {
 			refused[i] = true
 			f.Client.Refuse([]protocol.Refusal{{ID: item.ID, Code: protocol.CodeBusy}})
 		}

@@ -28,7 +28,7 @@ func eachWay(t *testing.T, test func(*testing.T, sendOne)) {
 	t.Helper()
 	for name, send := range map[string]sendOne{
 		"in format 1":                     (*streamer).sendAlone,
-		"on a stream of several accounts": func(s *streamer) *ticket { return s.send(1, nil) },
+		"on a stream of several accounts": (*streamer).sendUnwarned,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

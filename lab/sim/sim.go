@@ -63,6 +63,7 @@ type world struct {
 	random         *rand.Rand
 	trace          io.Writer // or nil
 	shedsNothing   bool      // doors do not refuse at random in the storm
+	shedsAll       bool      // every door refuses all as busy
 	startsSafely   bool      // nor does the power fail at random in a start
 	dearWork       bool      // relays, and frames on closed streams, cost what was assumed before they were measured
 	impatient      bool      // the crowd waits no longer for a slow operator than for a faulty one, like the real client

@@ -31,6 +31,7 @@ type leg struct {
 	wire     *wire // nil while there is no connection
 	dialled  time.Time
 	up       bool // the greeting has come
+	counts   bool // a Tally came before it
 	deadline time.Time
 }
 
@@ -42,8 +43,13 @@ type ticket struct {
 }
 
 func (w *world) newStreamer(accounts ...*protocol.PrivateKey) *streamer {
+	return w.newStreamerWith(sender.Config{}, accounts...)
+}
+
+func (w *world) newStreamerWith(config sender.Config, accounts ...*protocol.PrivateKey) *streamer {
+	config.Genesis, config.Nodes = w.genesis, w.Operators
 	s := &streamer{world: w, accounts: accounts, legs: make([]leg, w.Operators), written: map[protocol.ID]bool{}}
-	s.sender = sender.New(sender.Config{Genesis: w.genesis, Nodes: w.Operators}, s, s.clock())
+	s.sender = sender.New(config, s, s.clock())
 	for operator := range s.legs {
 		s.legs[operator].lag = w.upTo(w.Delay)
 	}
@@ -90,12 +96,14 @@ func (s *streamer) hear(operator int, frame protocol.Frame) {
 	l := &s.legs[operator]
 	if head, ok := frame.(*protocol.Head); ok && !l.up {
 		l.up = true
-		s.sender.Up(operator, sender.Greeting{Head: *head, Dialled: l.dialled, Heard: s.clock(), RoundTrip: 2 * l.lag}, s.clock())
+		s.sender.Up(operator, sender.Greeting{Head: *head, Counts: l.counts, Dialled: l.dialled, Heard: s.clock(), RoundTrip: 2 * l.lag}, s.clock())
 		s.Wake(operator)
 	} else if l.up {
 		s.sender.Hear(operator, frame, s.clock())
 		s.deliver()
 		s.sender.Spoke(operator, s.clock())
+	} else if _, ok := frame.(*protocol.Tally); ok {
+		l.counts = true
 	}
 }
 
@@ -172,10 +180,20 @@ func (s *streamer) sweep() {
 
 // send sends calls as one bundle: on the chain, or else after one order alone. It returns nil if they are held back.
 func (s *streamer) send(count int, order *ticket) *ticket {
+	if order != nil {
+		return s.sendIf(s.sender.AdmitUrgent, count, order)
+	}
+	return s.sendIf(s.sender.Admit, count, nil)
+}
+
+// sendUnwarned sends a call on the chain even behind a hole, as a Stream does until the refusals have come.
+func (s *streamer) sendUnwarned() *ticket { return s.sendIf(s.sender.AdmitUrgent, 1, nil) }
+
+func (s *streamer) sendIf(admit func(*sender.Chain, []protocol.UnsignedCall, time.Time) error, count int, order *ticket) *ticket {
 	t := &ticket{alone: order != nil}
-	b, admit := sender.Bundle{Chain: &s.chain, Done: func(outcomes []sender.Outcome) { t.outcomes = slices.Clone(outcomes) }}, s.sender.Admit
+	b := sender.Bundle{Chain: &s.chain, Done: func(outcomes []sender.Outcome) { t.outcomes = slices.Clone(outcomes) }}
 	if t.alone {
-		b.Alone, b.After, admit = true, order.ID, s.sender.AdmitUrgent
+		b.Alone, b.After = true, order.ID
 	}
 	for range count {
 		s.clients.nonce++

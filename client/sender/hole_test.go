@@ -1,0 +1,63 @@
+package sender
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+func TestNoChainSignsBehindAHoleOrSendsFasterForIt(t *testing.T) {
+	for _, ignoreAdvice := range []bool{false, true} {
+		v := newVenue(t, 5, 10*step)
+		v.config.IgnoreAdvice, v.advising, v.judge = ignoreAdvice, true, shedAll
+		v.run(1500*time.Millisecond, 1)
+		signed, most := int(v.nonce)-v.notSent, int(v.trip/step)+2
+		if signed > most || len(v.copies[0]) > int(v.nonce) {
+			t.Errorf("of %d calls it signed %d, and wrote %d copies", v.nonce, signed, len(v.copies[0]))
+		}
+		v.judge = nil
+		v.run(quickRetry<<wantedDoublings+2*v.trip+2*SweepEvery, 1)
+		held := v.notSent
+		v.run(time.Second, 1)
+		v.run(time.Second, 0)
+		if ordered, never := v.tally(); never > 0 || ordered+held != int(v.nonce) {
+			t.Errorf("of %d calls, %d are ordered, %d never and %d not sent", v.nonce, ordered, never, v.notSent)
+		}
+	}
+}
+
+func TestLiarsNeitherMakeNorFillAHole(t *testing.T) {
+	for liarsRefuse, held := range map[bool]bool{true: false, false: true} {
+		v := newVenue(t, 21, near)
+		v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {
+			if liar := node < 5; liar == liarsRefuse {
+				return protocol.CodeBusy, false
+			}
+			return 0, liarsRefuse
+		}
+		v.run(4*near, 1)
+		before := v.notSent
+		if v.run(time.Second, 1); (v.notSent-before == int(time.Second/step)) != held || !held && v.notSent > 0 {
+			t.Errorf("with the liars' refusing %v, it held back %d calls of %d", liarsRefuse, v.notSent, v.nonce)
+		}
+	}
+}
+
+func TestAHoleIsOfferedAgainOnlyWhereItWasRefused(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {
+		if node < 4 && len(v.copies[node]) <= 2 {
+			return protocol.CodeBusy, false
+		}
+		return 0, node < 4
+	}
+	first, second := idOf(v.place(1)), idOf(v.place(1))
+	v.run(time.Second, 0)
+	v.place(1)
+	v.run(time.Second, 0)
+	if ordered, _ := v.tally(); ordered != 2 || len(v.copies[4]) != 2 || !slices.Equal(v.copies[1], []protocol.ID{first, second, first, second}) {
+		t.Errorf("%d calls are ordered, after %d and %d copies", ordered, len(v.copies[1]), len(v.copies[4]))
+	}
+}
