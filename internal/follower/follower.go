@@ -207,7 +207,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })
 	group.Go(func() error {
-		f.bucket.Run(ctx, bucket.Node{Crowded: inner.Crowded, Upstream: f.upstream, Fetching: func() bool { return len(f.holes()) > 0 }})
+		f.bucket.Run(ctx, bucket.Node{Turns: inner.SpareTurns(bucket.TurnsPerCore), Upstream: f.upstream, Fetching: func() bool { return len(f.holes()) > 0 }})
 		return nil
 	})
 	if f.reports != nil {

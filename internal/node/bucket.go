@@ -8,7 +8,7 @@ import (
 )
 
 func (n *node) runBucket(ctx context.Context) {
-	n.bucket.Run(ctx, bucket.Node{Crowded: n.desk.Crowded, Upstream: remote.New(n.Genesis, n.otherDoors),
+	n.bucket.Run(ctx, bucket.Node{Turns: n.desk.SpareTurns(bucket.TurnsPerCore), Upstream: remote.New(n.Genesis, n.otherDoors),
 		Fetching: func() bool { return n.holes().Fetching+n.reportHoles().Fetching > 0 }})
 }
 

@@ -116,8 +116,7 @@ func (n *node) report(status replica.Status) {
 		n.joinedHeight.Store(status.Result.Height)
 	}
 	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
-	n.replica.Catchup().SetRoom(n.room())
-	n.exchange.SetCrowded(n.desk.Crowded())
+	n.replica.Catchup().SetLinksFree(n.linksFree())
 	tune.Crowded.Store(n.desk.Crowded())
 	tune.Quiet.Store(status.Load < fewHeld)
 	old := n.status.Swap(&status)

@@ -290,6 +290,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 
 	var group sync.WaitGroup
+	group.Go(n.shareSpareCores(ctx).Wait)
 	for _, run := range []func(context.Context){n.runReplica, n.desk.Run, n.runSyncs, n.runRetention, n.runBucket, n.runReports, n.exchange.Run, n.watchReports, n.scrubber.Run, n.watchHoles, n.watchSpace, n.watchNextKey, n.watchHandovers} {
 		group.Go(func() { run(ctx) })
 	}

@@ -41,6 +41,12 @@ func (n *node) openExchange() {
 		Connected: func(operator int) bool { return n.mesh.Stats(operator, peer.Bulk).Connected }})
 }
 
+// shareSpareCores has all work for and from peers on old data take turns. Call it before any peer is heard.
+func (n *node) shareSpareCores(ctx context.Context) *catchup.Errands {
+	n.exchange.Turns = n.desk.SpareTurns(1)
+	return n.replica.Catchup().UseTurns(ctx, n.exchange.Turns, n.complain)
+}
+
 func (n *node) reportHoles() catchup.Holes {
 	// The log hears of a join a moment after the replica is in step.
 	joined := n.joinedHeight.Load()

@@ -4,25 +4,16 @@ import (
 	"time"
 
 	"tidewater/internal/net/peer"
-	"tidewater/internal/store/catchup"
 )
 
-// maxQueueing is how far a link's round trip may exceed its least, if it is to count as free.
-const maxQueueing = 5 * time.Millisecond
+// A link counts as free while its round trip exceeds its least by at most maxQueueing, and one part in jitterShare.
+const maxQueueing, jitterShare = 5 * time.Millisecond, 16
 
-func (n *node) room() catchup.Room {
-	switch {
-	case n.desk.Crowded():
-		return catchup.NoRoom
-	case n.desk.HalfIdle() && linksFree(n.Genesis.N(), n.queueing):
-		return catchup.AmpleRoom
-	}
-	return catchup.SomeRoom
-}
+func (n *node) linksFree() bool { return linksFree(n.Genesis.N(), n.queueing) }
 
 func (n *node) queueing(operator int) (delay time.Duration, known bool) {
-	link := n.mesh.Stats(operator, peer.Urgent)
-	return link.RTT - n.clock.RoundTrip(operator), link.Connected && link.RTT > 0
+	link, least := n.mesh.Stats(operator, peer.Urgent), n.clock.RoundTrip(operator)
+	return link.RTT - least - least/jitterShare, link.Connected && link.RTT > 0
 }
 
 // linksFree reports whether the links to most operators have no queue. A queue

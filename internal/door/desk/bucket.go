@@ -55,11 +55,11 @@ func (d *Desk) inBucket(code protocol.Code) bool {
 func (d *Desk) readBucket(ctx context.Context, address uint32, read func(context.Context) (*protocol.Proven, error)) (*protocol.Proven, error) {
 	ctx, cancel := context.WithTimeout(ctx, bucketWait)
 	defer cancel()
-	permit, err := d.bucketReaders.await(ctx, address)
+	end, err := d.bucketReaders.Await(ctx, address)
 	if err != nil {
 		return nil, errBucketBusy
 	}
-	defer permit.end()
+	defer end()
 	return read(ctx)
 }
 

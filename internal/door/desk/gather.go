@@ -1,6 +1,9 @@
 package desk
 
-import "tidewater/protocol"
+import (
+	"tidewater/internal/spare"
+	"tidewater/protocol"
+)
 
 // A follower has no key and no ledger. It asks the operators, and passes on what they have signed.
 
@@ -90,6 +93,6 @@ func (d *Desk) gatherNever(address uint32, id protocol.ID) (any, error) {
 		}
 		return fate.Never, nil
 	case <-d.life.Done():
-		return nil, errStopping
+		return nil, spare.ErrStopping
 	}
 }

@@ -145,12 +145,12 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 	if err != nil {
 		return nil, err
 	}
-	permit, err := d.readers.await(r.Context(), deskapi.AddressOf(r))
+	end, err := d.readers.Await(r.Context(), deskapi.AddressOf(r))
 	if err != nil {
 		return nil, err
 	}
 	found, err := d.find(id, NoPosition)
-	if permit.end(); d.worthSeeking(id, protocol.CodeOf(err)) {
+	if end(); d.worthSeeking(id, protocol.CodeOf(err)) {
 		fate, miss := d.seek(r.Context(), deskapi.AddressOf(r), Fate{ID: id, Code: protocol.CodeOf(err)}, d.config.Bucket.Lookup)
 		if fate.Receipt != nil || miss != nil {
 			found, err = fate.Receipt, miss

@@ -66,7 +66,7 @@ func cut[T any](list *[]T, count int) []T {
 // sendOld sends receipts that may have to be read from the disk.
 func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	d := c.line.desk
-	permit, err := d.readers.await(d.life, c.address)
+	end, err := d.readers.Await(d.life, c.address)
 	if err != nil {
 		return // the desk has stopped
 	}
@@ -104,7 +104,7 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})
 		}
 	}
-	permit.end()
+	end()
 	out.refuse(c, refusals)
 
 	d.mu.Lock()

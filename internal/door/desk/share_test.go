@@ -4,7 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"runtime"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -13,70 +13,52 @@ import (
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/spare"
 )
 
-func TestAddressesTakeTurnsHoweverManyCallersEachHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		permits := newPermits(1, new(crowding))
-		first, _ := permits.await(t.Context(), 1)
-		var order []uint32
-		for _, address := range []uint32{1, 1, 1, 1, 2, 3, 2} {
-			go func() {
-				permit, _ := permits.await(t.Context(), address)
-				order = append(order, address)
-				permit.end()
-			}()
-			synctest.Wait()
-		}
-		first.end()
-		if synctest.Wait(); !slices.Equal(order, []uint32{1, 2, 3, 1, 2, 1, 1}) {
-			t.Errorf("the permits went to %v", order)
-		}
-	})
-}
-
-func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
+func TestWorkThatCanWaitGetsWhatTradingLeaves(t *testing.T) {
 	for _, c := range []struct {
-		trading  bool
-		busy     float64
-		late     time.Duration
-		shedding bool
-		want     time.Duration // in ms
-	}{{true, 0.5, 0, false, 2}, {false, 1, 0, false, 2}, {true, 1, 0, false, 5}, {true, 0.1, 5 * time.Millisecond, false, 5}, {true, 0.5, 0, true, 17}} {
-		synctest.Test(t, func(t *testing.T) {
-			crowd := &crowding{real: true}
-			for look := range time.Duration(20) {
-				crowd.trading.Store(c.trading)
-				crowd.observe((look+1)*(admit.Interval+c.late), c.busy, c.shedding)
-			}
-			permits := newSparePermits(1, crowd)
-			permits.rest = 3
-			began := time.Now()
-			for range 2 {
-				permit, _ := permits.await(t.Context(), 1)
-				time.Sleep(time.Millisecond)
-				permit.end()
-			}
-			if took := time.Since(began); took != c.want*time.Millisecond {
-				t.Errorf("%+v: two reads of 1 ms took %v", c, took)
-			}
-		})
+		busy       float64
+		late       time.Duration
+		shedding   bool
+		left, want float64 // of 8 cores
+	}{{0.3, 0, false, 6, 5}, {0.8, 0, false, 1.5, 1}, {1, 0, false, 6, 1}, {0.1, 5 * time.Millisecond, false, 6, 1}, {0.5, 0, true, 6, 0.25}} {
+		crowd := &crowding{real: true}
+		for look := range time.Duration(20) {
+			crowd.trading.Store(true)
+			crowd.observe((look+1)*(admit.Interval+c.late), c.busy, c.shedding)
+		}
+		if got := crowd.shareOf(8, c.left); got != c.want {
+			t.Errorf("%+v: it gets %v", c, got)
+		}
 	}
 }
 
-func TestProcessorsAreToSpareOnlyWhileHalfAreIdleAndNobodyWaits(t *testing.T) {
-	for _, c := range []struct {
-		busy           float64
-		late           time.Duration
-		shedding, want bool
-	}{{0.4, 0, false, true}, {0.6, 0, false, false}, {0.1, 5 * time.Millisecond, false, false}, {0.1, 0, true, false}} {
-		crowd := &crowding{real: true}
-		for look := range time.Duration(20) {
-			crowd.observe((look+1)*(admit.Interval+c.late), c.busy, c.shedding)
-		}
-		if crowd.halfIdle.Load() != c.want {
-			t.Errorf("%+v is misjudged", c)
-		}
+func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
+	for _, trading := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			crowd := &crowding{real: true}
+			for look := range time.Duration(20) {
+				crowd.trading.Store(trading)
+				crowd.observe((look+1)*admit.Interval, 1, false)
+			}
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+			for _, turns := range []*spare.Turns{crowd.promptTurns(1), crowd.spareTurns(1)} {
+				began, want := time.Now(), 2*time.Millisecond
+				for range 2 {
+					end, _ := turns.Await(t.Context(), 1)
+					time.Sleep(time.Millisecond)
+					end()
+				}
+				if trading {
+					want += 3 * time.Millisecond
+				}
+				if took := time.Since(began); took != want {
+					t.Errorf("trading is %t: the reads took %v, not %v", trading, took, want)
+				}
+			}
+			time.Sleep(time.Second)
+		})
 	}
 }
 
@@ -102,7 +84,7 @@ func (r *reader) Write(b []byte) (int, error) {
 
 func TestSlowReadersCannotBlockAnExport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		exports := (&answer.Places{Limit: maxExports, Permit: newPermits(archiveReplays, new(crowding)).hold}).Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		exports := (&answer.Places{Limit: maxExports, Permit: new(crowding).promptTurns(archiveReplays).Await}).Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			for range 3 {
 				if _, err := w.Write([]byte{1}); err != nil {
 					return

@@ -47,7 +47,7 @@ func BenchmarkSeaweedFS(b *testing.B) {
 			timed("confirm", n.prune)
 			n.open(place, disk.OS{}, b.TempDir(), wal.DefaultFileBytes, 0)
 			n.check(n.archive.Append(archive.Page{Certificate: head}))
-			timed("refill", func() error { return n.Refill(b.Context(), func() bool { return false }) })
+			timed("refill", func() error { return n.Refill(b.Context(), nil) })
 			b.ReportMetric(float64(n.Status().ReceivedBytes)/float64(n.log.Size()), "read/stored")
 		})
 	}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/disk"
@@ -59,8 +60,8 @@ type Config struct {
 type Node struct {
 	// Fetching reports whether holes in the feed or the reports are still being filled.
 	Fetching func() bool
-	// Crowded reports whether work that can wait would take processors from traders.
-	Crowded func() bool
+	// Turns, if set, keeps a refill to the cores that trading leaves.
+	Turns *spare.Turns
 	// Upstream mends what neither the place nor the disk has.
 	Upstream Upstream
 }
@@ -150,7 +151,7 @@ func (b *Bucket) Run(ctx context.Context, node Node) {
 			b.Forgo(node.Fetching)
 			return b.Confirm(ctx)
 		},
-		"refill": func() (bool, error) { return false, b.Refill(ctx, node.Crowded) },
+		"refill": func() (bool, error) { return false, b.Refill(ctx, node.Turns) },
 		"patrol": func() (bool, error) { return false, b.Patrol(ctx) },
 		"scrub":  func() (bool, error) { return b.scrubInTime(ctx) },
 		"mend":   func() (bool, error) { return b.Mend(ctx, node.Upstream) },

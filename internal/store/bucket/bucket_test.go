@@ -1,10 +1,12 @@
 package bucket_test
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater/internal/store/archive"
@@ -204,7 +206,7 @@ func TestANewDiskTakesWhatItWantsAndUploadsNoneOfItAgain(t *testing.T) {
 		n.disk = disk.NewMemory(2)
 		n.start(setting)
 		n.check(n.archive.Append(archive.Page{Certificate: head}))
-		err := n.Refill(t.Context(), func() bool { return false })
+		err := n.Refill(t.Context(), nil)
 		n.check(n.upload())
 		got := n.archive.Holes(archive.Range{To: head.Result.Size + 1})
 		if len(got) != holes || (err == nil) != (setting > 0) || n.Status().SentBytes > 0 || setting > 0 && n.Status().ReceivedBytes > retain {
@@ -303,24 +305,36 @@ func TestWhatThePlaceLosesAfterItIsPrunedIsNoticedAndNotCalledPruned(t *testing.
 	}
 }
 
+// watched calls note before each read.
+type watched struct {
+	bucket.Place
+	note func()
+}
+
+func (w watched) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	w.note()
+	return w.Place.ReadAt(ctx, name, p, offset)
+}
+
 func TestARefillIsHopedForUntilThePlaceHasBeenTried(t *testing.T) {
 	n := newNode(t)
 	n.order(2 * retain)
 	n.check(n.upload())
 	head := n.archive.Head()
-	n.disk = disk.NewMemory(2)
-	n.start(0)
-	n.check(n.archive.Append(archive.Page{Certificate: head}))
 	var hopes []bool
-	note := func() bool {
+	var mu sync.Mutex
+	note := func() {
+		mu.Lock()
+		defer mu.Unlock()
 		hope, _ := n.Refilling()
 		hopes = slices.Compact(append(hopes, hope))
-		return false
 	}
+	n.open(watched{n.place, note}, disk.NewMemory(2), "data", fileBytes, 0)
+	n.check(n.archive.Append(archive.Page{Certificate: head}))
 	note()
 	for _, fault := range []buckettest.Fault{buckettest.Away, buckettest.None} {
 		n.place.Set(fault)
-		_ = n.Refill(t.Context(), note)
+		_ = n.Refill(t.Context(), nil)
 		note()
 	}
 	if !slices.Equal(hopes, []bool{true, false, true, false}) {

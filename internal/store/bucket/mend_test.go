@@ -230,7 +230,7 @@ func TestWhatPeersHaveOnlyInTheirBucketsFillsTheBucketAndThenTheDisk(t *testing.
 		t.Error("the gap is silent")
 	}
 	n.mend(p)
-	n.check(n.Refill(t.Context(), func() bool { return false }))
+	n.check(n.Refill(t.Context(), nil))
 	if missing := n.archive.Missing(); len(missing) > 0 || n.Status().LackingPositions > 0 {
 		t.Errorf("it lacks %v, with %+v", missing, n.Status())
 	}

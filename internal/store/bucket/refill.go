@@ -4,45 +4,48 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
-	"time"
 
 	"tidewater/internal/ahead"
+	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
-	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
-const (
-	// shareBytes is about how much of a volume one core verifies at a time.
-	shareBytes = 4 << 20
-	// crowdedRest is how long a refill rests while traders need the processors, for the time that it worked.
-	crowdedRest = 7
-)
+// shareBytes is about how much of a volume one core verifies at a time.
+const shareBytes = 4 << 20
 
-// Refill stores what the place has of the node's holes, newest first. Peers are asked for them meanwhile, as if there were no bucket.
-func (b *Bucket) Refill(ctx context.Context, crowded func() bool) error {
+// TurnsPerCore allows for the part of a refill's turn that waits for the place.
+const TurnsPerCore = 2
+
+// Refill stores what the place has of the node's holes, newest first. Peers are asked for them meanwhile, and each passes over what the other has brought.
+func (b *Bucket) Refill(ctx context.Context, turns *spare.Turns) error {
 	defer b.setUnfilled(b.holes())
-	began := time.Now()
-	rest := func() {
-		if crowded() {
-			wait.Sleep(ctx, crowdedRest*min(time.Since(began), time.Second))
-		}
-		began = time.Now()
-	}
 	err := b.fillHoles(ctx, byPosition, b.feed.Missing, func(hole archive.Range, v volume, opened *catchup.Volume) error {
-		return readPages(v, opened, hole, func(page *protocol.Proven) error {
-			rest()
-			return b.feed.ImportVerified(page)
-		})
+		fill := func(share archive.Range) error {
+			return turns.Do(ctx, 0, func() error {
+				for _, lacking := range b.feed.Holes(share) {
+					if err := readPages(opened, lacking, b.feed.ImportVerified); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		for err := range ahead.Map(v.shares(hole), fill) {
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if b.reports == nil {
 		return err
 	}
 	return cmp.Or(err, b.fillHoles(ctx, byBlock, b.missingBlocks, func(hole archive.Range, v volume, opened *catchup.Volume) error {
-		rest()
-		err := b.reports.Fill(opened)
+		err := b.reports.Fill(ctx, opened, turns)
 		if last := min(hole.To, v.blocks.To) - 1; err == nil && slices.ContainsFunc(b.reports.Missing(), func(r archive.Range) bool { return has(r, last) }) {
 			err = errShort
 		} else if err == nil {
@@ -109,41 +112,49 @@ func (b *Bucket) fillHoles(ctx context.Context, by axis, missing func() []archiv
 // Follow gives take the pages of one volume, from a position on, each under the certificate that it was stored with.
 func (b *Bucket) Follow(ctx context.Context, from uint64, take func(*protocol.Proven) error) error {
 	return b.tryHolding(ctx, byPosition, from, largeChunk, func(v volume, opened *catchup.Volume) error {
-		return readPages(v, opened, archive.Range{From: from, To: v.positions.To}, func(page *protocol.Proven) error {
-			from = page.End()
-			return take(page)
-		})
+		read := func(share archive.Range) (pages result[[]*protocol.Proven]) {
+			pages.err = readPages(opened, share, func(page *protocol.Proven) error {
+				pages.value = append(pages.value, page)
+				return nil
+			})
+			return pages
+		}
+		for pages := range ahead.Map(v.shares(archive.Range{From: from, To: v.positions.To}), read) {
+			for _, page := range pages.value {
+				from = page.End()
+				if err := take(page); err != nil {
+					return refuse(err)
+				}
+			}
+			if pages.err != nil {
+				return pages.err
+			}
+		}
+		return nil
 	})
 }
 
-// readPages verifies what a volume has of r on several cores, and gives it to take in order.
-func readPages(v volume, opened *catchup.Volume, r archive.Range, take func(*protocol.Proven) error) error {
+// shares cuts what a volume has of r into parts for one core each.
+func (v volume) shares(r archive.Range) iter.Seq[archive.Range] {
 	r = archive.Range{From: max(r.From, v.positions.From), To: min(r.To, v.positions.To)}
 	stride := min(1+(v.positions.To-v.positions.From)/uint64(1+v.bytes/shareBytes), uint64(protocol.MaxProvenEntries))
-	shares := func(yield func(archive.Range) bool) {
+	return func(yield func(archive.Range) bool) {
 		for from := r.From; from < r.To && yield(archive.Range{From: from, To: min(from+stride, r.To)}); {
 			from += stride
 		}
 	}
-	read := func(share archive.Range) (pages result[[]*protocol.Proven]) {
-		for !empty(share) {
-			page, err := opened.ReadAsStored(share, archive.FeedBytes)
-			if pages.err = err; err != nil {
-				break
-			}
-			pages.value, share.From = append(pages.value, page), page.End()
+}
+
+// readPages verifies some positions of a volume, and gives them to take in order.
+func readPages(opened *catchup.Volume, r archive.Range, take func(*protocol.Proven) error) error {
+	for !empty(r) {
+		page, err := opened.ReadAsStored(r, archive.FeedBytes)
+		if err != nil {
+			return err
+		} else if err := take(page); err != nil {
+			return refuse(err)
 		}
-		return pages
-	}
-	for pages := range ahead.Map(shares, read) {
-		for _, page := range pages.value {
-			if err := take(page); err != nil {
-				return refuse(err)
-			}
-		}
-		if pages.err != nil {
-			return pages.err
-		}
+		r.From = page.End()
 	}
 	return nil
 }

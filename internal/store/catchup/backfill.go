@@ -9,6 +9,9 @@ import (
 // maxBacklog is how much unsynced log makes backfill wait, as votes wait behind it.
 const maxBacklog = 4 << 20
 
+// maxUnchecked answers keep the spare cores busy. More would only take memory.
+const maxUnchecked = 24
+
 // retainedAnswers is how many answers fit in the retained size at least. Those that are
 // on their way when backfill has enough are stored too, and must not crowd out the rest.
 const retainedAnswers = 32
@@ -20,13 +23,16 @@ const smallHoles = 1 << 16
 // readers resume near the head, and a restart needs the newest entries.
 type backfill struct {
 	archive    *archive.Archive
-	budget     pace
+	pace       *pace
+	leastRate  int
+	budget     bucket
 	entryBytes int // The weight of an entry with its body and its share of a certificate, lately.
+	unchecked  int // Answers that have come, and wait for a turn or are in one.
 	verdicts
 }
 
-func newBackfill(config Config) *backfill {
-	return &backfill{archive: config.Archive, budget: pace{base: config.BackfillRate, boost: 1}, entryBytes: 400}
+func newBackfill(config Config, p *pace) *backfill {
+	return &backfill{archive: config.Archive, pace: p, leastRate: config.BackfillRate, entryBytes: 400}
 }
 
 func (b *backfill) wanted() []span { return b.archive.Missing() }
@@ -34,7 +40,7 @@ func (b *backfill) wanted() []span { return b.archive.Missing() }
 func (b *backfill) offeredBy(int) bool { return true }
 
 func (b *backfill) request(now time.Duration, id uint64, free span) (message, span) {
-	if b.archive.Backlog() > maxBacklog || !b.budget.allows(now) {
+	if b.archive.Backlog() > maxBacklog || b.unchecked >= maxUnchecked || !b.pace.allows(now, &b.budget, b.leastRate) {
 		return nil, span{}
 	}
 	// Asking for less than fits keeps an answer from leaving a sliver behind.

@@ -42,7 +42,7 @@ func (u *uploader) Maintain() error {
 	if u.random.IntN(8) == 0 {
 		u.place.Set([]buckettest.Fault{buckettest.None, buckettest.Faults[u.random.IntN(len(buckettest.Faults))]}[u.random.IntN(2)])
 	}
-	_ = u.bucket.Refill(u.Context(), func() bool { return false })
+	_ = u.bucket.Refill(u.Context(), nil)
 	_, _ = u.bucket.Upload(u.Context())
 	u.bucket.Forgo(func() bool { return u.random.IntN(8) > 0 })
 	_, _ = u.bucket.Confirm(u.Context())

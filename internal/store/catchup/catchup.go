@@ -7,7 +7,7 @@
 // Serving is rate-limited, and keeps nothing for a request once it is answered.
 //
 // A Service is a state machine: messages and time go in, and messages come out.
-// It has no goroutine or clock, and the same calls give the same messages. It
+// Unless it is given turns it has no goroutine or clock, and the same calls give the same messages. It
 // is safe for concurrent use, so that Handle, which hashes and reads the disk,
 // can run on each peer's own reader goroutine. The other methods are quick.
 package catchup
@@ -37,11 +37,10 @@ type Config struct {
 	// Fail is told of a certified checkpoint that cannot be read, or whose window the disk cannot take. It is called as Send is.
 	Fail func(error)
 
-	// ServeRate caps the bytes a second served to all peers, who get equal
-	// shares, and without AmpleRoom at most half each. The default is 48 MiB.
+	// ServeRate is the bytes a second served to all peers while the links have queues. Peers
+	// get equal shares, of at most half. The default is 48 MiB. Free links raise it: see pace.
 	ServeRate int
-	// BackfillRate caps the bytes a second that backfill fetches with SomeRoom. The default,
-	// 80 MiB, is about 260,000 transactions and leaves the disk room for votes.
+	// BackfillRate is the same for what backfill fetches. The default, 80 MiB, is about 260,000 transactions.
 	BackfillRate int
 
 	// decode stands in for ledger.DecodeCheckpoint in tests.
@@ -66,8 +65,11 @@ type Status struct {
 
 // Service is one node's catch-up. Times are monotonic, from any origin.
 type Service struct {
-	config Config
-	server *server
+	config  Config
+	server  *server
+	pace    *pace
+	errands *Errands     // or nil
+	now     atomic.Int64 // Of the last Tick.
 	// Backfill waits while yielding is set, and copies of reports while copiesYield is.
 	yielding, copiesYield atomic.Bool
 
@@ -86,7 +88,8 @@ func New(config Config) *Service {
 	if config.decode == nil {
 		config.decode = ledger.DecodeCheckpoint
 	}
-	return &Service{config: config, server: newServer(config), scheduler: newScheduler(config), backfill: newBackfill(config)}
+	p := new(pace)
+	return &Service{config: config, pace: p, server: newServer(config, p), scheduler: newScheduler(config), backfill: newBackfill(config, p)}
 }
 
 // Offer makes a checkpoint available to peers. The certificate must be of the
@@ -163,8 +166,8 @@ func (s *Service) Joined() *Joined {
 func (s *Service) Tick(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Clients may await receipts in small holes.
-	s.backfill.budget.steer(now, s.server.crowded.Load() && count(s.backfill.wanted()) > smallHoles, s.server.ample.Load())
+	s.now.Store(int64(now))
+	s.pace.steer(now)
 	s.advance(now)
 	s.judge(now)
 }
@@ -212,10 +215,7 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 	decoded, err := decode(data)
 	switch m := decoded.(type) {
 	case *ask, *getChunk, *getEntries:
-		if answer := s.server.answer(now, from, m); answer != nil {
-			s.config.Send(from, answer)
-		}
-		return nil
+		return s.handleRequest(now, from, m)
 	case *offers:
 		err = s.handleOffers(from, m)
 	case *refusal:
@@ -223,13 +223,38 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 		s.scheduler.refused(now, from, m)
 		s.mu.Unlock()
 	case *chunk:
-		err = s.handleAnswer(now, from, m.id, m, len(data))
+		return s.handleAnswer(now, from, m.id, m, len(data))
 	case *bundlePages:
-		err = s.handleAnswer(now, from, m.id, m, len(data))
+		return s.handleAnswer(now, from, m.id, m, len(data))
 	case *entries:
-		err = s.handleAnswer(now, from, m.id, m, len(data))
+		return s.handleAnswer(now, from, m.id, m, len(data))
 	}
+	return s.handled(now, from, err)
+}
 
+// since returns the time for work that may have waited for a turn.
+func (s *Service) since(came time.Duration) time.Duration {
+	if s.errands == nil {
+		return came
+	}
+	return max(came, time.Duration(s.now.Load()))
+}
+
+func (s *Service) handleRequest(now time.Duration, from int, request message) error {
+	serve := func() error {
+		if answer := s.server.answer(s.since(now), from, request); answer != nil {
+			s.config.Send(from, answer)
+		}
+		return nil
+	}
+	if m, ok := request.(*getEntries); ok && m.bodies {
+		return s.errands.run(from, answerBytes, serve)
+	}
+	return serve()
+}
+
+// handled bans the sender of a false message, and sends what is due.
+func (s *Service) handled(now time.Duration, from int, err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// An honest answer may outrun the handover that it needs.
@@ -266,26 +291,44 @@ var errWrongAnswer = errors.New("the answer does not match the request")
 // costs nothing: it may be for a request made before a restart.
 func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message, size int) error {
 	s.mu.Lock()
-	r := s.scheduler.find(from, id)
+	r := s.scheduler.arrive(now, from, id)
+	old := r != nil && r.job == job(s.backfill)
+	if old {
+		s.backfill.unchecked++
+	}
 	s.mu.Unlock()
-	if r == nil {
-		return nil
-	}
-	if packed, ok := m.(*bundlePages); ok {
-		unpacked, err := packed.unpack(s.config.Genesis.Network())
-		if err != nil {
-			return err
+	take := func() error {
+		checked, end, err := s.check(r, m)
+		now := s.since(now)
+		s.mu.Lock()
+		if old {
+			s.backfill.unchecked--
 		}
-		m = unpacked
+		if err == nil {
+			s.status.FetchedBytes += uint64(size)
+			r.job.accept(now, checked)
+			s.scheduler.answered(now, from, r, end, size)
+		} else {
+			r.arrived = false // It is as good as lost.
+		}
+		s.mu.Unlock()
+		return s.handled(now, from, err)
 	}
-	end, err := r.job.check(r.span, m)
-	if err != nil {
-		return err
+	switch {
+	case r == nil:
+		return s.handled(now, from, nil)
+	case old:
+		return s.errands.run(from, size, take)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.status.FetchedBytes += uint64(size)
-	r.job.accept(now, m)
-	s.scheduler.answered(now, from, r, end, size)
-	return nil
+	return take()
+}
+
+func (s *Service) check(r *request, m message) (checked message, end uint64, err error) {
+	if packed, ok := m.(*bundlePages); ok {
+		if m, err = packed.unpack(s.config.Genesis.Network()); err != nil {
+			return nil, 0, err
+		}
+	}
+	end, err = r.job.check(r.span, m)
+	return m, end, err
 }

@@ -460,7 +460,7 @@ func TestSmallBlocksComeManyToAnAnswer(t *testing.T) {
 			check(t, n.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(n.log), Span: b.Span}))
 		}
 		asked := span{To: 2 * maxPages}
-		data := newServer(Config{Genesis: feed.Genesis, Archive: n.archive}).answer(0, 1, &getEntries{1, asked, true})
+		data := newServer(Config{Genesis: feed.Genesis, Archive: n.archive}, new(pace)).answer(0, 1, &getEntries{1, asked, true})
 		answer, err := decode(data)
 		check(t, err)
 		m, err := entriesOf(asked, answer)
@@ -476,26 +476,5 @@ func TestSmallBlocksComeManyToAnAnswer(t *testing.T) {
 		if _, err := entriesOf(asked, m); err == nil {
 			t.Fatal("an answer with a gap was taken")
 		}
-	}
-}
-
-func TestHistoryIsServedSlowlyWhileTradersNeedTheProcessors(t *testing.T) {
-	feed := feedtest.New(5, 1)
-	n := newStore(t, feed.Genesis, archive.Options{})
-	b := feed.Next(1)
-	check(t, n.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(n.log), Span: b.Span}))
-	served := func(crowded, bodies bool) uint64 {
-		s := newServer(Config{Genesis: feed.Genesis, Archive: n.archive, ServeRate: 100 * requestCost})
-		s.crowded.Store(crowded)
-		for now := time.Duration(0); now < 10*time.Second; now += 5 * time.Millisecond {
-			s.answer(now, 1, &getEntries{1, span{To: 1}, bodies})
-		}
-		return s.served.Load()
-	}
-	if slow, fast := served(true, true), served(false, true); slow < fast/5 || slow > fast/3 {
-		t.Errorf("it served %d bytes while crowded, and %d otherwise", slow, fast)
-	}
-	if served(true, false) != served(false, false) {
-		t.Error("a peer that is joining was slowed too")
 	}
 }

@@ -2,60 +2,66 @@ package catchup
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxBoost is how many times BackfillRate a node with room may fetch.
-	maxBoost = 8
-	// The boost falls faster than it rises, since the lack of room is noticed late.
-	boostDoubles, boostHalves = time.Second, time.Second / 4
+	// The boost falls faster than it rises, since a queue is noticed late. One that goes unused halves in boostLasts.
+	boostDoubles, boostHalves, boostLasts = time.Second / 2, time.Second / 4, time.Second
+	// maxBoost is beyond any disk.
+	maxBoost = 64
 )
 
-// Room is what trading leaves for old data.
-type Room uint8
-
-const (
-	// SomeRoom keeps to the configured rates.
-	SomeRoom Room = iota
-	// NoRoom means that traders need the processors. Old data is then served and fetched slowly.
-	// What a node needs in order to vote again is not.
-	NoRoom
-	// AmpleRoom means that processors and links are to spare, so old data may go faster.
-	AmpleRoom
-)
-
-// SetRoom says how much room there is now. It takes no lock.
-func (s *Service) SetRoom(room Room) {
-	s.server.crowded.Store(room == NoRoom)
-	s.server.ample.Store(room == AmpleRoom)
-}
-
-// pace is the rate of backfill.
+// pace finds what the links can carry of old data, as a multiple of the least rates. It
+// rises for as long as it holds something back and no queue builds up, and otherwise falls.
 type pace struct {
-	bucket
-	base    int
-	boost   float64
-	limited bool // The rate has held a request back since the last steering.
+	free    atomic.Bool
+	limited atomic.Bool   // It has held something back since the last steering.
+	extra   atomic.Uint64 // The bits of a float64: the boost less one.
 	steered time.Duration
 }
 
-func (p *pace) allows(now time.Duration) bool {
-	open := p.open(now, int(float64(p.base)*p.boost))
-	p.limited = p.limited || !open
+// SetLinksFree says whether the links to the peers are without queues. It takes no lock.
+func (s *Service) SetLinksFree(free bool) { s.pace.free.Store(free) }
+
+func (p *pace) boost() float64 { return 1 + math.Float64frombits(p.extra.Load()) }
+
+// allows reports whether a bucket is out of debt, at a boosted rate.
+func (p *pace) allows(now time.Duration, b *bucket, least int) bool {
+	open := b.open(now, float64(least)*p.boost())
+	if !open {
+		p.limited.Store(true)
+	}
 	return open
 }
 
-// steer raises the rate only while it binds, so that a new hole never starts with a rush.
-func (p *pace) steer(now time.Duration, crowded, ample bool) {
-	elapsed := float64(min(now-p.steered, boostHalves))
-	switch {
-	case crowded:
-		p.boost = 1.0 / crowdedCost
-	case ample && p.limited:
-		p.boost = min(max(p.boost, 1)*math.Exp2(elapsed/float64(boostDoubles)), maxBoost)
+// steer raises the boost only while it binds, so that a new hole never starts with a rush.
+func (p *pace) steer(now time.Duration) {
+	elapsed, boost := float64(min(now-p.steered, boostHalves)), p.boost()
+	switch limited := p.limited.Swap(false); {
+	case !p.free.Load():
+		boost /= math.Exp2(elapsed / float64(boostHalves))
+	case limited:
+		boost = min(boost*math.Exp2(elapsed/float64(boostDoubles)), maxBoost)
 	default:
-		p.boost = max(p.boost/math.Exp2(elapsed/float64(boostHalves)), 1)
+		boost /= math.Exp2(elapsed / float64(boostLasts))
 	}
-	p.steered, p.limited = now, false
+	p.steered = now
+	p.extra.Store(math.Float64bits(max(boost, 1) - 1))
+}
+
+// bucket is a rate limit that may run into debt, as a cost is known only afterwards.
+type bucket struct {
+	tokens float64
+	filled time.Duration
+}
+
+// open refills the bucket, to at most a quarter second's worth, and reports
+// whether it is out of debt.
+func (b *bucket) open(now time.Duration, rate float64) bool {
+	if now > b.filled {
+		b.tokens, b.filled = min(rate/4, b.tokens+(now-b.filled).Seconds()*rate), now
+	}
+	return b.tokens >= 0
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"tidewater/protocol"
 )
 
-func TestBackfillTakesTheRoomThatTradingLeaves(t *testing.T) {
-	const base = 16 << 20
+func TestBackfillTakesWhatTheLinksCarryWithoutAQueue(t *testing.T) {
+	const base = 2 << 20
 	feed := feedtest.New(21, 1)
 	n := newStore(t, feed.Genesis, archive.Options{})
 	check(t, n.archive.Append(archive.Page{Certificate: feed.Certify(protocol.Result{Height: 9, Size: 1 << 30})}))
@@ -35,40 +36,39 @@ func TestBackfillTakesTheRoomThatTradingLeaves(t *testing.T) {
 		return asked / base / d.Seconds()
 	}
 	for _, c := range []struct {
-		room  Room
+		free  bool
 		after time.Duration
 		want  float64
 	}{
-		{SomeRoom, 0, 1}, {AmpleRoom, 4 * time.Second, maxBoost}, {SomeRoom, time.Second, 1},
-		{AmpleRoom, 4 * time.Second, maxBoost}, {NoRoom, 0, 1.0 / crowdedCost},
+		{false, time.Second, 1}, {true, 4 * time.Second, maxBoost}, {false, 2 * time.Second, 1},
 	} {
-		n.SetRoom(c.room)
+		n.SetLinksFree(c.free)
 		rateFor(c.after)
 		if got := rateFor(4 * time.Second); got < 0.9*c.want || got > 1.1*c.want {
 			t.Errorf("%+v: it asks for %.2f times the rate", c, got)
 		}
 	}
-	n.SetRoom(AmpleRoom)
+	n.SetLinksFree(true)
 	rateFor(4 * time.Second)
 	n.Yield(PauseMost)
-	if rateFor(time.Second) > 0 {
+	if rateFor(7*boostLasts) > 0 {
 		t.Error("a node that is behind fetches")
 	}
 	n.Yield(PauseNothing)
-	if got := rateFor(time.Second / 2); got > 2 {
+	if got := rateFor(time.Second / 2); got > 2.5 { // It doubles in that time, and had a quarter of a second in hand.
 		t.Errorf("after a pause it starts at %.2f times the rate", got)
 	}
 }
 
-func TestAmpleRoomGivesOnePeerTheWholeRateAndAllPeersNoMore(t *testing.T) {
+func TestPeersShareTheRateThatTheLinksAllow(t *testing.T) {
 	feed := feedtest.New(5, 1)
 	n := newStore(t, feed.Genesis, archive.Options{})
 	for _, c := range []struct {
-		ample       bool
+		boost       float64
 		peers, want int
-	}{{false, 1, 500}, {true, 1, 1000}, {true, 4, 1000}} {
-		s, served := newServer(Config{Genesis: feed.Genesis, Archive: n.archive, ServeRate: 100 * requestCost}), 0
-		s.ample.Store(c.ample)
+	}{{1, 1, 500}, {2, 1, 1000}, {1, 4, 1000}} {
+		s, served := newServer(Config{Genesis: feed.Genesis, Archive: n.archive, ServeRate: 100 * requestCost}, new(pace)), 0
+		s.pace.extra.Store(math.Float64bits(c.boost - 1))
 		for now := time.Duration(0); now < 10*time.Second; now += 5 * time.Millisecond {
 			for peer := range c.peers {
 				if s.answer(now, 1+peer, &ask{}) != nil {
@@ -83,7 +83,7 @@ func TestAmpleRoomGivesOnePeerTheWholeRateAndAllPeersNoMore(t *testing.T) {
 }
 
 // joinerAndHolder runs an exchange in which one peer has what the joiner lacks, and the others are down.
-func joinerAndHolder(t *testing.T, g *protocol.Genesis, blocks []history.Block, prepare func(*Exchange)) (joiner, peer *holder) {
+func joinerAndHolder(t *testing.T, g *protocol.Genesis, blocks []history.Block, prepare func([2]*Exchange)) (joiner, peer *holder) {
 	holders := []*holder{newHolder(t, g, 0, blocks[len(blocks)-1:]), newHolder(t, g, 0, blocks)}
 	for range 3 {
 		holders = append(holders, newHolder(t, g, 0, nil))
@@ -92,7 +92,7 @@ func joinerAndHolder(t *testing.T, g *protocol.Genesis, blocks []history.Block, 
 		h.down.Store(true)
 	}
 	exchangeAmong(t, holders...)
-	prepare(holders[0].exchange)
+	prepare([2]*Exchange{holders[0].exchange, holders[1].exchange})
 	holders[1].down.Store(false)
 	return holders[0], holders[1]
 }
@@ -100,32 +100,12 @@ func joinerAndHolder(t *testing.T, g *protocol.Genesis, blocks []history.Block, 
 func TestAPeerWhoseCopiesAreFullIsNeitherBlamedNorRested(t *testing.T) {
 	g, blocks := certifiedChain(t, 60, pool.MaxRun)
 	synctest.Test(t, func(t *testing.T) {
-		joiner, peer := joinerAndHolder(t, g, blocks, func(x *Exchange) { x.copyBytes = 8 * pool.MaxRun * int64(len(protocol.Ref{})) })
+		joiner, peer := joinerAndHolder(t, g, blocks, func(both [2]*Exchange) { both[0].copyBytes = 8 * pool.MaxRun * int64(len(protocol.Ref{})) })
 		time.Sleep(5 * time.Second)
 		if joiner.holds(blocks); peer.faults.Load() > 0 {
 			t.Error("the honest peer was blamed")
 		}
 	})
-}
-
-func TestACopyIsReadSlowlyWhileTradersNeedTheProcessors(t *testing.T) {
-	g, blocks := certifiedChain(t, 600<<10/(pool.MaxRun*len(protocol.Ref{}))*10, pool.MaxRun)
-	took := map[bool]time.Duration{}
-	for _, crowded := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			joiner, _ := joinerAndHolder(t, g, blocks, func(x *Exchange) {
-				x.SetCrowded(crowded)
-				synctest.Wait() // so that the copy begins at the next look
-			})
-			for time.Sleep(lookEvery); len(joiner.missing()) > 0 && took[crowded] < copyPatience; time.Sleep(time.Millisecond) {
-				took[crowded] += time.Millisecond
-			}
-			joiner.holds(blocks)
-		})
-	}
-	if took[true] < 3*took[false] {
-		t.Errorf("it took %v while crowded, and %v otherwise", took[true], took[false])
-	}
 }
 
 func TestFetchersShareAShortHoleInTheReports(t *testing.T) {

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"tidewater/internal/spare"
 	"tidewater/internal/store/history"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -25,12 +26,13 @@ const (
 )
 
 const (
-	// A copy travels in pieces of up to chunkBytes, copyWindow of them ahead of its reader.
-	copyWindow = 8
+	// A copy travels in pieces of up to chunkBytes. Its sender begins with room for firstCopyWindow
+	// of them ahead of its reader, who widens that to copyWindow.
+	firstCopyWindow, copyWindow = 8, 32
 	// Either end gives up after copyPatience of silence, and after copyLimit in any case.
 	copyPatience, copyLimit = 5 * time.Second, time.Minute
-	// copyRate caps the bytes a second sent to all peers, and maxCopies the copies being made.
-	copyRate, maxCopies = 48 << 20, 2
+	// maxCopies bounds the copies being made.
+	maxCopies = 2
 )
 
 // ExchangeConfig is what an Exchange is built from.
@@ -44,6 +46,8 @@ type ExchangeConfig struct {
 	OnFault func(peer int, err error)
 	// Backfill fills the feed's holes. While that yields, no copy begins, and those under way go slowly.
 	Backfill *Service
+	// Turns, if set, has copies made and read on spare cores.
+	Turns *spare.Turns
 }
 
 // Exchange fills the holes in Reports from peers, and serves theirs.
@@ -56,7 +60,6 @@ type Exchange struct {
 	copying  chan struct{} // Slots. A channel hands them out in turn.
 	fetching chan struct{}
 	limiter  *rate.Limiter // Of what is sent.
-	reading  *rate.Limiter
 	// copyBytes is the most that is read of one copy.
 	copyBytes int64
 
@@ -85,9 +88,8 @@ type partner struct {
 // NewExchange returns an Exchange, which works while Run does.
 func NewExchange(config ExchangeConfig) *Exchange {
 	x := &Exchange{ExchangeConfig: config, began: time.Now(), partners: make([]partner, config.Reports.genesis.N()),
-		copying: make(chan struct{}, maxCopies), fetching: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)),
-		limiter: rate.NewLimiter(copyRate, copyWindow*chunkBytes),
-		reading: rate.NewLimiter(maxBoost*copyRate, copyWindow*chunkBytes), copyBytes: history.MaxCopyBytes}
+		copying: make(chan struct{}, maxCopies), fetching: make(chan struct{}, max(tune.Cores(), 2)),
+		limiter: rate.NewLimiter(0, firstCopyWindow*chunkBytes), copyBytes: history.MaxCopyBytes}
 	x.lastID = uint64(x.began.UnixNano()) // A peer may still be answering a request from before a restart.
 	for peer := range x.partners {
 		x.partners[peer].requests = make(chan *upload, 1)

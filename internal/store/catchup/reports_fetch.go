@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/spare"
 	"tidewater/internal/store/history"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -144,7 +145,8 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	defer cancel()
 	x.Send(peer, copyMessage(kindGetCopy, d.id, d.blocks.From, d.blocks.To))
 	defer x.Send(peer, copyMessage(kindCopyStop, d.id))
-	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d}
+	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d, stint: spare.Stint{Turns: x.Turns, Party: uint32(peer)}, window: firstCopyWindow}
+	defer in.stint.Pause()
 	var storeErr error
 	store := x.Reports.storer(0)
 	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
@@ -230,6 +232,8 @@ type receiver struct {
 	peer int
 	d    *download
 	piece
+	stint    spare.Stint
+	window   int    // Pieces.
 	received uint64 // Bytes.
 	yielded  time.Duration
 	err      error
@@ -248,6 +252,7 @@ func (r *receiver) Read(b []byte) (int, error) {
 }
 
 func (r *receiver) next() {
+	r.stint.Pause()
 	if r.d.slow = r.d.slow || time.Now().After(r.d.due); r.d.slow && !r.d.patient {
 		r.d.poor, r.err = true, errors.New("the peer is slow")
 		return
@@ -263,6 +268,10 @@ func (r *receiver) next() {
 		default:
 			r.received += uint64(len(r.data))
 			r.Send(r.peer, copyMessage(kindCopyMore, r.d.id))
+			if r.window < copyWindow {
+				r.window++
+				r.Send(r.peer, copyMessage(kindCopyMore, r.d.id))
+			}
 			r.yield()
 		}
 	case <-r.d.alive:
@@ -275,14 +284,16 @@ func (r *receiver) next() {
 	r.d.heard, r.d.silence = true, copyPatience
 }
 
-// yield slows a copy that began before the node fell behind, or that crowds traders, but never so that it fails.
+// yield slows a copy that began before the node fell behind, but never so that it fails, and waits for a turn.
 func (r *receiver) yield() {
-	if delay := r.reading.ReserveN(time.Now(), len(r.data)).Delay(); delay > 0 && wait.Sleep(r.ctx, delay) {
-		r.d.due = r.d.due.Add(delay)
-	}
 	for end := min(r.yielded+yieldPause, copyStint); r.yielded < end && r.Backfill.copiesYield.Load() && wait.Sleep(r.ctx, lookEvery); {
 		r.yielded, r.d.due = r.yielded+lookEvery, r.d.due.Add(lookEvery)
 	}
+	began := time.Now()
+	if err := r.stint.Work(r.ctx); err != nil {
+		r.data, r.err = nil, err
+	}
+	r.d.due = r.d.due.Add(time.Since(began))
 }
 
 // precedesHeld reports whether b is the parent of a block that is held.

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/spare"
 	"tidewater/internal/store/history"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -36,7 +39,7 @@ func (p *partner) replaceUpload(id uint64, blocks span) {
 	}
 	p.upload = &upload{id: id, blocks: blocks, room: make(chan struct{}, copyWindow)}
 	p.upload.ctx, p.upload.cancel = context.WithTimeout(context.Background(), copyLimit)
-	for range copyWindow {
+	for range firstCopyWindow {
 		p.upload.room <- struct{}{}
 	}
 	p.requests <- p.upload
@@ -96,7 +99,12 @@ func (x *Exchange) copy(peer int, u *upload) error {
 		return u.ctx.Err()
 	}
 	defer func() { <-x.copying }()
-	out, next, began := history.NewCopier(&sender{Exchange: x, peer: peer, upload: u}), u.blocks.From, time.Now()
+	to := &sender{Exchange: x, peer: peer, upload: u, stint: spare.Stint{Turns: x.Turns, Party: uint32(peer)}}
+	defer to.stint.Pause()
+	if err := to.stint.Work(u.ctx); err != nil {
+		return err
+	}
+	out, next, began := history.NewCopier(to), u.blocks.From, time.Now()
 	err := x.Reports.Walk(next, math.MaxUint64, func(b history.Block) error {
 		if b.Block.Height != next {
 			return errEnough
@@ -115,26 +123,17 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	return out.Close()
 }
 
-// SetCrowded says whether traders need the processors. Copies are then sent and read slowly.
-func (x *Exchange) SetCrowded(crowded bool) {
-	if crowded {
-		x.limiter.SetLimit(copyRate / crowdedCost)
-		x.reading.SetLimit(copyRate / crowdedCost)
-	} else {
-		x.limiter.SetLimit(copyRate)
-		x.reading.SetLimit(maxBoost * copyRate)
-	}
-}
-
 // sender writes to a peer as fast as that reads.
 type sender struct {
 	*Exchange
 	peer int
 	*upload
-	sent uint64 // Bytes.
+	stint spare.Stint
+	sent  uint64 // Bytes.
 }
 
 func (s *sender) Write(b []byte) (int, error) {
+	s.stint.Pause()
 	for part := range slices.Chunk(b, chunkBytes) {
 		select {
 		case <-s.room:
@@ -143,11 +142,22 @@ func (s *sender) Write(b []byte) (int, error) {
 		case <-time.After(copyPatience):
 			return 0, errors.New("the peer has stopped reading")
 		}
-		if err := s.limiter.WaitN(s.ctx, len(part)); err != nil {
-			return 0, err
+		if !s.awaitPace(len(part)) {
+			return 0, s.ctx.Err()
 		}
 		s.Send(s.peer, append(copyMessage(kindCopyData, s.id, s.sent), part...))
 		s.sent += uint64(len(part))
 	}
-	return len(b), nil
+	return len(b), s.stint.Work(s.ctx)
+}
+
+// awaitPace waits until the links can take some bytes, or returns false once the copy is cancelled.
+func (s *sender) awaitPace(bytes int) bool {
+	pace := s.Backfill.pace
+	s.limiter.SetLimit(rate.Limit(float64(s.Backfill.config.ServeRate) * pace.boost()))
+	delay := s.limiter.ReserveN(time.Now(), bytes).Delay()
+	if delay > 0 {
+		pace.limited.Store(true)
+	}
+	return delay == 0 || wait.Sleep(s.ctx, delay)
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A peer has from one to maxWindow requests open, more as it proves itself.
-	firstWindow, maxWindow = 2, 4
+	firstWindow, maxWindow = 2, 8
 	// A request is late after three times the median wait, within these bounds.
 	// Another peer is then asked too, and the first answer counts.
 	minLate, firstLate, maxLate = 250 * time.Millisecond, time.Second, 5 * time.Second
@@ -52,6 +52,9 @@ type request struct {
 	span
 	sent   time.Duration
 	outrun bool // Another peer answered first.
+	// arrived says that its answer came after wait, and is being checked.
+	arrived bool
+	wait    time.Duration
 }
 
 type lack struct {
@@ -107,7 +110,7 @@ func (s *scheduler) run(now time.Duration, jobs ...job) {
 		p := &s.sources[peer]
 		p.lacks = slices.DeleteFunc(p.lacks, func(l lack) bool { return l.until+rememberFor <= now })
 		p.open = slices.DeleteFunc(p.open, func(r *request) bool {
-			lost := now-r.sent >= lostAfter
+			lost := now-r.sent >= lostAfter && !r.arrived
 			if lost {
 				p.measure(0)
 				p.window = 1
@@ -128,7 +131,7 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 	for _, peer := range s.order {
 		p, stuck := &s.sources[peer], false
 		for _, r := range p.open {
-			if now-r.sent >= late {
+			if now-r.sent >= late && !r.arrived {
 				stuck = true
 			} else if r.job == j {
 				free = subtract(free, r.span)
@@ -169,15 +172,24 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 
 func (s *scheduler) find(peer int, id uint64) *request {
 	for _, r := range s.sources[peer].open {
-		if r.id == id {
+		if r.id == id && !r.arrived {
 			return r
 		}
 	}
 	return nil
 }
 
+// arrive returns the request that an answer is the first for, or nil.
+func (s *scheduler) arrive(now time.Duration, peer int, id uint64) *request {
+	r := s.find(peer, id)
+	if r != nil {
+		r.arrived, r.wait = true, max(now-r.sent, time.Millisecond)
+	}
+	return r
+}
+
 func (s *scheduler) answered(now time.Duration, peer int, r *request, end uint64, size int) {
-	p, wait := &s.sources[peer], max(now-r.sent, time.Millisecond)
+	p, wait := &s.sources[peer], r.wait
 	p.close(r)
 	p.measure(float64(size) / wait.Seconds())
 	if r.outrun || end < r.To && size < scrapBytes {

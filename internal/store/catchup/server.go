@@ -15,8 +15,6 @@ import (
 const (
 	// requestCost is charged on top of an answer's bytes, for the work of finding them.
 	requestCost = 32 << 10
-	// While traders need the processors, history counts crowdedCost times against the rate.
-	crowdedCost = 4
 	// activeFor is how long after its last request a peer takes a share of the rate.
 	activeFor = time.Second
 	// A checkpoint that is no longer offered stays while it is being read, but
@@ -25,28 +23,12 @@ const (
 	maxKept = maxOffers + 2
 )
 
-// bucket is a rate limit that may run into debt, as a cost is known only afterwards.
-type bucket struct {
-	tokens float64
-	filled time.Duration
-}
-
-// open refills the bucket, to at most a quarter second's worth, and reports
-// whether it is out of debt.
-func (b *bucket) open(now time.Duration, rate int) bool {
-	if now > b.filled {
-		b.tokens, b.filled = min(float64(rate)/4, b.tokens+(now-b.filled).Seconds()*float64(rate)), now
-	}
-	return b.tokens >= 0
-}
-
-// server answers requests on the caller's goroutine, one for each peer at a time.
+// server answers requests on the caller's goroutine.
 type server struct {
 	archive *archive.Archive
 	rate    int
 	served  atomic.Uint64
-	crowded atomic.Bool
-	ample   atomic.Bool
+	pace    *pace
 
 	mu      sync.Mutex
 	clients []client
@@ -65,8 +47,8 @@ type kept struct {
 	keepUntil time.Duration
 }
 
-func newServer(config Config) *server {
-	return &server{archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
+func newServer(config Config, p *pace) *server {
+	return &server{pace: p, archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
 }
 
 func (s *server) offer(now time.Duration, certificate *protocol.Certificate, data []byte) {
@@ -123,11 +105,7 @@ func (s *server) answer(now time.Duration, from int, request message) []byte {
 	s.served.Add(uint64(len(data)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cost += len(data)
-	if m, ok := request.(*getEntries); ok && m.bodies && s.crowded.Load() {
-		cost *= crowdedCost
-	}
-	s.clients[from].tokens -= float64(cost)
+	s.clients[from].tokens -= float64(cost + len(data))
 	return data
 }
 
@@ -142,10 +120,7 @@ func (s *server) admit(now time.Duration, from int) bool {
 			active++
 		}
 	}
-	if !s.ample.Load() {
-		active = max(active, 2)
-	}
-	return s.clients[from].open(now, s.rate/active)
+	return s.pace.allows(now, &s.clients[from].bucket, s.rate/max(active, 2))
 }
 
 func (s *server) offers() message {

@@ -2,11 +2,13 @@ package catchup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
@@ -62,8 +64,13 @@ func (v *Volume) Walk(from, to uint64, visit func(history.Block) error) error {
 }
 
 // Fill stores the blocks that are lacking and that a volume has. The volume's positions should come first.
-func (r *Reports) Fill(v *Volume) error {
-	return errors.Join(v.prove(r.missing(), r.precedesHeld, r.storer(0)), r.sealIfWhole())
+func (r *Reports) Fill(ctx context.Context, v *Volume, turns *spare.Turns) error {
+	stint, store := spare.Stint{Turns: turns}, r.storer(0)
+	defer stint.Pause()
+	if err := stint.Work(ctx); err != nil {
+		return err
+	}
+	return errors.Join(v.prove(r.missing(), r.precedesHeld, func(bundle []byte) error { return cmp.Or(store(bundle), stint.Work(ctx)) }), r.sealIfWhole())
 }
 
 // prove checks what the volume has of some blocks as if it were a peer's copy.

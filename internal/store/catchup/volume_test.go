@@ -189,7 +189,7 @@ func (p *past) fill(t testing.TB, file []byte) (*holder, error) {
 		}
 	}
 	if err == nil {
-		err = h.Fill(v)
+		err = h.Fill(t.Context(), v, nil)
 	}
 	return h, err
 }

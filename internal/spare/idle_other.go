@@ -1,0 +1,7 @@
+//go:build !linux
+
+package spare
+
+import "time"
+
+func idleTime() (idle time.Duration, known bool) { return 0, false }
