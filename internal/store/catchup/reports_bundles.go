@@ -87,7 +87,7 @@ func (r *Reports) loadVolumes(settled map[wal.Loc]bool) {
 // stubsOf returns the stubs of a feed's own disk, from a position on.
 func stubsOf(feed *archive.Archive, from uint64) *history.Stubs {
 	return &history.Stubs{Find: feed.Find, From: from, To: math.MaxUint64, Read: func(from, to uint64) (*protocol.Proven, error) {
-		return feed.ReadAsStored(span{From: from, To: to}, archive.FeedBytes)
+		return feed.ReadUnits(span{From: from, To: to})
 	}}
 }
 
