@@ -201,7 +201,7 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	})
 	// Only now that rebase has pinned what is still pending: this may be the only copy of a body.
 	for _, old := range passed {
-		ex.pool.Unpin(old.pending)
+		ex.pool.Unpin(&old.pins)
 	}
 	ex.storeFinal(block, certificate)
 }

@@ -29,7 +29,8 @@ const maxRetained = 8
 // retained is a final checkpoint that slower peers may still be working from.
 type retained struct {
 	checkpoint *ledger.Checkpoint
-	pending    []*pool.Tx // pinned in the pool
+	pending    []*pool.Tx
+	pins       pool.Pins // of pending
 	certified  bool
 	window     uint64 // retention spares the feed from here, which a peer needs to join
 	since      time.Duration
@@ -141,7 +142,7 @@ func (ex *execution) rebase(checkpoint *ledger.Checkpoint, certificate *protocol
 }
 
 // pin trades each pending transaction for the pool's, and keeps it there.
-func (ex *execution) pin(txs []*pool.Tx) {
+func (ex *execution) pin(pins *pool.Pins, txs []*pool.Tx) {
 	const span = 512 // that stays in the cache
 	for from := 0; from < len(txs); from += span {
 		to := min(from+span, len(txs))
@@ -149,16 +150,17 @@ func (ex *execution) pin(txs []*pool.Tx) {
 			pool.WarmAhead(txs, i)
 			txs[i] = ex.pool.Best(txs[i])
 		}
-		ex.pool.Pin(txs[from:to])
+		ex.pool.Pin(pins, txs[from:to])
 		pool.Reach(txs[from:to], pool.Pending)
 	}
 }
 
 func (ex *execution) retain(checkpoint *ledger.Checkpoint, certified bool, pending []*pool.Tx) {
 	c := &ex.chain
-	ex.pin(pending)
+	var pins pool.Pins
+	ex.pin(&pins, pending)
 	ex.pastReferences.Store(checkpoint.PastReferences())
-	c.retained = append(c.retained, retained{checkpoint, pending, certified, checkpoint.Window, ex.now.Since, ex.Log.End()})
+	c.retained = append(c.retained, retained{checkpoint, pending, pins, certified, checkpoint.Window, ex.now.Since, ex.Log.End()})
 	ex.letGo()
 }
 
@@ -170,7 +172,7 @@ func (ex *execution) letGo() {
 	}
 	suffices := func(later retained) bool { return later.certified && ex.now.Since-later.since > period }
 	for slices.ContainsFunc(c.retained[1:], suffices) || len(c.retained) > maxRetained && ex.now.Since-c.retained[1].since > retainFor {
-		ex.pool.Unpin(c.retained[0].pending)
+		ex.pool.Unpin(&c.retained[0].pins)
 		c.retained = slices.Delete(c.retained, 0, 1)
 		ex.lanes.Prune(c.retained[0].checkpoint.Block)
 	}

@@ -60,8 +60,8 @@ func (ex *execution) resumeRetention(last, offered *history.Checkpoint) error {
 		if err != nil {
 			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
 		}
-		ex.pin(pending)
 		kept := &ex.chain.retained[0]
+		ex.pin(&kept.pins, pending)
 		kept.window, kept.pending = older.Window, append(kept.pending, pending...)
 	}
 	// Retention may have to free a full disk before anything can be written.

@@ -44,7 +44,7 @@ func TestBeforeTheCrossoverAnExpiredCallIsRelayedOnlyOnceItCannotDie(t *testing.
 		want := []pool.Item{l.old}
 		switch fate {
 		case "pending":
-			l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+			l.execution.pin(new(pool.Pins), []*pool.Tx{l.pool.Known(l.old.Ref)})
 		case "listed by 2f+1":
 			l.hear(2*l.Genesis.F()+1, pool.Bodies, pool.Draft(l.old), pool.Draft(l.second))
 		case "dead":
@@ -66,7 +66,7 @@ func TestAnExpiredCallDelaysNoOtherAccount(t *testing.T) {
 	l.hear(2, pool.Bodies, pool.Draft(pool.TxItem(l.Genesis.Network(), forged)))
 	l.hear(1, pool.Bodies, pool.Draft(l.frame))
 	l.wantListed("at first", l.second, l.third, l.frame)
-	l.execution.pin([]*pool.Tx{l.pool.Known(stranger.Ref)})
+	l.execution.pin(new(pool.Pins), []*pool.Tx{l.pool.Known(stranger.Ref)})
 	l.wantListed("once it is pending", stranger)
 }
 
@@ -111,6 +111,6 @@ func TestWhatLingersBelowTheCrossoverIsRelayedThoughTheHorizonHasPassedIt(t *tes
 	l.hear(1, pool.Bodies, pool.Draft(l.old))
 	l.passExpiry()
 	l.execution.chain.crossover, l.execution.chain.horizon = ledger.Crossover(l.old.ID.Expiry()+1), l.old.ID.Expiry()+1
-	l.execution.pin([]*pool.Tx{l.pool.Known(l.old.Ref)})
+	l.execution.pin(new(pool.Pins), []*pool.Tx{l.pool.Known(l.old.Ref)})
 	l.wantListed("once it is pending", l.old)
 }

@@ -12,7 +12,7 @@ import (
 // HeaderItem returns the item of a bundle's stub, which must be validated.
 func HeaderItem(header *protocol.BundleHeader) Item {
 	id := header.ID()
-	return Item{ID: id, Ref: protocol.Ref(id), stub: new(stubBytes(*header))}
+	return Item{ID: id, Ref: protocol.Ref(id), stub: &stub{bytes: *header}}
 }
 
 // VerifiedBundle returns the item of a bundle that the caller has validated, and whose signatures it has verified.
@@ -31,7 +31,7 @@ func (t *Tx) Header() *protocol.BundleHeader {
 	case !t.IsBundle():
 		return nil
 	case t.stub != nil:
-		return (*protocol.BundleHeader)(t.stub)
+		return &t.stub.bytes
 	}
 	return protocol.Bundle(t.Body).Header() // which loads nothing, unlike Unit.Bundle
 }
@@ -42,14 +42,6 @@ func (t *Tx) Calls() int {
 		return header.CallCount()
 	}
 	return 1
-}
-
-// bundleBytes returns the size of a bundle's body, or zero. In format 1 it loads only the reference.
-func (t *Tx) bundleBytes() int {
-	if t.IsBundle() {
-		return len(t.Body)
-	}
-	return 0
 }
 
 // After returns the ID of the bundle that t comes after, if it names one.
@@ -90,7 +82,7 @@ func readBundle(r *protocol.Reader, g *protocol.Genesis) Mention {
 		return Mention{}
 	}
 	draft := Draft(HeaderItem(bundle.Header()))
-	draft.unverified = new(slices.Clone(bundle)) // it outlives its message
+	draft.Txs[0].stub.unverified = slices.Clone(bundle) // it outlives its message
 	return Mention{draft.Name(), draft}
 }
 
@@ -104,9 +96,24 @@ func ReadLoggedBundle(r *protocol.Reader, g *protocol.Genesis) Item {
 	return VerifiedBundle(bundle)
 }
 
+// unverified returns the body that came with a draft of a bundle, or nil.
+func (t *Tx) unverified() protocol.Bundle {
+	if t.stub == nil {
+		return nil
+	}
+	return t.stub.unverified
+}
+
+func (t *Tx) dropUnverified() {
+	if t.unverified() != nil {
+		t.stub.unverified = nil
+	}
+}
+
 // takeBody gives a draft of a bundle a body whose signatures are verified.
 func (r *Run) takeBody(body protocol.Unit) {
-	r.Txs[0].Body, r.unverified = body, nil
+	r.Txs[0].Body = body
+	r.Txs[0].dropUnverified()
 	r.Txs[0].Check.Settle(Valid)
 }
 

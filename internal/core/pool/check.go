@@ -75,14 +75,15 @@ func (c *Checker) TakeBundles(p *Pool, drafts iter.Seq[*Run]) (forged bool) {
 	var batch []*Run
 	signatures := 0
 	for draft := range drafts {
-		if draft.unverified == nil {
+		bundle := draft.Txs[0].unverified()
+		if bundle == nil {
 			continue
 		}
 		if body := p.guessBody(draft); body != nil {
 			draft.takeBody(body)
 			continue
 		}
-		batch, signatures = append(batch, draft), signatures+draft.unverified.Header().AccountCount()
+		batch, signatures = append(batch, draft), signatures+bundle.Header().AccountCount()
 		if signatures >= checkBatch {
 			// A batch with a forgery is dear, and its sender is owed no more.
 			if c.checkBundles(batch, signatures) {
@@ -98,12 +99,12 @@ func (c *Checker) checkBundles(batch []*Run, signatures int) (forged bool) {
 	verifier := c.verifiers.Get().(*protocol.TxVerifier)
 	defer c.verifiers.Put(verifier)
 	for _, draft := range batch {
-		verifier.AddBundle(*draft.unverified, draft.Txs[0].ID)
+		verifier.AddBundle(draft.Txs[0].unverified(), draft.Txs[0].ID)
 	}
 	c.Checked.Add(uint64(signatures))
 	for i, valid := range verifier.Verify() {
 		if valid {
-			batch[i].takeBody(protocol.Unit(*batch[i].unverified))
+			batch[i].takeBody(protocol.Unit(batch[i].Txs[0].unverified()))
 		} else {
 			forged = true
 			c.Forged.Add(1)

@@ -33,7 +33,7 @@ type Rental struct {
 }
 
 type generation struct {
-	runs    []*Run
+	runs    []place
 	entries int // of the rentals that include it
 }
 
@@ -43,7 +43,7 @@ type generations struct {
 	open   atomic.Uint32 // the oldest Generation that is
 	taking *generation   // the newest
 	began  time.Duration
-	ended  [][]*Run // that are yet to be released, oldest first
+	ended  [][]place // that are yet to be released, oldest first
 }
 
 func (p *Pool) beginGeneration() {
@@ -52,7 +52,7 @@ func (p *Pool) beginGeneration() {
 	if gs.all == nil {
 		gs.all = map[Generation]*generation{}
 	} else {
-		next.runs = make([]*Run, 0, len(gs.taking.runs)*9/8)
+		next.runs = make([]place, 0, len(gs.taking.runs)*9/8)
 	}
 	gs.newest++
 	gs.all[gs.newest], gs.taking, gs.began = next, next, p.now
@@ -87,8 +87,7 @@ func (p *Pool) tickGenerations(elapsed time.Duration) {
 	for len(gs.ended) > 0 && due > 0 {
 		runs := gs.ended[0]
 		count := min(len(runs), due)
-		p.Release(runs[:count]...)
-		clear(runs[:count])
+		p.release(runs[:count]...)
 		if gs.ended[0], due = runs[count:], due-count; count == len(runs) {
 			gs.ended = slices.Delete(gs.ended, 0, 1)
 		}
@@ -105,8 +104,8 @@ func (p *Pool) Keep(r *Run) Generation {
 		return g
 	}
 	p.Hold(r)
-	gs.taking.runs = append(gs.taking.runs, r)
-	r.state.Store(uint32(gs.newest)<<stateBits | state&(1<<stateBits-1))
+	gs.taking.runs = append(gs.taking.runs, r.place)
+	store32(&r.state, uint32(gs.newest)<<stateBits|state&(1<<stateBits-1))
 	return gs.newest
 }
 

@@ -6,17 +6,19 @@ type Index struct{ runs table[Run] }
 // NewIndex returns an empty Index.
 func NewIndex() *Index {
 	x := new(Index)
-	x.runs.private = true
 	x.runs.init((*Run).Name)
 	return x
 }
 
 // Add stores a run, unless it has one of that name which is not bare.
 func (x *Index) Add(run *Run) {
-	if known := x.runs.add(run); known != run && known.Bare {
-		x.runs.remove(known)
-		x.runs.add(run)
+	if known := x.runs.find(run.Name()); known != nil {
+		if !known.Bare || known == run {
+			return
+		}
+		x.runs.remove(known.place)
 	}
+	run.place = x.runs.add(run, run.Name())
 }
 
 // Find returns the run with a name, or nil.

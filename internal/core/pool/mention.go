@@ -68,7 +68,10 @@ func (p *Pool) Correct(guess *Run, name Name) *Run {
 	if guess != nil && guess.Digest == name.Digest {
 		return guess
 	}
-	return p.runs.findOther(name)
+	if run := p.runs.findOther(name); run != nil && run.state.Load()&stubless == 0 {
+		return run
+	}
+	return nil
 }
 
 // Name returns r's whole name.

@@ -27,42 +27,42 @@ type Pool struct {
 	// are fetched if a lane then lists them.
 	MaxLingerBytes int
 
-	txs  table[Tx]
 	runs table[Run]
-	bare table[Run] // see tableOf
+	txs  table[Tx] // of format 1
 
 	now             time.Duration
 	generations     generations
 	lingering       fifo.Queue[aging]
 	lingerBytes     int
-	bundleBytes     int // of the bodies held
+	bundles         int
+	bundleBytes     int // unitBytes for each, and their bodies
 	changes, bodies uint64
 
 	// Scratch space.
 	keys      []Key
-	releasing []*Run
-	unpinning []*Tx
+	releasing []place
 }
 
 type aging struct {
-	run   *Run
 	since time.Duration
-	bytes int
+	at    place
+	bytes uint32
 }
 
 // New returns an empty pool.
 func New() *Pool {
 	p := new(Pool)
-	p.txs.private = true
 	p.txs.init((*Tx).Name)
 	p.runs.init((*Run).Name)
-	p.bare.init((*Run).Name)
 	p.beginGeneration()
 	return p
 }
 
+// Reserve takes the memory for finding so many bundles now, so that no burst waits for it. More still fit.
+func (p *Pool) Reserve(bundles int) { p.runs.reserve(bundles) }
+
 // Len returns the number of transactions held.
-func (p *Pool) Len() int { return p.txs.count }
+func (p *Pool) Len() int { return p.txs.count + p.bundles }
 
 // Load is Len, with one more for each unitBytes of the bundles' bodies.
 func (p *Pool) Load() int { return p.txs.count + p.bundleBytes/unitBytes }
@@ -81,14 +81,13 @@ func (p *Pool) Tick(now time.Duration) {
 	old := p.releasing[:0]
 	for p.lingering.First() != nil && (now-p.lingering.First().since > linger || p.lingerBytes > cmp.Or(p.MaxLingerBytes, usualLingerBytes)) {
 		aged := p.lingering.Pop()
-		old, p.lingerBytes = append(old, aged.run), p.lingerBytes-aged.bytes
+		old, p.lingerBytes = append(old, aged.at), p.lingerBytes-int(aged.bytes)
 	}
-	p.Release(old...)
-	clear(old)
+	p.release(old...)
 	p.releasing = old
 }
 
-// Guess sets runs[i] to a run that has keys[i], or to nil. It may miss one, and of several
+// Guess sets runs[i] to a run that has keys[i] and is not bare, or to nil. It may miss one, and of several
 // it gives any. Unlike every other method it is safe from any goroutine, so each link can
 // look up its own peer's entries.
 func (p *Pool) Guess(keys []Key, runs []*Run) {
@@ -97,7 +96,7 @@ func (p *Pool) Guess(keys []Key, runs []*Run) {
 		p.runs.findEach(part, runs)
 		simd.TouchPointed(runs[:len(part)], 0, unsafe.Offsetof(Run{}.Digest))
 		for i, key := range part {
-			if runs[i] != nil && runs[i].Key() != key {
+			if runs[i] != nil && (runs[i].Key() != key || runs[i].state.Load()&stubless != 0) {
 				runs[i] = nil
 			}
 		}
@@ -111,14 +110,11 @@ func (p *Pool) Find(name Name) *Run {
 	var tx *Tx
 	switch key, single := name.Key, name.Key.Count() == 1; {
 	case !name.Short():
-		if run = p.run(name); run == nil && single {
+		if run = p.runs.find(name); run == nil && single {
 			tx = p.txs.find(name)
 		}
 	case !p.Clashes(key):
-		if run, _ = p.runs.guess(key); run == nil {
-			run, _ = p.bare.guess(key)
-		}
-		if run == nil && single {
+		if run, _ = p.runs.guess(key); run == nil && single {
 			tx, _ = p.txs.guess(key)
 		}
 	}
@@ -128,22 +124,15 @@ func (p *Pool) Find(name Name) *Run {
 	return run
 }
 
-func (p *Pool) run(name Name) *Run {
-	if run := p.runs.find(name); run != nil || p.bare.count == 0 {
-		return run
-	}
-	return p.bare.find(name)
-}
-
 // Clashes reports whether a short name may mean several runs here.
 func (p *Pool) Clashes(key Key) bool {
-	return p.runs.clashed(key) || p.bare.clashed(key) || key.Count() == 1 && p.txs.clashed(key)
+	return p.runs.clashed(key) || key.Count() == 1 && p.txs.clashed(key)
 }
 
 // Adopt takes in a draft, which the caller gives up. It returns the pool's run of that
 // name: the draft, or an earlier one that now knows all that the draft did.
 func (p *Pool) Adopt(draft *Run) *Run {
-	if run := p.run(draft.Name()); run != nil {
+	if run := p.runs.find(draft.Name()); run != nil {
 		for i, tx := range run.Txs {
 			p.merge(tx, draft.Txs[i])
 		}
@@ -152,29 +141,9 @@ func (p *Pool) Adopt(draft *Run) *Run {
 		}
 		return run
 	}
-	size := RecordBytes
-	for i, tx := range draft.Txs {
-		if ahead := i + warmSpan; i%warmSpan == 0 && ahead < len(draft.Txs) {
-			p.keys = appendKeys(p.keys[:0], draft.Txs[ahead:min(ahead+warmSpan, len(draft.Txs))])
-			p.txs.warm(p.keys)
-		}
-		size += RecordBytes + len(tx.Body)
-		if len(draft.Txs) > 1 && protocol.ID(tx.Ref).InBundle() {
-			// A liar's bare reference could match a bundle, which must be a run by
-			// itself. A permanent hold keeps this Tx out of the table, so that it is
-			// never merged with the bundle.
-			tx.holds = max(tx.holds, 1)
-		} else if known := p.txs.add(tx); known != tx {
-			p.merge(known, tx)
-			draft.Txs[i] = known
-		} else if tx.Body != nil && tx.holds == 0 {
-			p.bodies++
-		}
-		p.hold(draft.Txs[i])
-	}
-	draft.holds, draft.unverified = 1, nil
-	p.tableOf(draft).add(draft)
-	p.lingering.Push(aging{draft, p.now, size})
+	draft.Txs[0].dropUnverified()
+	size := p.enter(draft, nil)
+	p.lingering.Push(aging{p.now, draft.place, uint32(size)})
 	p.lingerBytes += size
 	p.changes++
 	return draft
@@ -183,13 +152,16 @@ func (p *Pool) Adopt(draft *Run) *Run {
 // merge gives tx what a namesake has and it lacks.
 func (p *Pool) merge(tx, namesake *Tx) {
 	if tx.Bare() && !namesake.Bare() {
+		namesake.dropUnverified()
 		tx.ID, tx.stub = namesake.ID, namesake.stub
 	}
 	if tx.Body == nil && namesake.Body != nil {
 		tx.Body = namesake.Body
 		tx.Record, tx.Loc, tx.Place = namesake.Record, namesake.Loc, namesake.Place
-		if p.changes, p.bodies = p.changes+1, p.bodies+1; tx.holds > 0 {
-			p.bundleBytes += tx.bundleBytes()
+		p.changes, p.bodies = p.changes+1, p.bodies+1
+		if run := p.runOf(tx); run != nil {
+			p.runs.state(run.place).bytes += uint32(len(tx.Body))
+			p.bundleBytes += len(tx.Body)
 		}
 	}
 	tx.Check.Settle(namesake.Check.Verdict())
@@ -199,7 +171,14 @@ func (p *Pool) merge(tx, namesake *Tx) {
 // Known returns the transaction with ref, or nil if the pool has none.
 func (p *Pool) Known(ref protocol.Ref) *Tx {
 	digest := protocol.Hash(ref)
-	return p.txs.find(Name{keyOf(1, &digest), digest})
+	name := Name{keyOf(1, &digest), digest}
+	if !protocol.ID(ref).InBundle() {
+		return p.txs.find(name)
+	}
+	if run := p.runs.find(name); run != nil {
+		return run.Txs[0]
+	}
+	return nil
 }
 
 // Tx returns the transaction with ref, which it makes if there is none.
@@ -213,7 +192,7 @@ func (p *Pool) Best(tx *Tx) *Tx {
 	if tx.Body != nil {
 		return tx
 	}
-	known := p.txs.find(tx.Name())
+	known := p.Known(tx.Ref)
 	if known == nil || known.Bare() && !tx.Bare() {
 		return p.Adopt(Draft(tx.Stub())).Txs[0]
 	}
@@ -222,105 +201,31 @@ func (p *Pool) Best(tx *Tx) *Tx {
 
 // Single returns the run that has only tx.
 func (p *Pool) Single(tx *Tx) *Run {
-	if run := p.run(tx.Name()); run != nil {
+	if run := p.runOf(tx); run != nil && !run.Bare {
+		return run
+	}
+	if run := p.runs.find(tx.Name()); run != nil {
 		p.merge(run.Txs[0], tx)
 		p.Identify(run)
 		return run
 	}
-	single := &struct {
-		Run
-		list [1]*Tx
-	}{list: [1]*Tx{tx}}
-	single.number = lastNumber.Add(1)
-	return p.Adopt(single.fill(single.list[:], *tx.name()))
+	return p.Adopt(newRun().fillSingle(tx))
 }
 
 // Revive returns r if the pool still holds it. Otherwise it returns the pool's
 // current run of the same name, which then has all that r had.
 func (p *Pool) Revive(r *Run) *Run {
-	if r.holds > 0 {
+	if p.has(r) {
 		return r
 	}
 	draft := r // Adopt only reads it if there is a namesake
-	if p.run(r.Name()) == nil {
-		draft = NewRuns(1)[0].fill(slices.Clone(r.Txs), r.Digest)
-		draft.Source, draft.Bare = r.Source, r.Bare
+	if p.runs.find(r.Name()) == nil {
+		draft = newRun().fill(slices.Clone(r.Txs), r.Digest)
+		draft.Source = r.Source
+		draft.setBare(r.Bare)
 	}
 	run := p.Adopt(draft)
 	run.SetListed(run.Listed() || r.Listed())
 	run.Form = r.Form
 	return run
-}
-
-// Hold keeps r and its transactions findable until the matching Release.
-func (p *Pool) Hold(r *Run) {
-	if r.holds++; r.holds == 1 {
-		p.tableOf(r).add(r)
-		p.Pin(r.Txs)
-	}
-}
-
-// Release undoes one Hold of each run.
-func (p *Pool) Release(runs ...*Run) {
-	var freed [warmSpan]*Run
-	var keys [warmSpan]Key
-	for part := range slices.Chunk(runs, warmSpan) {
-		simd.TouchPointed(part, 0, unsafe.Offsetof(Run{}.holds))
-		count := 0
-		for _, r := range part {
-			if r.holds--; r.holds == 0 {
-				r.WarmName()
-				simd.Touch(&r.Txs[0])
-				freed[count], count = r, count+1
-			} else if r.holds < 0 {
-				panic("pool: a run is released more often than it was held")
-			}
-		}
-		txs := p.unpinning[:0]
-		for i, r := range freed[:count] {
-			keys[i], txs = r.Key(), append(txs, r.Txs...)
-		}
-		p.Unpin(txs)
-		p.runs.warmPlaces(keys[:count])
-		for _, r := range freed[:count] {
-			p.tableOf(r).remove(r)
-		}
-		clear(txs)
-		p.unpinning = txs
-	}
-}
-
-// Pin keeps txs findable until the matching Unpin. It replaces each Tx that the
-// pool has released with the pool's Tx of the same name.
-func (p *Pool) Pin(txs []*Tx) {
-	for i, tx := range txs {
-		if tx.holds == 0 {
-			txs[i] = p.txs.add(tx)
-			p.merge(txs[i], tx)
-		}
-		p.hold(txs[i])
-	}
-}
-
-func (p *Pool) hold(tx *Tx) {
-	if tx.holds++; tx.holds == 1 {
-		p.bundleBytes += tx.bundleBytes()
-	}
-}
-
-// Unpin undoes one Pin.
-func (p *Pool) Unpin(txs []*Tx) {
-	var keys [warmSpan]Key
-	for part := range slices.Chunk(txs, warmSpan) {
-		WarmTxs(part)
-		p.txs.warmPlaces(appendKeys(keys[:0], part))
-		for _, tx := range part {
-			if tx.holds--; tx.holds == 0 {
-				p.txs.remove(tx)
-				p.bundleBytes -= tx.bundleBytes()
-			} else if tx.holds < 0 {
-				panic("pool: a transaction is unpinned more often than it was pinned")
-			}
-		}
-	}
 }

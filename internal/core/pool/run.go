@@ -17,14 +17,13 @@ type Run struct {
 	Digest protocol.Hash
 	number uint64
 	record atomic.Uint64 // its address in the log, above the bit selfContained
-	state  atomic.Uint32 // the last Generation to hold it, above the bits listed and watched
+	state  atomic.Uint32 // the last Generation to hold it, above the bits listed, watched and stubless
 	// count is len(Txs). calls is zero while that depends on stubs that were lacking, and has the bit bundled.
 	count, calls uint16
-	// unverified is the body that a peer sent with a draft of a bundle, until Checker.TakeBundles.
-	unverified *protocol.Bundle
+	only         [1]*Tx // is Txs, if that has one
 
 	Txs   []*Tx
-	holds int32
+	place place
 	Relay uint8 // how far relaying it has come, in the relay's own flags
 	Form  Form  // how this operator's lane mentions it
 	Bare  bool  // it may have a bare transaction, and its record too
@@ -39,7 +38,8 @@ const (
 	selfContained = 1
 	listed        = 1
 	watched       = 2
-	stateBits     = 2
+	stubless      = 4 // is Bare, for links
+	stateBits     = 3
 	bundled       = 1 << 15
 )
 
@@ -62,11 +62,26 @@ func NewRuns(count int) []Run {
 	return runs
 }
 
+func newRun() *Run { return &Run{number: lastNumber.Add(1)} }
+
 // NewRun returns a run of txs that belongs to no pool.
-func NewRun(txs []*Tx) *Run { return NewRuns(1)[0].fill(txs, digestOf(txs)) }
+func NewRun(txs []*Tx) *Run { return newRun().fill(txs, digestOf(txs)) }
+
+func (r *Run) fillSingle(tx *Tx) *Run {
+	r.only[0] = tx
+	return r.fill(r.only[:], *tx.name())
+}
+
+func (r *Run) setBare(is bool) {
+	if is != r.Bare {
+		r.Bare = is
+		store32(&r.state, r.state.Load()^stubless)
+	}
+}
 
 func (r *Run) fill(txs []*Tx, digest protocol.Hash) *Run {
-	r.Txs, r.Digest, r.count, r.Bare = txs, digest, uint16(len(txs)), slices.ContainsFunc(txs, (*Tx).Bare)
+	r.Txs, r.Digest, r.count = txs, digest, uint16(len(txs))
+	r.setBare(slices.ContainsFunc(txs, (*Tx).Bare))
 	switch {
 	case r.Bare:
 	case r.IsBundle():
@@ -137,7 +152,7 @@ func (r *Run) SetRecord(loc, oldest logaddr.Loc) {
 	if r.oldest = oldest; oldest == loc && loc != 0 {
 		record |= selfContained
 	}
-	r.record.Store(record)
+	store64(&r.record, record)
 }
 
 // Listed reports whether nothing in r is left for this operator's lane to list.
@@ -146,7 +161,7 @@ func (r *Run) Listed() bool { return r.state.Load()&listed != 0 }
 // SetListed sets what Listed reports.
 func (r *Run) SetListed(is bool) {
 	if is != r.Listed() {
-		r.state.Store(r.state.Load() ^ listed)
+		store32(&r.state, r.state.Load()^listed)
 	}
 }
 
@@ -198,6 +213,15 @@ func digestOfRefs(refs []byte) (digest protocol.Hash) {
 
 // Draft returns a draft of 1 to MaxRun items. Each Tx has memory of its own, so one that is kept for long keeps no other alive.
 func Draft(items ...Item) *Run {
+	if len(items) == 1 { // nearly all are, and then one object of four cache lines has it all
+		unit := new(struct {
+			run Run
+			tx  Tx
+		})
+		unit.run.number = lastNumber.Add(1)
+		unit.tx.fill(&items[0])
+		return unit.run.fillSingle(&unit.tx)
+	}
 	txs := make([]*Tx, len(items))
 	for i := range items {
 		txs[i] = items[i].Tx()

@@ -13,14 +13,22 @@ import (
 // StubSize is the size of a format 1 stub's binary form.
 const StubSize = len(protocol.ID{}) + len(protocol.Signature{})
 
-// stubBytes holds a bundle's header, or a format 1 signature at its start.
-type stubBytes [protocol.BundleHeaderSize]byte
+type stub struct {
+	// unverified is the body that a peer sent with a draft of a bundle, until Checker.TakeBundles.
+	unverified protocol.Bundle
+	// bytes has a bundle's header, or a format 1 signature at its start.
+	bytes protocol.BundleHeader
+}
+
+func signatureStub(signature protocol.Signature) *stub {
+	s := new(stub)
+	copy(s.bytes[:], signature[:])
+	return s
+}
 
 // Stub returns the item that has only an ID and a signature.
 func Stub(id protocol.ID, signature protocol.Signature) Item {
-	stub := new(stubBytes)
-	copy(stub[:], signature[:])
-	return Item{ID: id, Ref: id.Ref(&signature), stub: stub}
+	return Item{ID: id, Ref: id.Ref(&signature), stub: signatureStub(signature)}
 }
 
 // Bare reports whether only t's reference is known.
@@ -30,7 +38,7 @@ func (t *Tx) Bare() bool { return t.stub == nil && t.Body == nil }
 // be on its way, so any goroutine may call it.
 func (t *Tx) Signature() protocol.Signature {
 	if t.stub != nil {
-		return protocol.Signature(t.stub[:])
+		return protocol.Signature(t.stub.bytes[:])
 	}
 	return protocol.Tx(t.Body).Signature()
 }
@@ -52,13 +60,11 @@ func (t *Tx) Stub() Item {
 	return Item{ID: t.ID, Ref: t.Ref, stub: t.copyStub()}
 }
 
-func (t *Tx) copyStub() *stubBytes {
+func (t *Tx) copyStub() *stub {
 	if header := t.Header(); header != nil {
-		return new(stubBytes(*header))
+		return &stub{bytes: *header}
 	}
-	stub, signature := new(stubBytes), t.Signature()
-	copy(stub[:], signature[:])
-	return stub
+	return signatureStub(t.Signature())
 }
 
 // StubBytes returns the size of r's stubs.
@@ -132,22 +138,12 @@ func (p *Pool) Share(copies []*Tx) bool {
 	return body != nil
 }
 
-// tableOf keeps bare runs apart, so that Guess never gives one to a segment that needs stubs.
-func (p *Pool) tableOf(r *Run) *table[Run] {
-	if r.Bare {
-		return &p.bare
-	}
-	return &p.runs
-}
-
 // Identify marks a bare run as no longer bare, if all its transactions now have
 // stubs. The run must then be logged again.
 func (p *Pool) Identify(r *Run) {
 	if r.Bare && !slices.ContainsFunc(r.Txs, (*Tx).Bare) {
-		p.bare.remove(r)
-		r.Bare = false
 		r.SetRecord(r.Loc(), 0)
-		p.runs.add(r)
+		r.setBare(false)
 		p.changes++
 	}
 }

@@ -1,68 +1,69 @@
 package pool
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
 )
 
 const (
-	// Shards grow one at a time, so that no growth stalls the pool.
-	shardBits    = 8
-	minimumSlots = 8
-	pageSize     = 4096
+	// A bucket is two cache lines. With bucketLoad values in the mean, five in a million find theirs full.
+	bucketSlots = 16
+	bucketLoad  = 4
+	// With leastBuckets, a bucket's number and a tag give a whole mixed key.
+	leastBuckets = 1 << (8*ShortSize - 32)
 )
 
-// table finds a value by its key or by its whole name, by open addressing. Unlike the
-// built-in map it lets a caller start the cache misses of many keys at once, and they are
-// most of the cost of a table of millions. A value whose slot is taken goes to a map, so
-// that ground clashes cost no more than other entries.
+// table finds the values in a ring by their keys, or by their whole names. Nothing is ever deleted from its buckets:
+// a slot lapses when the ring lets go of its place, and is then written over. Unlike the built-in map, it lets a caller
+// start the cache misses of many keys at once. A value whose slot is taken goes to a map, so that ground clashes
+// cost no more than other entries.
 //
 // It has one writer. Any goroutine may call findEach without a lock. Such a reader
 // can miss a value or get another, which does no harm where a signed hash will tell.
-//
-// The values lie apart, roughly in the order in which they came. Were pointers
-// scattered among the slots, the garbage collector would miss the cache at each.
 type table[T any] struct {
-	shards [1 << shardBits]atomic.Pointer[shard]
-	pages  atomic.Pointer[[]*[pageSize]atomic.Pointer[T]]
-	salt   [2]uint64 // keeps clients from aiming keys at one place; no result depends on it
-	name   func(*T) Name
-
-	// private says that there is no other reader. An atomic store waits for every store
-	// before it, so the cache misses of neighbouring values would not overlap.
-	private bool
-
-	filled [1 << shardBits]int
-	count  int
-	vacant []uint32 // places in pages
+	buckets atomic.Pointer[buckets]
+	salt    [2]uint64 // keeps clients from aiming keys at one bucket; no result depends on it
+	name    func(*T) Name
+	ring[T]
 
 	others   map[Key]map[protocol.Hash]*T
 	othersMu sync.RWMutex // the writer takes it only to change them
 }
 
-// A shard's slot has a tag above a place in the pages. Place 0 is never used, so an empty slot is zero.
-type shard []atomic.Uint64
+type buckets []bucket
 
-// mixed is a key, salted: a shard above a 32-bit tag.
+// A bucket's slot has a tag above a place. Those that were never used are zero, and come last.
+type bucket [bucketSlots]atomic.Uint64
+
+// mixed is a key, salted. Its high bits choose a bucket, and the low 32 are its tag.
 type mixed uint64
 
-func (m mixed) shard() int  { return int(m >> 32) }
-func (m mixed) tag() uint32 { return uint32(m) }
+func (m mixed) slot(at place) uint64 { return uint64(m)<<32 | uint64(at) }
+
+func (bs buckets) numberOf(m mixed) uint32 {
+	return uint32(m >> ((8*ShortSize - bits.TrailingZeros(uint(len(bs)))) & 63))
+}
+
+// seek returns the slot that has a tag, or else the first that was never used, and the place in it.
+func (b *bucket) seek(m mixed) (i int, at place) {
+	for i := range b {
+		if slot := b[i].Load(); uint32(slot>>32) == uint32(m) || slot == 0 {
+			return i, place(slot)
+		}
+	}
+	return bucketSlots, nowhere
+}
 
 func (t *table[T]) init(name func(*T) Name) {
 	t.salt, t.name = [2]uint64{rand.Uint64() | 1, rand.Uint64() | 1}, name
 	t.others = map[Key]map[protocol.Hash]*T{}
-	t.pages.Store(new([]*[pageSize]atomic.Pointer[T]))
-	t.addPage()
-	t.vacant = t.vacant[:pageSize-1]
-	for i := range t.shards {
-		t.shards[i].Store(new(make(shard, minimumSlots)))
-	}
+	t.buckets.Store(new(make(buckets, leastBuckets)))
+	t.grow(1)
 }
 
 // mix is one to one among the keys of one length.
@@ -70,78 +71,54 @@ func (t *table[T]) mix(key Key) mixed {
 	return mixed((uint64(key)*t.salt[0] + uint64(key.Count())*t.salt[1]) & shortMask)
 }
 
-func (s shard) home(tag uint32) int { return int(uint64(tag) * uint64(len(s)) >> 32) }
-
-// seek returns the slot that holds a tag, or else the empty one that would, and the place in it.
-func (s shard) seek(tag uint32) (i int, place uint32) {
-	for i = s.home(tag); ; i = (i + 1) & (len(s) - 1) {
-		if slot := s[i].Load(); slot == 0 || uint32(slot>>32) == tag {
-			return i, uint32(slot)
-		}
-	}
-}
-
-// search is where the search for a key begins. It has no pointer, since to store one is slow while the collector runs.
-type search struct {
-	home uintptr // only to be touched
-	mixed
-}
-
-// warmSlots starts to load the slots of up to warmSpan keys. A search that goes on a little may need the next cache line too.
-func (t *table[T]) warmSlots(keys []Key, searches *[warmSpan]search) {
-	for i, key := range keys {
-		m := t.mix(key)
-		s := t.shards[m.shard()].Load()
-		searches[i] = search{uintptr(unsafe.Pointer(&(*s)[s.home(m.tag())])), m}
-	}
-	for _, further := range [...]uintptr{0, 5 * unsafe.Sizeof(atomic.Uint64{})} {
-		simd.TouchPointed(searches[:len(keys)], unsafe.Offsetof(search{}.home), further)
-	}
+func (t *table[T]) bucketOf(m mixed) *bucket {
+	bs := *t.buckets.Load()
+	return &bs[bs.numberOf(m)]
 }
 
 // warm starts the cache misses of adding values with some keys, or of finding that there are none.
 func (t *table[T]) warm(keys []Key) {
-	var searches [warmSpan]search
+	var numbers [warmSpan]uint32
+	bs := *t.buckets.Load()
 	for from := 0; from < len(keys); from += warmSpan {
-		t.warmSlots(span(keys, from), &searches)
+		part := span(keys, from)
+		for i, key := range part {
+			numbers[i] = bs.numberOf(t.mix(key))
+		}
+		simd.TouchNumbered(bs, numbers[:len(part)], 0)
 	}
-}
-
-// warmPlaces takes together the cache misses of the slots of up to warmSpan keys, and starts those of their places.
-func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]*atomic.Pointer[T]) {
-	var searches [warmSpan]search
-	t.warmSlots(keys, &searches)
-	for i, s := range searches[:len(keys)] {
-		_, place := t.shards[s.shard()].Load().seek(s.tag())
-		places[i] = t.at(place)
-	}
-	simd.TouchPointed(places[:len(keys)], 0, 0)
-	return places
 }
 
 // findEach sets values[i] to the value in the slot of keys[i], which may have another key, or to nil. It takes up to warmSpan.
 func (t *table[T]) findEach(keys []Key, values []*T) {
-	places := t.warmPlaces(keys)
-	for i := range keys {
-		values[i] = places[i].Load()
+	var cells [warmSpan]uint32
+	t.warm(keys)
+	bs := *t.buckets.Load()
+	for i, key := range keys {
+		m := t.mix(key)
+		_, at := bs[bs.numberOf(m)].seek(m)
+		cells[i] = at.cell()
+	}
+	all := *t.values.Load() // after the slots, so it has all their places
+	simd.TouchNumbered(all, cells[:len(keys)], 0)
+	for i, cell := range cells[:len(keys)] {
+		values[i] = all[cell].Load()
 	}
 }
 
-// place returns where the first value with a key is, or a place that holds nil.
-func (t *table[T]) place(key Key) uint32 {
-	m := t.mix(key)
-	_, place := t.shards[m.shard()].Load().seek(m.tag())
-	return place
-}
-
-func (t *table[T]) at(place uint32) *atomic.Pointer[T] {
-	return &(*t.pages.Load())[place/pageSize][place%pageSize]
+// first returns the value that has the slot of a mixed key, or nil.
+func (t *table[T]) first(m mixed) *T {
+	_, at := t.bucketOf(m).seek(m)
+	if value := t.at(at); value != nil && t.mix(t.name(value).Key) == m {
+		return value
+	}
+	return nil
 }
 
 // guess returns how many values have a key, and the value if that is one.
 func (t *table[T]) guess(key Key) (value *T, count int) {
 	// Keys of different lengths can share a slot here, and at no other operator. That is no clash.
-	if value = t.at(t.place(key)).Load(); value != nil && t.name(value).Key == key {
+	if value = t.first(t.mix(key)); value != nil && t.name(value).Key == key {
 		count++
 	}
 	for _, value = range t.others[key] {
@@ -157,18 +134,21 @@ func (t *table[T]) guess(key Key) (value *T, count int) {
 
 // clashed reports whether several values have a key.
 func (t *table[T]) clashed(key Key) bool {
-	if len(t.others[key]) == 0 {
+	if len(t.others) == 0 || len(t.others[key]) == 0 {
 		return false
 	}
 	_, count := t.guess(key)
 	return count > 1
 }
 
-func (t *table[T]) find(name Name) *T { return t.findAt(t.place(name.Key), name) }
-
-func (t *table[T]) findAt(place uint32, name Name) *T {
-	if value := t.at(place).Load(); value != nil && t.name(value) == name {
+func (t *table[T]) find(name Name) *T {
+	m := t.mix(name.Key)
+	_, at := t.bucketOf(m).seek(m)
+	if value := t.at(at); value != nil && t.name(value) == name {
 		return value
+	}
+	if len(t.others) == 0 {
+		return nil
 	}
 	return t.others[name.Key][name.Digest]
 }
@@ -180,104 +160,90 @@ func (t *table[T]) findOther(name Name) *T {
 	return t.others[name.Key][name.Digest]
 }
 
-// add stores a value, unless one of its name is there. It returns the one that is there now.
-func (t *table[T]) add(value *T) *T {
-	name := t.name(value)
+// add stores a value that has no namesake here, with one hold, and returns its place.
+func (t *table[T]) add(value *T, name Name) place {
+	if t.count >= bucketLoad*len(*t.buckets.Load()) {
+		t.spread(2 * len(*t.buckets.Load()))
+	}
 	m := t.mix(name.Key)
-	s := *t.shards[m.shard()].Load()
-	i, place := s.seek(m.tag())
-	if known := t.findAt(place, name); known != nil {
-		return known
+	slot := t.slotFor(m)
+	at := t.put(value)
+	if slot != nil {
+		store64(slot, m.slot(at))
+		return at
 	}
-	if t.count++; place != 0 {
-		t.othersMu.Lock()
-		defer t.othersMu.Unlock()
-		if t.others[name.Key] == nil {
-			t.others[name.Key] = map[protocol.Hash]*T{}
+	t.othersMu.Lock()
+	defer t.othersMu.Unlock()
+	if t.others[name.Key] == nil {
+		t.others[name.Key] = map[protocol.Hash]*T{}
+	}
+	t.others[name.Key][name.Digest], t.state(at).other = value, true
+	return at
+}
+
+// slotFor returns the slot that a new value may take, or nil. It prefers the first, which readers find soonest.
+func (t *table[T]) slotFor(m mixed) *atomic.Uint64 {
+	b := t.bucketOf(m)
+	used, at := b.seek(m)
+	if at != nowhere { // no two may have one tag
+		if t.first(m) != nil {
+			return nil
 		}
-		t.others[name.Key][name.Digest] = value
-		return value
+		return &b[used]
 	}
-	if len(t.vacant) == 0 {
-		t.addPage()
-	}
-	place, t.vacant = t.vacant[len(t.vacant)-1], t.vacant[:len(t.vacant)-1]
-	t.setValue(place, value)
-	t.setSlot(&s[i], uint64(m.tag())<<32|uint64(place))
-	if t.filled[m.shard()]++; 2*t.filled[m.shard()] > len(s) {
-		t.resize(m.shard(), 2*len(s))
-	}
-	return value
-}
-
-func (t *table[T]) setValue(place uint32, value *T) {
-	if t.private {
-		*(**T)(unsafe.Pointer(t.at(place))) = value
-	} else {
-		t.at(place).Store(value)
-	}
-}
-
-func (t *table[T]) setSlot(slot *atomic.Uint64, value uint64) {
-	if t.private {
-		*(*uint64)(unsafe.Pointer(slot)) = value
-	} else {
-		slot.Store(value)
-	}
-}
-
-func (t *table[T]) addPage() {
-	pages := append(*t.pages.Load(), new([pageSize]atomic.Pointer[T]))
-	t.pages.Store(&pages)
-	for i := range pageSize {
-		t.vacant = append(t.vacant, uint32(len(pages)*pageSize-1-i))
-	}
-}
-
-// remove takes out a value if it is there, and leaves a namesake.
-func (t *table[T]) remove(value *T) {
-	name := t.name(value)
-	m := t.mix(name.Key)
-	s := *t.shards[m.shard()].Load()
-	switch i, place := s.seek(m.tag()); value {
-	case t.at(place).Load():
-		t.setValue(place, nil)
-		t.vacant = append(t.vacant, place)
-		t.empty(s, i)
-		if t.filled[m.shard()]--; 16*t.filled[m.shard()] < len(s) && len(s) > minimumSlots {
-			t.resize(m.shard(), len(s)/2)
+	for i := range used {
+		if t.lapsed(place(b[i].Load())) {
+			return &b[i]
 		}
-	case t.others[name.Key][name.Digest]:
+	}
+	if used < bucketSlots {
+		return &b[used]
+	}
+	// One value that is held for long keeps its page's other places from lapsing.
+	for i := range b {
+		slot := b[i].Load()
+		if value := t.at(place(slot)); value == nil || uint32(t.mix(t.name(value).Key)) != uint32(slot>>32) {
+			return &b[i]
+		}
+	}
+	return nil
+}
+
+// remove takes out the value at a place, whatever holds it has.
+func (t *table[T]) remove(at place) {
+	if t.state(at).other {
+		name := t.name(t.at(at))
 		t.othersMu.Lock()
-		defer t.othersMu.Unlock()
 		if delete(t.others[name.Key], name.Digest); len(t.others[name.Key]) == 0 {
 			delete(t.others, name.Key)
 		}
-	default:
-		return
+		t.othersMu.Unlock()
 	}
-	t.count--
+	t.clear(at)
 }
 
-// empty clears a slot, and moves back those that had to pass it.
-func (t *table[T]) empty(s shard, hole int) {
-	mask := len(s) - 1
-	for i := (hole + 1) & mask; s[i].Load() != 0; i = (i + 1) & mask {
-		if slot := s[i].Load(); (i-s.home(uint32(slot>>32)))&mask >= (i-hole)&mask {
-			t.setSlot(&s[hole], slot)
-			hole = i
-		}
+// reserve makes room for so many values now, so that no burst waits for memory or for a copy.
+func (t *table[T]) reserve(count int) {
+	t.grow(count / pageCells)
+	if size := 1 << bits.Len(uint(max(count/bucketLoad, 1)-1)); size > len(*t.buckets.Load()) {
+		t.spread(size)
 	}
-	t.setSlot(&s[hole], 0)
 }
 
-func (t *table[T]) resize(index, size int) {
-	old, s := *t.shards[index].Load(), make(shard, size)
-	for i := range old {
-		if slot := old[i].Load(); slot != 0 {
-			at, _ := s.seek(uint32(slot >> 32))
-			t.setSlot(&s[at], slot)
+// spread moves the slots to more buckets. It reads and writes in order, and loads no value.
+func (t *table[T]) spread(size int) {
+	old, next := *t.buckets.Load(), make(buckets, size)
+	clear(next) // so that the system backs it now
+	for number := range old {
+		high := mixed(number/(len(old)/leastBuckets)) << 32
+		for i := range old[number] {
+			if slot := old[number][i].Load(); slot != 0 && !t.lapsed(place(slot)) {
+				m := high | mixed(slot>>32)
+				b := &next[next.numberOf(m)]
+				free, _ := b.seek(m)
+				store64(&b[free], slot)
+			}
 		}
 	}
-	t.shards[index].Store(&s)
+	t.buckets.Store(&next)
 }

@@ -20,18 +20,18 @@ import (
 const MaxRun = 1024
 
 // RecordBytes is the most that a Tx or a Run takes.
-const RecordBytes = 136
+const RecordBytes = 128
 
 // Tx is a unit that some lane lists or some client sent: a format 1 transaction, which
 // is one call, or a bundle. Two may exist for one Ref, so only the Ref says which it is.
 type Tx struct {
 	Ref     protocol.Ref
 	Check   Verdicts // what is known of its signature
-	holds   int32
-	Place   uint16 // of Body among the transactions of its record
-	Listed  bool   // this operator's lane has it
-	Done    bool   // the ledger has output it, or never will
-	Reached Stage  // in final blocks
+	place   place    // its own in format 1, and otherwise its run's
+	Place   uint16   // of Body among the transactions of its record
+	Listed  bool     // this operator's lane has it
+	Done    bool     // the ledger has output it, or never will
+	Reached Stage    // in final blocks
 	// Record is the address in the log of the record that holds Body, where a scan can
 	// start, and Loc that of Body itself. Both are zero until it is logged.
 	Record, Loc logaddr.Loc
@@ -39,7 +39,7 @@ type Tx struct {
 	Body protocol.Unit // nil until held, and never changed after
 	ID   protocol.ID   // zero while it is bare
 
-	stub *stubBytes // nil unless its stub came before its body
+	stub *stub // nil unless its stub came before its body
 }
 
 // Stage is how far the ledger has taken a unit. It never goes back.
@@ -64,7 +64,7 @@ type Item struct {
 	ID   protocol.ID
 	Ref  protocol.Ref
 
-	stub *stubBytes // of a stub
+	stub *stub
 }
 
 // TxItem returns the item of a validated format 1 transaction.
@@ -83,6 +83,6 @@ func (i Item) Tx() *Tx {
 func (t *Tx) fill(item *Item) {
 	t.Ref, t.ID, t.Body, t.stub = item.Ref, item.ID, item.Body, item.stub
 	if t.Body != nil && t.IsBundle() {
-		t.Check.Settle(Valid)
+		store32(&t.Check.state, uint32(Valid)) // no other goroutine has t yet
 	}
 }

@@ -18,8 +18,9 @@ func span(keys []Key, from int) []Key { return keys[from:min(from+warmSpan, len(
 
 // Warm starts the cache misses of calling Find for some keys that Guess has missed.
 func (p *Pool) Warm(keys []Key) {
-	p.runs.warm(keys)
-	p.txs.warm(keys)
+	if p.runs.warm(keys); p.txs.count > 0 {
+		p.txs.warm(keys)
+	}
 }
 
 // WarmBodies takes together the cache misses of finding a few runs and sizing their bodies.
@@ -45,17 +46,27 @@ func (p *Pool) WarmBodies(names []Name) {
 // Expect starts the cache misses of adopting some drafts, which another processor made.
 func (p *Pool) Expect(drafts ...*Run) {
 	WarmRuns(drafts, 0)
+	for _, offset := range [...]uintptr{0, unsafe.Sizeof(Tx{}) / 2} { // where Draft puts a single
+		simd.TouchPointed(drafts, 0, unsafe.Sizeof(Run{})+offset)
+	}
 	keys := p.keys[:0]
 	for _, draft := range drafts {
 		simd.Touch(draft.Source)
 		keys = append(keys, draft.Key())
 	}
 	p.runs.warm(keys)
-	WarmUnits(drafts)
 	keys = keys[:0]
 	for _, draft := range drafts {
-		keys = appendKeys(keys, draft.Txs[:min(len(draft.Txs), warmSpan)])
-		draft.WarmHeader()
+		if draft.IsBundle() {
+			draft.WarmHeader()
+		} else {
+			WarmTxs(draft.Txs[:min(len(draft.Txs), warmSpan)])
+		}
+	}
+	for _, draft := range drafts {
+		if !draft.IsBundle() {
+			keys = appendKeys(keys, draft.Txs[:min(len(draft.Txs), warmSpan)])
+		}
 	}
 	p.txs.warm(keys)
 	p.keys = keys
@@ -99,27 +110,29 @@ func WarmNames[I any](items []I, offset uintptr) {
 	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Digest))
 }
 
-// WarmTxs starts to load all of each transaction, which lies in up to three cache lines.
+// WarmTxs starts to load all of each transaction, which lies in two cache lines.
 func WarmTxs(txs []*Tx) {
-	for _, offset := range [...]uintptr{0, unsafe.Sizeof(Tx{}) / 2, unsafe.Sizeof(Tx{}) - 1} {
+	for _, offset := range [...]uintptr{0, unsafe.Sizeof(Tx{}) / 2} {
 		simd.TouchPointed(txs, 0, offset)
 	}
 }
 
-// ExpectKnown takes together the cache misses of calling Known for the transactions with some keys.
+// ExpectKnown takes together the cache misses of calling Known for the bundles with some keys.
 func (p *Pool) ExpectKnown(keys []Key) {
-	var txs [warmSpan]*Tx
+	var runs [warmSpan]*Run
 	for from := 0; from < len(keys); from += warmSpan {
 		part := span(keys, from)
-		p.txs.findEach(part, txs[:])
-		WarmTxs(txs[:len(part)])
+		p.runs.findEach(part, runs[:])
+		for offset := uintptr(0); offset < unsafe.Sizeof(Run{})+unsafe.Sizeof(Tx{}); offset += 64 {
+			simd.TouchPointed(runs[:len(part)], 0, offset)
+		}
 	}
 }
 
 // Warm starts to load what holding, logging or listing r will need.
 func (r *Run) Warm() {
 	if r != nil { // or the compiler's own check would load the run, and wait for it
-		simd.Touch(&r.holds)
+		simd.Touch(&r.place)
 	}
 }
 
