@@ -20,6 +20,9 @@ func (c Config) recentBytes() int { return min(c.memory()/16, 256<<20) }
 // lingerBytes bounds what is kept only in case a peer lists it.
 func (c Config) lingerBytes() int { return c.memory() / 8 }
 
+// units is about the most that the memory holds, with their bodies and every lane's entries. Finding them takes a hundredth of it.
+func (c Config) units() int { return min(c.memory()/(8<<10), 1<<21) }
+
 // heldBytes bounds the bundles that wait for their predecessors.
 func (c Config) heldBytes() int { return c.memory() / 16 }
 

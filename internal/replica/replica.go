@@ -87,6 +87,8 @@ type Config struct {
 	Workers int
 	// LingerBytes is for pool.Pool.MaxLingerBytes.
 	LingerBytes int
+	// Units is how many the pool makes room for at the start. It grows past that as needed.
+	Units int
 	// HeldBytes, unless zero, lowers the limit on bundles that wait for their predecessors.
 	HeldBytes int
 	// UnsyncedBytes, unless zero, is how much of the log may wait for the disk before the node stops following the others.
