@@ -146,7 +146,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if names, _ := fsys.List(config.DataDir); slices.Contains(names, wal.OwnerFile) {
 		return fmt.Errorf("%s is an operator's data; give the follower a folder of its own", config.DataDir)
 	}
-	if f.log, err = wal.Open(fsys, config.DataDir, wal.Options{}); err != nil {
+	if f.log, err = wal.Open(fsys, config.DataDir, wal.Options{MemoryBytes: tune.TableSize(recentBytes, config.Memory)}); err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, f.log.Close()) }()

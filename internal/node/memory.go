@@ -17,6 +17,9 @@ func (c Config) memory() int { return int(cmp.Or(c.Memory, 4<<30)) }
 // of a burst.
 func (c Config) recentBytes() int { return min(c.memory()/16, 256<<20) }
 
+// logBytes is how much of the newest log is read from memory: with 4 GiB, nearly three seconds of a burst.
+func (c Config) logBytes() int { return min(c.memory()/16, 512<<20) }
+
 // lingerBytes bounds what is kept only in case a peer lists it.
 func (c Config) lingerBytes() int { return c.memory() / 8 }
 

@@ -160,7 +160,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{FileBytes: n.LogFileBytes}); err != nil {
+	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{FileBytes: n.LogFileBytes, MemoryBytes: n.logBytes()}); err != nil {
 		return err
 	}
 	defer func() {

@@ -65,6 +65,9 @@ type File interface {
 	// Evict asks that the synced bytes below an offset above 0 be dropped from the
 	// page cache. It changes no contents.
 	Evict(below int64) error
+	// BypassCache lets later calls of WriteAt pass by the page cache, where they are long and their memory is aligned
+	// as their offset is: see Aligned. They need Sync all the same. Calls of it, WriteAt and Close must not overlap.
+	BypassCache()
 	// CheckName fails with ErrDetached unless the name by which the file was opened
 	// still leads to it. Writes and syncs succeed on a file that nobody can find again.
 	CheckName() error

@@ -188,6 +188,8 @@ func (h *handle) Punch(from, to int64) error {
 
 func (h *handle) Evict(int64) error { return nil }
 
+func (h *handle) BypassCache() {}
+
 func (h *handle) CheckName() error {
 	return h.use(func() error {
 		if h.memory.names[h.name] != h.file {

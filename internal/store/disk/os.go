@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
-	"unsafe"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
@@ -32,41 +30,7 @@ func openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return osFile{file, opened}, nil
-}
-
-// Direct reads need their offset, length and memory to be multiples of the sector size.
-const (
-	directAlignment = 4096
-	directBytes     = 256<<10 + directAlignment
-)
-
-var directBuffers = sync.Pool{New: func() any { return new([directBytes + directAlignment]byte) }}
-
-// ReadUncached implements FS.
-func (OS) ReadUncached(name string, p []byte, offset int64) (n int, err error) {
-	file, err := os.Open(name)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	bypassCache(file)
-	room := directBuffers.Get().(*[directBytes + directAlignment]byte)
-	defer directBuffers.Put(room)
-	buffer := room[-uintptr(unsafe.Pointer(room))%directAlignment:][:directBytes]
-	for n < len(p) {
-		skip := int((offset + int64(n)) % directAlignment)
-		length := min((skip+len(p)-n+directAlignment-1)&^(directAlignment-1), directBytes)
-		// os.File.ReadAt would follow a short read with one that is not aligned.
-		got, err := unix.Pread(int(file.Fd()), buffer[:length], offset+int64(n-skip))
-		if err != nil {
-			return n, &fs.PathError{Op: "read", Path: name, Err: err}
-		} else if got <= skip {
-			return n, io.EOF
-		}
-		n += copy(p[n:], buffer[skip:got])
-	}
-	return n, nil
+	return &osFile{File: file, opened: opened}, nil
 }
 
 // Remove implements FS.
@@ -144,9 +108,10 @@ func (OS) Lock(dir string) (io.Closer, error) {
 type osFile struct {
 	*os.File
 	opened fs.FileInfo
+	direct *os.File // The same file, or nil: see BypassCache.
 }
 
-func (f osFile) CheckName() error {
+func (f *osFile) CheckName() error {
 	named, err := os.Stat(f.Name())
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(f.opened, named) {
 		return fmt.Errorf("%s: %w", f.Name(), ErrDetached)
@@ -154,13 +119,13 @@ func (f osFile) CheckName() error {
 	return err
 }
 
-func (f osFile) hasOneName() (bool, error) {
+func (f *osFile) hasOneName() (bool, error) {
 	var name unix.Stat_t
 	err := unix.Lstat(f.Name(), &name)
 	return err == nil && name.Mode&unix.S_IFMT == unix.S_IFREG && name.Nlink == 1, err
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

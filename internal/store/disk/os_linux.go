@@ -10,7 +10,7 @@ import (
 
 // Sync uses fdatasync, which skips the journal when only times have changed.
 // Other systems keep os.File's Sync, which on macOS is F_FULLFSYNC.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	raw, err := f.SyscallConn()
 	if err != nil {
 		return err
@@ -27,7 +27,7 @@ func (f osFile) Sync() error {
 	return err
 }
 
-func (f osFile) Punch(from, to int64) error {
+func (f *osFile) Punch(from, to int64) error {
 	// A part of a block would be overwritten with zeros, which frees nothing.
 	const block = 4096
 	if from, to = (from+block-1)&^(block-1), to&^(block-1); from >= to {
@@ -45,12 +45,14 @@ func (f osFile) Punch(from, to int64) error {
 	return nil
 }
 
-func (f osFile) Evict(below int64) error {
+func (f *osFile) Evict(below int64) error {
 	return unix.Fadvise(int(f.Fd()), 0, below, unix.FADV_DONTNEED)
 }
 
-func bypassCache(file *os.File) {
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // a file system that refuses, such as tmpfs, still reads
+// makeDirect reports whether the file system lets a file pass by the page cache.
+func makeDirect(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
 }
 
 // blockSize is the unit of the counts. Bsize is only the best size for a transfer,

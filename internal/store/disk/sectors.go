@@ -112,7 +112,7 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 // sift fills p sector by sector, with zeros for those that fail, and returns those. It returns none if the whole disk seems to fail.
 func (f sectorFile) sift(read readFunc, p []byte, offset, size int64) (bad []int64) {
 	for at, end := offset, offset+int64(len(p)); at < end; {
-		part := p[at-offset : min(at-at%directAlignment+directAlignment, end)-offset]
+		part := p[at-offset : min(at-at%SectorBytes+SectorBytes, end)-offset]
 		for tries := 1; ; tries++ {
 			if _, err := read(part, at); err == nil {
 				f.fsys.suspects.retry(f.name, at, at+1)
@@ -121,7 +121,7 @@ func (f sectorFile) sift(read readFunc, p []byte, offset, size int64) (bad []int
 				return nil
 			} else if tries == badSectorTries {
 				clear(part)
-				bad = append(bad, at/directAlignment)
+				bad = append(bad, at/SectorBytes)
 				break
 			}
 		}
@@ -179,7 +179,7 @@ func (s sectorFS) with(name string, use func(sectorFile)) {
 // responds reports whether some part of the file can be read now, and not only from the page cache.
 // A file of one sector has no other part, so there any of a few other files will do.
 func (f sectorFile) responds(size int64) bool {
-	if size <= directAlignment {
+	if size <= SectorBytes {
 		dir := filepath.Dir(f.name)
 		names, _ := f.fsys.List(dir) // If that fails, nothing responds.
 		return slices.ContainsFunc(names[:min(len(names), maxNeighbours)], func(name string) (gives bool) {

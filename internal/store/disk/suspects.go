@@ -77,7 +77,7 @@ func (s *suspects) retry(name string, from, to int64) {
 	}
 	file := filepath.Base(name)
 	for _, sector := range s.sectorsOf(file) {
-		if at := sector * directAlignment; max(at, from) < min(at+directAlignment, to) && !s.fails(name, at) {
+		if at := sector * SectorBytes; max(at, from) < min(at+SectorBytes, to) && !s.fails(name, at) {
 			s.forget(file, []int64{sector})
 			s.retryAll()
 			return
@@ -90,7 +90,7 @@ func (s *suspects) retryAll() {
 	files := slices.Sorted(maps.Keys(s.since))
 	s.mu.Unlock()
 	for _, file := range files {
-		s.forget(file, slices.DeleteFunc(s.sectorsOf(file), func(sector int64) bool { return s.fails(filepath.Join(s.dir, file), sector*directAlignment) }))
+		s.forget(file, slices.DeleteFunc(s.sectorsOf(file), func(sector int64) bool { return s.fails(filepath.Join(s.dir, file), sector*SectorBytes) }))
 	}
 }
 
@@ -114,7 +114,7 @@ func (s *suspects) forget(file string, sectors []int64) {
 
 // fails asks the disk itself, since the page cache can hide a bad sector.
 func (s *suspects) fails(name string, at int64) bool {
-	_, err := s.fsys.ReadUncached(name, make([]byte, directAlignment), at)
+	_, err := s.fsys.ReadUncached(name, make([]byte, SectorBytes), at)
 	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist)
 }
 

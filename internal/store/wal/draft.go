@@ -15,6 +15,9 @@ import (
 // draftStep is how much of a draft is written between two syncs, as votes wait behind that.
 const draftStep = 4 << 20
 
+// The first cachedDraftBytes of volumes stay in the page cache.
+const cachedDraftBytes = 512 << 20
+
 // Draft is a volume that is being written. It belongs to one goroutine at a time. Its first failure is sticky.
 type Draft struct {
 	base   Loc
@@ -120,7 +123,7 @@ func (d *Draft) shelve() error {
 	if err := l.fsys.SyncDir(l.dir); err != nil {
 		return err
 	}
-	if l.drafted.Load() > cachedBytes {
+	if l.drafted.Load() > cachedDraftBytes {
 		_ = d.file.Evict(d.size.Load()) // only speed depends on it
 	}
 	l.mu.Lock()

@@ -6,12 +6,12 @@ import (
 	"tidewater/internal/store/disk"
 )
 
-// The log keeps only its newest bytes in the page cache, so that writing reuses the
-// same pages. On a virtual machine, pages that are touched for the first time make
-// writing five times slower.
+// Short writes and reads go through the page cache, as all do where a file system has no direct writes.
+// The log keeps only its newest bytes there, so that the same pages are used again. On a virtual
+// machine, pages that are touched for the first time make writing five times slower.
 const (
-	cachedBytes = 512 << 20
-	evictSteps  = 128 // in that many bytes
+	cachedBytes = 64 << 20
+	evictSteps  = 16 // in that many bytes
 )
 
 // evictor belongs to whoever holds Log.writing.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/store/disk"
+	"tidewater/internal/tune"
 )
 
 // evictions notes how much of each real file has been evicted.
@@ -63,6 +64,8 @@ func BenchmarkLongLog(b *testing.B) {
 	check(b, err)
 	defer l.Close()
 	var waits []time.Duration
+	var usage tune.Usage
+	usage.Share()
 	for data := make([]byte, 512<<10); b.Loop(); {
 		start := time.Now()
 		l.Append(KindRun, data)
@@ -70,6 +73,7 @@ func BenchmarkLongLog(b *testing.B) {
 		waits = append(waits, time.Since(start))
 		time.Sleep(5*time.Millisecond - time.Since(start))
 	}
+	b.ReportMetric(usage.Share()*float64(tune.Cores()), "cores")
 	waits = slices.Sorted(slices.Values(waits[len(waits)/2:]))
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")

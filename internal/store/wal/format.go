@@ -117,8 +117,10 @@ func decodeHeader(b []byte, at Loc, salt uint32) (header, bool) {
 	return h, h.kind != 0 && h.length <= MaxRecordBytes && binary.BigEndian.Uint32(b[12:]) == headerSum(b, at, salt)
 }
 
-// marks is the payload of a kindMarks record.
+// marks begins the payload of a kindMarks record. Zeros may follow.
 type marks [owners]Loc
+
+const marksBytes = 8 * len(marks{})
 
 func (m marks) encode() (b []byte) {
 	for _, loc := range m {

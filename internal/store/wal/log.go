@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"path/filepath"
 	"slices"
@@ -13,11 +12,7 @@ import (
 	"tidewater/internal/store/disk"
 )
 
-const (
-	chunkBytes      = 256 << 10
-	maxSpareChunks  = 32
-	minimumFileSize = 256
-)
+const minimumFileSize = 256
 
 // Log is an open log.
 type Log struct {
@@ -40,9 +35,8 @@ type Log struct {
 	salt        uint32
 	end         Loc
 	synced      Loc
-	cut         Loc     // See PrunedBelow.
-	chunks      []chunk // Everything in [synced, end).
-	spare       [][]byte
+	cut         Loc // See PrunedBelow.
+	memory      memory
 	marks       marks
 	syncedMarks marks
 	scratch     [headerBytes]byte
@@ -56,6 +50,7 @@ type Log struct {
 	tail       tail
 	syncMarker disk.File
 	evictor    evictor
+	group      []piece // Scratch.
 
 	// pruning guards the fields below, and orders calls of Prune and Reserve.
 	pruning sync.Mutex
@@ -63,20 +58,13 @@ type Log struct {
 	floor   floorRecord
 }
 
-// chunk is a run of unsynced bytes within one file.
-type chunk struct {
-	at   Loc
-	file Loc
-	data []byte
-}
-
 // Append adds a record whose payload is the parts joined, and returns the
 // payload's address. It copies the parts and never waits for the disk. A
 // failed log drops the record; Sync reports why.
 func (l *Log) Append(kind Kind, parts ...[]byte) Loc {
-	length, sum := 0, uint32(0)
+	length := 0
 	for _, part := range parts {
-		length, sum = length+len(part), crc32.Update(sum, castagnoli, part)
+		length += len(part)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -89,7 +77,7 @@ func (l *Log) Append(kind Kind, parts ...[]byte) Loc {
 		l.fail(fmt.Errorf("the disk is too slow: over %d bytes wait for a sync", MaxBacklogBytes))
 	}
 	l.rollIfFull()
-	return l.put(header{length: uint32(length), kind: kind, sum: sum}, parts...)
+	return l.put(kind, length, parts...)
 }
 
 func (l *Log) fail(err error) {
@@ -98,45 +86,41 @@ func (l *Log) fail(err error) {
 	}
 }
 
-func (l *Log) put(h header, parts ...[]byte) Loc {
-	h.lag = uint32(min(l.end-l.synced, unknownLag))
-	h.encode(l.scratch[:], l.end, l.salt)
-	l.buffer(l.scratch[:])
-	loc := l.end
-	for _, part := range parts {
-		l.buffer(part)
-	}
-	if h.length == 0 {
+// put is called with mu held, and lets go of that while it copies a long payload.
+func (l *Log) put(kind Kind, length int, parts ...[]byte) Loc {
+	at, salt := l.end, l.salt
+	h := header{length: uint32(length), kind: kind, lag: uint32(min(at-l.synced, unknownLag))}
+	var few [2][2][]byte
+	head, payload := l.extend(few[0][:0], headerBytes), l.extend(few[1][:0], length)
+	if length == 0 {
 		l.buffer([]byte{0})
 	}
-	return loc
+	if length < longCopy {
+		h.sum = scatter(payload, parts...)
+	} else {
+		l.memory.beginCopy(at)
+		l.mu.Unlock()
+		h.sum = scatter(payload, parts...)
+		l.mu.Lock()
+		l.memory.endCopy(at)
+	}
+	h.encode(l.scratch[:], at, salt)
+	scatter(head, l.scratch[:])
+	return at + headerBytes
 }
 
 func (l *Log) buffer(data []byte) {
-	if l.failure != nil {
-		l.end += Loc(len(data))
-		return
-	}
-	file := l.files[len(l.files)-1]
-	for len(data) > 0 {
-		last := len(l.chunks) - 1
-		if last < 0 || l.chunks[last].file != file || len(l.chunks[last].data) == cap(l.chunks[last].data) {
-			l.chunks, last = append(l.chunks, chunk{l.end, file, l.newBuffer()}), last+1
-		}
-		buffer := &l.chunks[last].data
-		length := min(len(data), cap(*buffer)-len(*buffer))
-		*buffer, data = append(*buffer, data[:length]...), data[length:]
-		l.end += Loc(length)
-	}
+	var few [2][]byte
+	scatter(l.extend(few[:0], len(data)), data)
 }
 
-func (l *Log) newBuffer() []byte {
-	if last := len(l.spare) - 1; last >= 0 {
-		buffer := l.spare[last]
-		l.spare = l.spare[:last]
-		return buffer
+// extend moves the end on, and appends the memory for those bytes to room. A failed log has none.
+func (l *Log) extend(room [][]byte, length int) [][]byte {
+	if l.failure == nil {
+		room = l.memory.extend(room, l.files[len(l.files)-1], l.end, length)
 	}
-	return make([]byte, 0, min(chunkBytes, l.fileBytes))
+	l.end += Loc(length)
+	return room
 }
 
 func (l *Log) rollIfFull() {
@@ -153,9 +137,20 @@ func (l *Log) roll() {
 	l.putMarks()
 }
 
-func (l *Log) putMarks() {
-	payload := l.marks.encode()
-	l.put(header{length: uint32(len(payload)), kind: kindMarks, sum: checksum(payload)}, payload)
+func (l *Log) putMarks() { l.put(kindMarks, marksBytes, l.marks.encode()) }
+
+// padding follows the marks in a record that only fills a sector.
+var padding [disk.SectorBytes]byte
+
+// pad ends a long group with a sector, so that all of it is written directly. An end that goes
+// through the page cache would cost the sync another trip to the disk.
+func (l *Log) pad() {
+	file := l.files[len(l.files)-1]
+	if l.end-max(l.synced, file) < disk.LeastDirectBytes || l.memory.chunkBytes < chunkBytes {
+		return
+	}
+	zeros := padding[:(file-l.end-headerBytes-Loc(marksBytes))%disk.SectorBytes]
+	l.put(kindMarks, marksBytes+len(zeros), l.marks.encode(), zeros)
 }
 
 // SetMark sets where an owner starts to read after a restart: a record's Loc,

@@ -28,6 +28,7 @@ func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 	}
 	l := &Log{fsys: disk.PastBadSectors(fsys, dir), dir: dir, lock: lock}
 	l.fileBytes = Loc(max(cmp.Or(options.FileBytes, DefaultFileBytes), minimumFileSize))
+	l.memory.open(&l.mu, options.MemoryBytes, l.fileBytes)
 	l.readers.byBase = map[Loc]*handle{}
 	l.readers.open = l.openFile
 	if err := l.recover(); err != nil {
@@ -221,5 +222,6 @@ func (l *Log) settle(base, synced, end Loc) error {
 	if _, err := io.Copy(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, int64(end-synced))); err != nil {
 		return err
 	}
+	file.BypassCache()
 	return file.Sync()
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"sort"
 
 	"tidewater/internal/ahead"
 )
@@ -76,28 +75,37 @@ func (l *Log) Limit(loc Loc) (Loc, error) {
 	return limit, err
 }
 
-// readMemory fills the part of p that is buffered, and returns the length of
+// InMemory reports whether ReadAt would now need no disk for the log from loc on.
+func (l *Log) InMemory(loc Loc) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from, to := l.memory.bounds(l.synced)
+	return from <= loc && loc < to
+}
+
+// readMemory fills the part of p that is in memory, and returns the length of
 // the part before it.
 func (l *Log) readMemory(p []byte, loc Loc) (onDisk int, err error) {
 	if loc >= FirstVolume {
 		return len(p), nil
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	end, from, to := loc+Loc(len(p)), l.synced, l.synced
-	if n := len(l.chunks); n > 0 {
-		from, to = l.chunks[0].at, l.chunks[n-1].at+Loc(len(l.chunks[n-1].data))
-	}
+	end := loc + Loc(len(p))
+	l.memory.awaitCopies(end)
+	from, to := l.memory.bounds(l.synced)
 	if end > to {
+		defer l.mu.Unlock()
 		return 0, l.failure // Only a failed log drops what it is given.
 	}
-	first := sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].at+Loc(len(l.chunks[i].data)) > loc })
-	for _, c := range l.chunks[first:] {
-		if c.at >= end {
-			break
-		}
-		at := max(c.at, loc)
-		copy(p[at-loc:], c.data[at-c.at:])
+	var few [2]piece
+	pieces := l.memory.appendPieces(few[:0], loc, end)
+	for _, piece := range pieces {
+		piece.readers.Add(1)
+	}
+	l.mu.Unlock()
+	for _, piece := range pieces {
+		copy(p[piece.at-loc:], piece.data)
+		piece.readers.Add(-1)
 	}
 	return int(min(max(from, loc), end) - loc), nil
 }

@@ -43,6 +43,11 @@ func (l *Log) Scrub(from, to Loc, pace func(bytes int) error) (next Loc, err err
 		return max(from, l.First()), nil
 	}
 	if damage, ok := errors.AsType[*DamageError](err); ok {
+		if base < FirstVolume {
+			l.mu.Lock()
+			l.memory.forget(min(damage.Resume, l.synced))
+			l.mu.Unlock()
+		}
 		l.readers.forget(base)
 		// It fails for a file that is gone, which has no cache either.
 		_ = l.readers.use(base, func(file disk.File) error { return file.Evict(int64(limit - base)) })

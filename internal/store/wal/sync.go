@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater/internal/store/disk"
 )
@@ -27,14 +26,17 @@ func (l *Log) Sync() (Loc, error) {
 
 func (l *Log) sync() (Loc, error) {
 	l.mu.Lock()
+	l.pad()
 	synced, end, marks, err := l.synced, l.end, l.marks, l.failure
-	group := slices.Clone(l.chunks) // Append only adds beyond these lengths.
+	l.memory.awaitCopies(end)
+	l.group = l.memory.appendPieces(l.group[:0], synced, end)
 	l.mu.Unlock()
 	if err != nil || end == synced {
 		return synced, err
 	}
 
-	err = l.write(group, synced)
+	err = l.write(l.group)
+	clear(l.group)
 	if err == nil {
 		// The sync marker is not synced: a stale one only claims too little.
 		_, err = l.syncMarker.WriteAt(encodeSyncMarker(end), 0)
@@ -48,28 +50,16 @@ func (l *Log) sync() (Loc, error) {
 		return synced, l.failure
 	}
 	l.synced, l.syncedMarks = end, marks
-	// The last chunk stays, so that recent bytes are read from memory.
-	done := len(group) - 1
-	for _, c := range l.chunks[:done] {
-		if len(l.spare) < maxSpareChunks {
-			l.spare = append(l.spare, c.data[:0])
-		}
-	}
-	l.chunks = slices.Delete(l.chunks, 0, done)
+	l.memory.trim(end)
 	return end, nil
 }
 
-func (l *Log) write(group []chunk, from Loc) error {
+func (l *Log) write(group []piece) error {
 	if err := l.tail.checkSize(); err != nil {
 		return err
 	}
 	dirty := false
 	for _, c := range group {
-		at := max(c.at, from)
-		data := c.data[at-c.at:]
-		if len(data) == 0 {
-			continue
-		}
 		if l.tail.file == nil || c.file != l.tail.base {
 			// A file is durable before the next exists, so only the last can be torn.
 			if dirty {
@@ -81,10 +71,10 @@ func (l *Log) write(group []chunk, from Loc) error {
 				return err
 			}
 		}
-		if _, err := l.tail.file.WriteAt(data, int64(at-c.file)); err != nil {
+		if _, err := l.tail.file.WriteAt(c.data, int64(c.at-c.file)); err != nil {
 			return err
 		}
-		dirty, l.tail.size = true, int64(at-c.file)+int64(len(data))
+		dirty, l.tail.size = true, int64(c.end()-c.file)
 	}
 	if err := l.syncTail(); err != nil {
 		return err
@@ -114,6 +104,7 @@ func (l *Log) createTail(base Loc) error {
 	if l.tail.file != nil {
 		err = l.tail.file.Close()
 	}
+	file.BypassCache()
 	l.tail = tail{file: file, base: base}
 	return err
 }
@@ -146,7 +137,7 @@ func (l *Log) Close() error {
 
 func (l *Log) release() (err error) {
 	l.mu.Lock()
-	l.failure, l.chunks, l.spare = ErrClosed, nil, nil
+	l.failure, l.memory.chunks, l.memory.spare = ErrClosed, nil, nil
 	l.mu.Unlock()
 	l.readers.close()
 	for _, file := range []disk.File{l.tail.file, l.syncMarker} {

@@ -92,10 +92,12 @@ const (
 // OwnerFile is the name of the file by which an operator claims a log's directory.
 const OwnerFile = "owner"
 
-// Options tune a log. The zero value is right for a node.
+// Options tune a log. The zero value works.
 type Options struct {
 	// FileBytes is the size at which a new file starts, and so the unit of pruning.
 	FileBytes int64
+	// MemoryBytes is how much of the newest log stays in memory for readers, once it is synced.
+	MemoryBytes int
 }
 
 var (

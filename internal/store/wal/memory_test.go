@@ -1,0 +1,119 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"tidewater/internal/store/disk"
+)
+
+// Writers, a syncer and a scanner share real files, so that direct writes, long copies and the ring all meet.
+func TestRecordsOfManyWritersAreWholeInMemoryAndOnDisk(t *testing.T) {
+	dir, options := t.TempDir(), Options{FileBytes: 3 * chunkBytes, MemoryBytes: 2 * chunkBytes}
+	var mu sync.Mutex
+	written := map[Loc][]byte{}
+	for round := range uint64(2) { // the second goes on in the middle of a file
+		l, err := Open(disk.OS{}, dir, options)
+		check(t, err)
+		var writers, others sync.WaitGroup
+		for writer := range uint64(4) {
+			writers.Go(func() {
+				noise := rand.NewChaCha8([32]byte{byte(round), byte(writer)})
+				for random, i := rand.New(noise), 0; i < 60; i++ {
+					data := make([]byte, random.IntN(1<<random.IntN(20)))
+					_, _ = noise.Read(data)
+					cut := random.IntN(len(data) + 1)
+					loc := l.Append(KindRun, data[:cut], data[cut:])
+					if got, err := l.Read(loc); err != nil || !bytes.Equal(got.Data, data) {
+						t.Errorf("the record at %d changed: %v", loc, err)
+					}
+					mu.Lock()
+					written[loc] = data
+					mu.Unlock()
+				}
+			})
+		}
+		done := make(chan struct{})
+		for _, work := range []func() error{
+			func() error { _, err := l.Sync(); return err },
+			func() error { return l.Scan(l.Synced(), func(Record) error { return nil }) },
+		} {
+			others.Go(func() {
+				for {
+					select {
+					case <-done:
+						return
+					default:
+						if err := work(); err != nil {
+							t.Error(err)
+							return
+						}
+					}
+				}
+			})
+		}
+		writers.Wait()
+		close(done)
+		others.Wait()
+		check(t, l.Close())
+	}
+	l, err := Open(disk.OS{}, dir, options)
+	check(t, err)
+	defer l.Close()
+	check(t, l.Scan(0, func(r Record) error {
+		if want, ok := written[r.Loc]; !ok || !bytes.Equal(r.Data, want) {
+			t.Errorf("the record at %d changed", r.Loc)
+		}
+		delete(written, r.Loc)
+		return nil
+	}))
+	if gaps, err := l.Gaps(); len(written) > 0 || len(gaps) > 0 || err != nil {
+		t.Errorf("%d records are lost, with the gaps %v: %v", len(written), gaps, err)
+	}
+}
+
+func TestTheNewestBytesGoRoundInMemory(t *testing.T) {
+	l, err := Open(disk.OS{}, t.TempDir(), Options{MemoryBytes: 2 * chunkBytes})
+	check(t, err)
+	defer l.Close()
+	data := make([]byte, 100<<10)
+	var locs []Loc
+	for range 50 {
+		locs = append(locs, l.Append(KindRun, data))
+		mustSync(t, l)
+	}
+	if l.InMemory(locs[10]) || !l.InMemory(locs[30]) {
+		t.Errorf("in memory: 4 MB back %v, 2 MB back %v", l.InMemory(locs[10]), l.InMemory(locs[30]))
+	}
+	for range 30 {
+		l.Append(KindRun, data)
+	}
+	mustSync(t, l)
+	if count := testing.AllocsPerRun(1, func() {
+		for range 10 {
+			check(t, l.ReadAt(data, l.Append(KindRun, data[:9], data[9:])))
+		}
+	}); count > 0 {
+		t.Errorf("appending and reading made %v objects", count)
+	}
+}
+
+func TestDamageThatAScrubFoundIsNotHiddenByMemory(t *testing.T) {
+	fsys := disk.NewMemory(1)
+	l, err := Open(fsys, "log", Options{MemoryBytes: chunkBytes})
+	check(t, err)
+	loc := l.Append(KindRun, []byte("whole"))
+	later := l.Append(KindRun, []byte("later"))
+	mustSync(t, l)
+	file, err := fsys.Open(l.path(firstBase))
+	check(t, err)
+	_, err = file.WriteAt([]byte("W"), int64(loc-firstBase))
+	check(t, err)
+	_, scrubbed := l.Scrub(0, l.End(), func(int) error { return nil })
+	if _, err := l.Read(loc); !errors.Is(scrubbed, ErrDamaged) || !errors.Is(err, ErrDamaged) || !l.InMemory(later) {
+		t.Errorf("the scrub said %v, and a read %v", scrubbed, err)
+	}
+}
