@@ -14,8 +14,8 @@ import (
 func (c Config) memory() int { return int(cmp.Or(c.Memory, 4<<30)) }
 
 // recentBytes is how much of the feed is served from memory: with 4 GiB, two seconds
-// of a burst.
-func (c Config) recentBytes() int { return min(c.memory()/16, 256<<20) }
+// of a burst. The bodies are in the log's part.
+func (c Config) recentBytes() int { return min(c.memory()/32, 256<<20) }
 
 // logBytes is how much of the newest log is read from memory: with 4 GiB, nearly three seconds of a burst.
 func (c Config) logBytes() int { return min(c.memory()/16, 512<<20) }

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/pool/pooltest"
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
@@ -27,7 +28,8 @@ func TestAPageHasABodyAndAnAddressForEachCall(t *testing.T) {
 	bundle.Loc = 7
 	single := &pool.Tx{Body: protocol.Unit{protocol.Version}, Loc: 5}
 	final := finalsOf([]*step{{work: work{sealed: &ledger.Sealed{Txs: []*pool.Tx{single, bundle, single}}}}}, nil)
-	page := pageOf(final.blocks[0], final.locs)
+	var page archive.Page
+	fillPage(&page, final.blocks[0], final.locs)
 	if !slices.Equal(page.Locs, []wal.Loc{5, 7, 7, 5}) || len(page.Calls) != 4 || page.Calls[2].Index != 1 || page.Txs[2] != nil || page.Txs[3] == nil {
 		t.Errorf("the page has the addresses %v and %d calls", page.Locs, len(page.Calls))
 	}

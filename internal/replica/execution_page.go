@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync"
+
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/archive"
@@ -34,11 +36,14 @@ func (f finals) appendTo(feed *archive.Archive) error {
 	for i, block := range f.blocks {
 		spans[i] = block.Span
 	}
+	page := sparePages.Get().(*archive.Page)
+	defer sparePages.Put(page)
 	for i, span := range protocol.ExtendSpans(spans) {
 		if block := f.blocks[i]; len(block.Entries) > 0 || i == len(f.blocks)-1 {
-			page := pageOf(block, locs)
+			fillPage(page, block, locs)
 			page.Certificate, page.Span, locs = f.certificate, span, locs[len(block.Txs):]
-			if err := feed.Append(page); err != nil {
+			err := feed.Append(*page)
+			if emptyPage(page); err != nil {
 				return err
 			}
 		}
@@ -46,10 +51,18 @@ func (f finals) appendTo(feed *archive.Archive) error {
 	return nil
 }
 
-// pageOf returns a block's entries with their bodies, given the address of each unit.
-func pageOf(block *ledger.Sealed, locs []wal.Loc) archive.Page {
-	page := archive.Page{Entries: block.Entries, Locs: make([]wal.Loc, 0, len(block.Entries))}
-	bodies := protocol.Bodies{Txs: make([]protocol.Tx, 0, len(page.Entries))}
+// sparePages have room for bodies and addresses, which the archive does not keep.
+var sparePages = sync.Pool{New: func() any { return new(archive.Page) }}
+
+func emptyPage(page *archive.Page) {
+	clear(page.Txs)
+	clear(page.Calls)
+	*page = archive.Page{Txs: page.Txs[:0], Calls: page.Calls[:0], Locs: page.Locs[:0]}
+}
+
+// fillPage gives an empty page a block's entries with their bodies, given the address of each unit.
+func fillPage(page *archive.Page, block *ledger.Sealed, locs []wal.Loc) {
+	bodies := protocol.Bodies{Txs: page.Txs, Calls: page.Calls}
 	for i, tx := range block.Txs {
 		pool.WarmBodyAhead(block.Txs, i)
 		if !tx.IsBundle() {
@@ -62,6 +75,5 @@ func pageOf(block *ledger.Sealed, locs []wal.Loc) archive.Page {
 			page.Locs = append(page.Locs, locs[i])
 		}
 	}
-	page.Txs, page.Calls = bodies.Txs, bodies.Calls
-	return page
+	page.Entries, page.Txs, page.Calls = block.Entries, bodies.Txs, bodies.Calls
 }

@@ -71,7 +71,7 @@ func (t *watchTable) match(page *archive.Page, position uint64, touched *[]*Clie
 			c.matched = append(c.matched, position)
 		})
 	}
-	unit, name := unitAt(page, position), protocol.ID(entryAt(page, position).Ref)
+	unit, name := page.Unit(position), protocol.ID(entryAt(page, position).Ref)
 	next = min(unit.To, page.Span.End())
 	switch {
 	case next < unit.To: // a bundle is answered once its last call is here
@@ -90,18 +90,6 @@ func (t *watchTable) match(page *archive.Page, position uint64, touched *[]*Clie
 
 func entryAt(page *archive.Page, position uint64) *protocol.Entry {
 	return &page.Entries[position-page.Span.Start()]
-}
-
-// unitAt returns all positions of the unit at a position of the page. A bundle
-// may begin before the page, and end after it.
-func unitAt(page *archive.Page, position uint64) archive.Range {
-	if page.Calls != nil {
-		if call := &page.Calls[position-page.Span.Start()]; call.Bundle != nil {
-			from := position - uint64(call.Index)
-			return archive.Range{From: from, To: from + uint64(call.Bundle.Header().CallCount())}
-		}
-	}
-	return archive.Range{From: position, To: position + 1}
 }
 
 func (d *Desk) sendMatched(out *outgoing, c *Client, page *archive.Page) {

@@ -55,7 +55,7 @@ func (o *outgoing) prove(c *Client, page *archive.Page, positions []uint64) {
 	o.entries = o.entries[:0]
 	for _, position := range positions {
 		entry := entryAt(page, position)
-		switch unit := unitAt(page, position); {
+		switch unit := page.Unit(position); {
 		case d.config.Delivers != nil && !d.config.Delivers(entry.ID):
 		case !namesBundle(entry):
 			o.entries, proved = append(o.entries, *entry), append(proved, position)

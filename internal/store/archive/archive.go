@@ -2,8 +2,8 @@
 // position and by ID.
 //
 // It stores no body twice and nothing that a body implies: for each position
-// only the body's address, the batch and the time. The calls of a bundle share those. Recent pages are served
-// from memory. Anything older is rebuilt from its bodies and checked against
+// only the body's address, the batch and the time. The calls of a bundle share those. Recent pages keep their
+// entries and proofs in memory. Anything older is rebuilt from its bodies and checked against
 // its certificate first; what fails becomes a hole, which Missing lists for
 // refetching.
 //
@@ -51,7 +51,7 @@ type Options struct {
 	RetainBytes int64
 	// From is the lowest position that the owner ever fetches.
 	From uint64
-	// RecentBytes bounds the pages kept in memory, though the newest always is.
+	// RecentBytes bounds the pages kept in memory, though the newest always is. Their bodies are the log's to keep.
 	// The default is 64 MiB.
 	RecentBytes int
 	// TableEntries is how many positions one index table covers. The default
@@ -81,12 +81,15 @@ type Page struct {
 	// Entries end at or before the certificate's size. There may be none.
 	Entries []protocol.Entry
 	// Txs and Calls are each entry's body, as in protocol.Bodies, and Locs the address in the log of its unit.
-	// Whoever gives a bundle to Append has verified its signatures.
+	// Whoever gives a bundle to Append has verified its signatures. The archive keeps none of these,
+	// and the pages that it returns lack them.
 	Txs   []protocol.Tx
 	Calls []protocol.BundledCall
 	Locs  []wal.Loc
 	// Span covers the entries and proves against the certificate.
 	Span *protocol.Span
+
+	units []unit // Only in the pages that the archive returns.
 }
 
 func (p *Page) bodies() *protocol.Bodies { return &protocol.Bodies{Txs: p.Txs, Calls: p.Calls} }

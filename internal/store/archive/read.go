@@ -374,7 +374,7 @@ func decodeRecord[T any](record wal.Record, kind wal.Kind, decode func([]byte) (
 
 // Around returns a page that holds position, whose Span proves any of its
 // entries: the whole of a recent page, at no cost, or a few entries from disk.
-// Such a page may end before its certificate does, and has no Locs.
+// Such a page may end before its certificate does.
 func (a *Archive) Around(position uint64) (Page, error) {
 	if page, ok := a.Recent(position); ok {
 		return page, nil
@@ -392,5 +392,5 @@ func (a *Archive) around(position uint64) (Page, error) {
 	if err != nil {
 		return Page{}, a.lose(found.table, found.piece.Range, err)
 	}
-	return Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Calls: p.Calls, Span: span}, nil
+	return new(unloggedPage(p, span)).withoutBodies(), nil
 }

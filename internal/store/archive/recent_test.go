@@ -20,7 +20,9 @@ func TestTheRecentFeedKeepsNoFrameAlive(t *testing.T) {
 		return weak.Make(&frame[0])
 	}()
 	runtime.GC()
-	if page, ok := r.Recent(0); !ok || !slices.Equal(page.Txs[0], r.txs[0]) || frame.Value() != nil {
+	read, err := r.At(0)
+	check(t, err)
+	if _, ok := r.Recent(0); !ok || !slices.Equal(read.Txs[0], r.txs[0]) || frame.Value() != nil {
 		t.Errorf("the page is in memory: %v, and its frame: %v", ok, frame.Value() != nil)
 	}
 }

@@ -36,7 +36,7 @@ func (s slot) continues(last slot) bool {
 	return s.bundled && s.loc == last.loc && s.call == last.call+1
 }
 
-func checksumOf(bundle protocol.Bundle) uint32 { return crc32.Checksum(bundle, castagnoli) }
+func checksumOf(body []byte) uint32 { return crc32.Checksum(body, castagnoli) }
 
 // appendSlots encodes the slots of some entries.
 func appendSlots(b []byte, entries []protocol.Entry, bodies *protocol.Bodies, locs []wal.Loc) []byte {

@@ -21,12 +21,12 @@ func (a *Archive) Append(page Page) error {
 	if err := page.complete(); err != nil {
 		return fmt.Errorf("archive a page: %w", err)
 	}
-	page.detach()
+	kept := page.withoutBodies()
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.store(&page, a.undurable(&page))
 	a.mu.Lock()
-	a.recent.add(&page, a.options.RecentBytes)
+	a.recent.add(&kept, a.options.RecentBytes)
 	if len(page.Entries) == 0 || page.Span.End() == page.Span.Size() {
 		a.advance(page.Certificate)
 	}
@@ -55,7 +55,7 @@ func (p *Page) complete() error {
 
 // Import verifies a run of entries with their bodies, from anywhere in the
 // feed and from any source, and stores the part that is neither held nor
-// pruned. It keeps p. It hashes for about a microsecond an entry, and
+// pruned. It keeps p's entries. It hashes for about a microsecond an entry, and
 // waits for the disk if it fills a hole. It also checks the signatures of bundles. Any error is the
 // source's fault, and leaves no trace, so another source may give the same positions.
 func (a *Archive) Import(p *protocol.Proven) error {
@@ -93,11 +93,13 @@ func (a *Archive) keep(p *protocol.Proven, span *protocol.Span) {
 	} else {
 		a.fill(&page)
 	}
+	var kept Page
+	if p.End() >= a.Size() {
+		kept = page.withoutBodies()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if p.End() >= a.Size() {
-		a.recent.add(&page, a.options.RecentBytes)
-	}
+	a.recent.add(&kept, a.options.RecentBytes)
 	a.advance(p.Certificate)
 }
 

@@ -85,8 +85,8 @@ func TestTheNewestBytesGoRoundInMemory(t *testing.T) {
 		locs = append(locs, l.Append(KindRun, data))
 		mustSync(t, l)
 	}
-	if l.InMemory(locs[10]) || !l.InMemory(locs[30]) {
-		t.Errorf("in memory: 4 MB back %v, 2 MB back %v", l.InMemory(locs[10]), l.InMemory(locs[30]))
+	if inMemory(l, locs[10]) || !inMemory(l, locs[30]) {
+		t.Errorf("in memory: 4 MB back %v, 2 MB back %v", inMemory(l, locs[10]), inMemory(l, locs[30]))
 	}
 	for range 30 {
 		l.Append(KindRun, data)
@@ -113,7 +113,12 @@ func TestDamageThatAScrubFoundIsNotHiddenByMemory(t *testing.T) {
 	_, err = file.WriteAt([]byte("W"), int64(loc-firstBase))
 	check(t, err)
 	_, scrubbed := l.Scrub(0, l.End(), func(int) error { return nil })
-	if _, err := l.Read(loc); !errors.Is(scrubbed, ErrDamaged) || !errors.Is(err, ErrDamaged) || !l.InMemory(later) {
+	if _, err := l.Read(loc); !errors.Is(scrubbed, ErrDamaged) || !errors.Is(err, ErrDamaged) || !inMemory(l, later) {
 		t.Errorf("the scrub said %v, and a read %v", scrubbed, err)
 	}
+}
+
+func inMemory(l *Log, loc Loc) bool {
+	onDisk, err := l.readMemory(make([]byte, 1), loc)
+	return onDisk == 0 && err == nil
 }

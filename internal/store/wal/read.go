@@ -75,14 +75,6 @@ func (l *Log) Limit(loc Loc) (Loc, error) {
 	return limit, err
 }
 
-// InMemory reports whether ReadAt would now need no disk for the log from loc on.
-func (l *Log) InMemory(loc Loc) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	from, to := l.memory.bounds(l.synced)
-	return from <= loc && loc < to
-}
-
 // readMemory fills the part of p that is in memory, and returns the length of
 // the part before it.
 func (l *Log) readMemory(p []byte, loc Loc) (onDisk int, err error) {
