@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // Entry is one position of the feed, and one leaf of its Merkle tree.
@@ -21,10 +22,16 @@ const EntrySize = 3*8 + len(ID{}) + len(Ref{})
 
 // Append appends e's binary form to b.
 func (e Entry) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(b, e.Position)
-	b = binary.BigEndian.AppendUint64(b, e.Batch)
-	b = binary.BigEndian.AppendUint64(b, uint64(e.Time))
-	return append(append(b, e.ID[:]...), e.Ref[:]...)
+	b = slices.Grow(b, EntrySize)
+	e.put((*[EntrySize]byte)(b[len(b):][:EntrySize]))
+	return b[:len(b)+EntrySize]
+}
+
+func (e *Entry) put(b *[EntrySize]byte) {
+	binary.BigEndian.PutUint64(b[0:], e.Position)
+	binary.BigEndian.PutUint64(b[8:], e.Batch)
+	binary.BigEndian.PutUint64(b[16:], uint64(e.Time))
+	*(*ID)(b[24:]), *(*Ref)(b[24+len(e.ID):]) = e.ID, e.Ref
 }
 
 // Entry reads what Entry.Append wrote.
@@ -43,5 +50,9 @@ func Leaves(entries []Entry) []Hash { return AppendLeaves(nil, entries) }
 
 // AppendLeaves appends what Leaves returns to leaves.
 func AppendLeaves(leaves []Hash, entries []Entry) []Hash {
-	return appendSums(leaves, len(entries), func(b []byte, i int) []byte { return entries[i].Append(append(b, 0)) })
+	return appendAlikeSums(leaves, len(entries), func(b []byte, i int) []byte {
+		b = append(slices.Grow(b, 1+EntrySize), 0)[:len(b)+1+EntrySize]
+		entries[i].put((*[EntrySize]byte)(b[len(b)-EntrySize:]))
+		return b
+	})
 }

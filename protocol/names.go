@@ -14,23 +14,35 @@ func appendSums(sums []Hash, count int, input hashes.Input) []Hash {
 	return sums
 }
 
+// appendAlikeSums is appendSums for short inputs of one length.
+func appendAlikeSums(sums []Hash, count int, input hashes.Input) []Hash {
+	sums = slices.Grow(sums, count)[:len(sums)+count]
+	hashes.SumAlike(sums[len(sums)-count:], input)
+	return sums
+}
+
 // AppendLaterCalls appends to ids the ID of every call of each bundle, except
 // its first call. bundles[i] has calls[i] calls. For many calls it is much
 // faster than ID.Call.
 func AppendLaterCalls(ids, bundles []ID, calls []int) []ID {
-	from := len(ids)
-	for i, count := range calls {
-		for range count - 1 {
-			ids = append(ids, bundles[i])
-		}
+	count, index := 0, 0
+	for _, each := range calls {
+		count += max(each-1, 0)
 	}
-	added, index := ids[from:], 0
-	hashes.Sum(len(added), func(b []byte, i int) []byte {
-		for index++; index >= calls[0]; index = 1 {
-			calls = calls[1:]
+	ids = slices.Grow(ids, count)[:len(ids)+count]
+	added, bundle := ids[len(ids)-count:], 0
+	hashes.SumAlike(added, func(b []byte, _ int) []byte {
+		for index++; index >= calls[bundle]; index = 1 {
+			bundle++
 		}
-		return added[i].appendCall(b, index)
-	}, func(i int, sum [32]byte) { added[i] = idOfSum(added[i][:], sum) })
+		return bundles[bundle].appendCall(b, index)
+	})
+	for i, each := range calls {
+		for call := range each - 1 {
+			added[call] = idOfSum(bundles[i][:], Hash(added[call]))
+		}
+		added = added[max(each-1, 0):]
+	}
 	return ids
 }
 

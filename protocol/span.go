@@ -92,7 +92,7 @@ func appendJoins(parents, below []Hash) []Hash {
 	case 1: // as in most levels of a short span
 		return append(parents, join(&below[0], &below[1]))
 	}
-	return appendSums(parents, len(below)/2, func(b []byte, i int) []byte {
+	return appendAlikeSums(parents, len(below)/2, func(b []byte, i int) []byte {
 		return append(append(append(b, 1), below[2*i][:]...), below[2*i+1][:]...)
 	})
 }

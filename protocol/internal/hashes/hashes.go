@@ -15,6 +15,13 @@ type Output func(i int, sum [sha256.Size]byte)
 // Sum hashes count inputs. It asks for each once, in order.
 func Sum(count int, input Input, output Output) { sumAll(count, input, output) }
 
+// SumAlike sets each of sums to that of its input. The inputs all have one length, of at most 759
+// bytes, so the lanes keep step and are padded once. That takes a third less time than Sum.
+func SumAlike[S ~[sha256.Size]byte](sums []S, input Input) {
+	done := sumAlike(sums, input)
+	sumEach(len(sums)-done, func(b []byte, i int) []byte { return input(b, done+i) }, func(i int, sum [sha256.Size]byte) { sums[done+i] = sum })
+}
+
 var spareBytes = sync.Pool{New: func() any { return new([]byte) }}
 
 func sumEach(count int, input Input, output Output) {

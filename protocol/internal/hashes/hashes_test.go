@@ -23,3 +23,19 @@ func TestEveryLengthAndCountGivesTheLibrarysSums(t *testing.T) {
 		}
 	}
 }
+
+func TestInputsOfOneLengthGiveTheLibrarysSums(t *testing.T) {
+	noise := make([]byte, 1000)
+	_, _ = rand.NewChaCha8([32]byte{2}).Read(noise) // it never fails
+	for _, length := range []int{0, 55, 56, 65, 89, 759} {
+		for count := range 50 {
+			sums := make([][sha256.Size]byte, count)
+			SumAlike(sums, func(b []byte, i int) []byte { return append(b, noise[i:][:length]...) })
+			for i, sum := range sums {
+				if sum != sha256.Sum256(noise[i:][:length]) {
+					t.Fatalf("input %d of %d, with %d bytes, has the sum %x", i, count, length, sum)
+				}
+			}
+		}
+	}
+}

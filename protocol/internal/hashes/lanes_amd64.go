@@ -34,8 +34,12 @@ var spareLanes = sync.Pool{New: func() any { return new(lanes) }}
 //go:noescape
 func compress(state *[8][laneCount]uint32, blocks *[laneCount]*[sha256.BlockSize]byte, constants *[64]uint32)
 
+func worthLanes(count int) bool {
+	return count >= leastInputs && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+}
+
 func sumAll(count int, input Input, output Output) {
-	if count < leastInputs || !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW {
+	if !worthLanes(count) {
 		sumEach(count, input, output)
 		return
 	}
@@ -69,6 +73,36 @@ func sumAll(count int, input Input, output Output) {
 	spareLanes.Put(ls)
 }
 
+// sumAlike returns how many of the sums it has set.
+func sumAlike[S ~[sha256.Size]byte](sums []S, input Input) (done int) {
+	if !worthLanes(len(sums)) {
+		return 0
+	}
+	ls := spareLanes.Get().(*lanes)
+	var blocks [laneCount]*[sha256.BlockSize]byte
+	for padded := 0; len(sums)-done >= leastInputs; {
+		group := sums[done:min(done+laneCount, len(sums))]
+		for at := range group {
+			if b := input(ls.bytes[at][:0], done+at); done == 0 {
+				padded = ls.begin(at, len(b))
+			}
+		}
+		ls.state = firstStates
+		for offset := 0; offset < padded; offset += sha256.BlockSize {
+			for at := range blocks {
+				blocks[at] = (*[sha256.BlockSize]byte)(ls.bytes[at][offset:])
+			}
+			compress(&ls.state, &blocks, &roundConstants)
+		}
+		for at := range group {
+			ls.putSum((*[sha256.Size]byte)(group[at][:]), at)
+		}
+		done += len(group)
+	}
+	spareLanes.Put(ls)
+	return done
+}
+
 // begin pads a lane's input, and returns its new length.
 func (ls *lanes) begin(lane, length int) (padded int) {
 	padded = (length + leastPadding + sha256.BlockSize - 1) &^ (sha256.BlockSize - 1)
@@ -83,11 +117,26 @@ func (ls *lanes) begin(lane, length int) (padded int) {
 }
 
 func (ls *lanes) sum(lane int) (sum [sha256.Size]byte) {
-	for i := range ls.state {
-		binary.BigEndian.PutUint32(sum[4*i:], ls.state[i][lane])
-	}
+	ls.putSum(&sum, lane)
 	return sum
 }
+
+func (ls *lanes) putSum(sum *[sha256.Size]byte, lane int) {
+	s, lane := &ls.state, lane&(laneCount-1)
+	binary.BigEndian.PutUint64(sum[0:], uint64(s[0][lane])<<32|uint64(s[1][lane]))
+	binary.BigEndian.PutUint64(sum[8:], uint64(s[2][lane])<<32|uint64(s[3][lane]))
+	binary.BigEndian.PutUint64(sum[16:], uint64(s[4][lane])<<32|uint64(s[5][lane]))
+	binary.BigEndian.PutUint64(sum[24:], uint64(s[6][lane])<<32|uint64(s[7][lane]))
+}
+
+var firstStates = func() (states [8][laneCount]uint32) {
+	for i := range states {
+		for lane := range states[i] {
+			states[i][lane] = firstState[i]
+		}
+	}
+	return states
+}()
 
 var firstState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
 
