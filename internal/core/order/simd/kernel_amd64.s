@@ -390,13 +390,15 @@ group:
 	MOVQ DX, ret+40(FP)
 	RET
 
+// These load into the second-level cache. Of a burst of over about 16 for the first level, Zen drops most.
+
 // func prefetch(row *protocol.Stamp, lanes int)
 TEXT ·prefetch(SB), NOSPLIT, $0-16
 	MOVQ row+0(FP), AX
 	MOVQ lanes+8(FP), CX
 
 line:
-	PREFETCHT0 (AX)
+	PREFETCHT1 (AX)
 	ADDQ       $64, AX
 	SUBQ       $8, CX
 	JG         line
@@ -413,7 +415,7 @@ TEXT ·touchNumbered(SB), NOSPLIT, $0-40
 item:
 	MOVL       (SI), AX
 	IMULQ      BX, AX
-	PREFETCHT0 (DI)(AX*1)
+	PREFETCHT1 (DI)(AX*1)
 	ADDQ       DX, SI
 	DECQ       CX
 	JNZ        item
@@ -428,7 +430,7 @@ TEXT ·touchPointed(SB), NOSPLIT, $0-32
 
 item:
 	MOVQ       (SI), AX
-	PREFETCHT0 (AX)(DI*1)
+	PREFETCHT1 (AX)(DI*1)
 	ADDQ       DX, SI
 	DECQ       CX
 	JNZ        item
