@@ -102,7 +102,24 @@ func (w *Workload) Shrink(n int) error {
 	for i := range w.Faults {
 		f := &w.Faults[i]
 		f.Operators = shrink(f.Operators, nil)
-		f.Others = shrink(f.Others, f.Operators)
+		f.Others, f.ServeOnly = shrink(f.Others, f.Operators), shrink(f.ServeOnly, f.Operators)
+		taken := slices.Clone(f.Operators)
+		for g := range f.Groups {
+			f.Groups[g] = shrink(f.Groups[g], taken)
+			taken = append(taken, f.Groups[g]...)
+		}
+	}
+	// recount keeps a number's place among the thresholds, so f+1 stays f+1.
+	recount := func(count int) int { return min(count, 1) + max(count-1, 0)*(n-1)/(was-1) }
+	for i := range w.ClientFaults {
+		f := &w.ClientFaults[i]
+		for _, list := range []*[]int{&f.AlsoTo, &f.LateTo, &f.PlantedFrom, &f.AlliedWith} {
+			*list = shrink(*list, nil)
+		}
+		f.HonestTargets, f.FirstTargets, f.CycleLen = recount(f.HonestTargets), recount(f.FirstTargets), min(f.CycleLen, n)
+		for g := range f.Split {
+			f.Split[g] = recount(f.Split[g])
+		}
 	}
 	for i := range w.Machines {
 		w.Machines[i].Operators = shrink(w.Machines[i].Operators, nil)

@@ -170,6 +170,33 @@ func TestAShrunkenCommitteeKeepsEachFaultsShare(t *testing.T) {
 	}
 }
 
+func TestEveryWorkloadShrinksWithItsLiarsAllies(t *testing.T) {
+	files, _ := filepath.Glob("../../workloads/*.json")
+	allies := 0
+	for _, file := range files {
+		for _, n := range []int{5, 9} {
+			w, err := Load(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			// That file has more kinds of fault at once than a small committee can bear.
+			if err := w.Shrink(min(n, w.Operators)); (err != nil) != (filepath.Base(file) == "faults.json") {
+				t.Errorf("%s, with %d, gave the error %v", file, n, err)
+			}
+			for _, client := range w.ClientFaults {
+				for _, ally := range client.AlliedWith {
+					if allies++; !slices.ContainsFunc(w.Faults, func(f Fault) bool { return slices.Contains(f.Operators, ally) }) {
+						t.Errorf("%s, with %d: ally %d does not lie", file, n, ally)
+					}
+				}
+			}
+		}
+	}
+	if allies == 0 {
+		t.Error("no workload has allies")
+	}
+}
+
 func TestAMachineIsSlowOnlyInItsPeriod(t *testing.T) {
 	w, err := parse(t, `,"machines":[{"operators":[0,1],"speed":0.5},{"operators":[1],"at_s":2,"for_s":2,"speed":0.2}]`).Scale(1, 2)
 	if err != nil {
