@@ -36,14 +36,18 @@ type makers struct {
 }
 
 func (m *makers) bundle(b *bench, length int) pool.Item {
-	m.nonce++
-	after := &m.last[m.nonce%uint64(len(m.last))]
-	calls := slices.Repeat([]protocol.UnsignedCall{{Key: m.key, Nonce: m.nonce, Payload: make([]byte, 90)}}, length)
-	bundle, err := protocol.SignBundle(b.Genesis.Network(), b.now.Clock+2*protocol.Second, *after, calls)
-	must(b.t, err)
-	item := pool.VerifiedBundle(bundle)
+	after := &m.last[(m.nonce+1)%uint64(len(m.last))]
+	item := m.sign(b, b.now.Clock, *after, length)
 	*after = item.ID
 	return item
+}
+
+func (m *makers) sign(b *bench, now protocol.Stamp, after protocol.ID, length int) pool.Item {
+	m.nonce++
+	calls := slices.Repeat([]protocol.UnsignedCall{{Key: m.key, Nonce: m.nonce, Payload: make([]byte, 90)}}, length)
+	bundle, err := protocol.SignBundle(b.Genesis.Network(), now+2*protocol.Second, after, calls)
+	must(b.t, err)
+	return pool.VerifiedBundle(bundle)
 }
 
 func benchmarkLanes(b *testing.B, format, n, frames, length int) {
