@@ -30,6 +30,7 @@ type common struct {
 	standing *standing.Table
 	recorder *history.Recorder
 	forecast *forecast
+	ahead    []*pool.Run   // see logAhead
 	unstored *atomic.Int32 // the calls of storeAfter that wait for the disk
 
 	edition    editionState

@@ -30,9 +30,7 @@ const (
 
 // forecast logs drafts ahead of their segments. It is safe from any goroutine.
 type forecast struct {
-	log *wal.Log
-	// spare is not in a sync.Pool, which would keep a finished simulation's replica alive.
-	spare                 atomic.Pointer[history.Recorder]
+	log                   *wal.Log
 	credit, refusedCredit atomic.Int64
 	// entryBytes is the mean size of each lane's entries. It belongs to the replica's goroutine.
 	entryBytes [protocol.MaxOperators]int64
@@ -85,31 +83,22 @@ func (f *forecast) charge(credit *atomic.Int64, draft *pool.Run) bool {
 	return !f.clogged.Load() && credit.Load() > 0 && draft.Whole() && credit.Add(-loggedBytes(draft)) >= 0
 }
 
-// borrow returns a recorder for drafts, until giveBack.
-func (f *forecast) borrow() *history.Recorder {
-	if recorder := f.spare.Swap(nil); recorder != nil {
-		return recorder
-	}
-	return history.NewRecorder(f.log)
-}
-
-func (f *forecast) giveBack(recorder *history.Recorder) { f.spare.Store(recorder) }
-
 // logSupplied logs a peer's answer, as far as there is credit.
 func (f *forecast) logSupplied(drafts []*pool.Run) {
-	recorder := f.borrow()
-	defer f.giveBack(recorder)
-	for _, draft := range drafts {
-		if f.charge(&f.credit, draft) {
-			recorder.Run(draft)
-		}
-	}
+	afforded := slices.DeleteFunc(slices.Clone(drafts), func(draft *pool.Run) bool { return !f.charge(&f.credit, draft) })
+	history.NewRecorder(f.log).Runs(afforded)
 }
 
-// logAhead logs and holds one of the pool's runs. A body that the log has already is not written again.
+// logAhead holds one of the pool's runs, and has the next flushAhead log it.
 func (c *common) logAhead(run *pool.Run) {
-	c.recorder.Run(run)
 	c.pool.Keep(run)
+	c.ahead = append(c.ahead, run)
+}
+
+// flushAhead gives those runs their places in the log, which copies the bodies on another goroutine. It writes none twice.
+func (c *common) flushAhead() {
+	c.recorder.Runs(c.ahead)
+	c.ahead = slices.Delete(c.ahead, 0, len(c.ahead))
 }
 
 // adopt is pool.Pool.Adopt, and holds a run whose draft was logged.

@@ -98,6 +98,7 @@ func (ls *listing) arrive(arrivals []Arrival) {
 			ls.admit(&part[i])
 			ls.listReady(part[i].Stamp)
 		}
+		ls.flushAhead()
 	}
 }
 
@@ -108,7 +109,7 @@ func (ls *listing) admit(a *Arrival) {
 	}
 	ls.refuseLapsed(a, run)
 	ls.place(a, run, source)
-	if run == a.run && run.Loc() == 0 && ls.forecast.behind.Load() && ls.forecast.affords(run) {
+	if run == a.run && !run.Listed() && ls.forecast.behind.Load() && ls.forecast.affords(run) {
 		ls.logAhead(run)
 	}
 }

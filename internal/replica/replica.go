@@ -183,6 +183,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	}
 	r.execution.execute()
 	r.listing.endPass()
+	r.flushAhead()
 	r.listing.startChecks()
 }
 

@@ -9,6 +9,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -40,6 +41,10 @@ type Recorder struct {
 	floor   wal.Loc // a restart may read nothing below
 	buffer  []byte
 	offsets []int
+	// These are for Runs.
+	runs, singles []*pool.Run
+	bodies        [][]byte
+	locs          []wal.Loc
 }
 
 // NewRecorder returns a Recorder of log.
@@ -63,10 +68,16 @@ func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
 		}
 		s.Oldest = min(s.Oldest, s.Triage.Oldest)
 	}
+	runs := r.runs
 	for _, e := range s.Unusual() {
 		if e.Run.Oldest() < r.floor {
-			r.Run(e.Run)
-		} else if bodies {
+			runs = append(runs, e.Run)
+		}
+	}
+	r.Runs(runs)
+	r.runs = slices.Delete(runs, 0, len(runs))
+	for _, e := range s.Unusual() {
+		if bodies {
 			s.Oldest = min(s.Oldest, r.Bodies(e.Run.Txs))
 		}
 		s.Oldest = min(s.Oldest, e.Run.Oldest())
@@ -75,8 +86,47 @@ func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
 	r.log.Append(wal.KindSegment, r.buffer)
 }
 
-// Run logs a run.
-func (r *Recorder) Run(run *pool.Run) { run.SetRecord(r.run(run.Txs)) }
+// Runs logs each run that a restart would not find. It reads no body of a run of one unit, as nearly all are.
+func (r *Recorder) Runs(runs []*pool.Run) {
+	for _, run := range runs {
+		tx := run.Txs[0]
+		switch {
+		case run.Oldest() >= r.floor:
+		case len(run.Txs) > 1 || tx.Body == nil || tx.Record >= r.floor:
+			if r.logSingles(); run.Oldest() < r.floor {
+				run.SetRecord(r.run(run.Txs))
+			}
+		default:
+			if len(r.singles) > 0 && r.singles[0].IsBundle() != run.IsBundle() {
+				r.logSingles()
+			}
+			tx.Record = ^wal.Loc(0) // so that a repeat waits for its address
+			r.singles, r.bodies = append(r.singles, run), append(r.bodies, tx.Body)
+		}
+	}
+	r.logSingles()
+}
+
+// What a record has before its only body.
+var bundlePrefix, txPrefix = []byte{Version, tagBundleBody}, []byte{Version, tagBody}
+
+func (r *Recorder) logSingles() {
+	if len(r.singles) == 0 {
+		return
+	}
+	prefix := txPrefix
+	if r.singles[0].IsBundle() {
+		prefix = bundlePrefix
+	}
+	r.locs = r.log.AppendLater(r.locs[:0], wal.KindRun, prefix, r.bodies)
+	for i, loc := range r.locs {
+		run := r.singles[i]
+		tx := run.Txs[0]
+		tx.Loc, tx.Record, tx.Place = loc+wal.Loc(len(prefix)), loc, 0
+		run.SetRecord(loc, loc)
+	}
+	r.singles, r.bodies = slices.Delete(r.singles, 0, len(r.singles)), slices.Delete(r.bodies, 0, len(r.bodies))
+}
 
 // Bodies logs those of the bodies held that are not logged, and returns where a
 // scan must start to find them all.

@@ -50,8 +50,8 @@ func TestASegmentKeepsWhatItsRunBorrowsThoughTheRunIsLoggedAgainWhole(t *testing
 	first := s.seal(items[:2])
 	s.Segment(first, true)
 	second := s.seal(items)
-	s.Run(second.Entries[0].Run)
-	s.Run(pool.Draft(items...))
+	s.Runs([]*pool.Run{second.Entries[0].Run})
+	s.Runs([]*pool.Run{pool.Draft(items...)})
 	s.Segment(second, true)
 	s.sync()
 	if read, bodies := s.scan(0)[1], first.Entries[0].Run.Loc(); read.Oldest != bodies {
@@ -73,5 +73,27 @@ func TestAScanThatHurriesGivesSegmentsAndCheckpointsInTheirOrder(t *testing.T) {
 		Segment:    func(segment *lane.Segment) { got = append(got, segment.Height) }}
 	if s.must(scanner.Scan(s.log, 0)); !slices.Equal(got, want) {
 		t.Errorf("the heights are %v, want %v", got, want)
+	}
+}
+
+func TestABodyIsLoggedOnceWhateverRunsOfABatchHaveIt(t *testing.T) {
+	s := newStory(t)
+	items := s.items(3)
+	first, frame, last := s.pool.Adopt(pool.Draft(items[0])), s.pool.Adopt(pool.Draft(items...)), s.pool.Adopt(pool.Draft(items[2]))
+	start := s.log.End()
+	s.Runs([]*pool.Run{first, first, frame, last, frame, first})
+	all := make([]byte, s.log.End()-start)
+	s.must(s.log.ReadAt(all, start))
+	for i, tx := range frame.Txs {
+		if copies := bytes.Count(all, tx.Body); copies != 1 || !bytes.HasPrefix(all[tx.Loc-start:], tx.Body) {
+			t.Errorf("body %d is logged %d times, or not where the recorder said", i, copies)
+		}
+	}
+	for _, run := range []*pool.Run{first, frame, last} {
+		s.writer.List(run, 1)
+	}
+	s.Segment(s.writer.Seal(protocol.Second, make([]uint64, 5)), true)
+	if s.sync(); len(s.scan(0)) != 1 {
+		t.Error("the segment cannot be rebuilt")
 	}
 }

@@ -68,16 +68,21 @@ func (l *Log) Append(kind Kind, parts ...[]byte) Loc {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.makeRoom(kind, length, length)
+	return l.put(kind, length, parts...)
+}
+
+// makeRoom comes before records of length bytes in all. It fails the log if they pass a limit.
+func (l *Log) makeRoom(kind Kind, longest, length int) {
 	switch {
 	case kind <= kindMarks:
 		l.fail(fmt.Errorf("record kind %d is reserved", kind))
-	case length > MaxRecordBytes:
-		l.fail(fmt.Errorf("a record of %d bytes is over the limit of %d", length, MaxRecordBytes))
+	case longest > MaxRecordBytes:
+		l.fail(fmt.Errorf("a record of %d bytes is over the limit of %d", longest, MaxRecordBytes))
 	case l.end-l.synced+Loc(length) > MaxBacklogBytes:
 		l.fail(fmt.Errorf("the disk is too slow: over %d bytes wait for a sync", MaxBacklogBytes))
 	}
 	l.rollIfFull()
-	return l.put(kind, length, parts...)
 }
 
 func (l *Log) fail(err error) {

@@ -30,6 +30,8 @@ type memory struct {
 
 	copying []Loc // the records whose payloads are still coming, rising
 	copied  sync.Cond
+	// later has those of copying that nobody has begun to copy.
+	later, spareBatches []*batch
 }
 
 // piece is a run of bytes within one file.
@@ -103,6 +105,7 @@ func (m *memory) endCopy(record Loc) {
 
 // awaitCopies returns once all below an address is in place. It may let go of the lock meanwhile.
 func (m *memory) awaitCopies(below Loc) {
+	m.copyBatches(below)
 	for len(m.copying) > 0 && m.copying[0] < below {
 		m.copied.Wait()
 	}
