@@ -5,32 +5,30 @@ import "time"
 const (
 	// A heap with over busyHeap in use is given room for a burst.
 	busyHeap = 200 << 20
+	// burstHeap is the goal that carries a burst of 400,000 tx/s. A process with much memory takes up to half of its most.
+	burstHeap = 2560 << 20
+	// lead is touched beyond the goal, for what is allocated until the next goal is known.
+	lead = 32 << 20
 	// faultStep is how much memory is touched at a time: one huge page, since the kernel holds a lock meanwhile.
 	faultStep = 2 << 20
 	roomTick  = 50 * time.Millisecond
-	// A process that uses under calmShare of its cores touches all that it wants at once, so that a burst finds it ready.
-	calmShare = 0.6
-	// It wants more than mostAhead only if its present load can use that.
-	mostAhead = 3825 << 20
-	// maxCredit keeps a long calm from saving up time that a burst would then spend.
-	maxCredit = 250 * time.Millisecond
 )
 
 // room decides how much memory is touched ahead of its use, and how large the heap may grow.
 //
-// The first touch of a page can cost far more than the collections that it saves. So garbage
-// gets only memory that has been touched, and touching gets only time that trading leaves.
-// Beyond what the heap needs in any case, and what a calm process takes ahead, it gets half the time that collections have taken.
+// All goroutines allocate from the same new page, so all of them wait for its first touch. Whatever
+// the heap will reach before its next collection is therefore touched at once. Room for a burst is touched only with
+// cores that are idle, and garbage gets no more than has been touched. See journal/touching-memory.md.
 type room struct {
-	most            uint64 // for the heap
-	touched, wanted uint64
-	collected       time.Duration // the processor time of all collections
-	credit          time.Duration // left for touching spare room
+	most    uint64 // for the heap
+	touched uint64
+	// stride is the share of its room that this process fills between two collections. Operators allocate
+	// alike, so with the same stride they would all collect at once.
+	stride float64
 
 	live   uint64
 	unread uint64 // the most since live was found
 	quiet  bool   // see Quiet
-	calm   bool   // see calmShare
 	busy   bool
 }
 
@@ -43,57 +41,47 @@ func (r *room) look(live, unread uint64) {
 	}
 	r.busy = !r.quiet && live >= busyHeap+r.unread || r.busy && live >= busyHeap
 	r.live, r.unread = live, unread
-	// The runtime's own tables and the gaps in the heap take about an eighth more.
-	r.wanted = 0
-	if r.busy {
-		r.wanted = max(r.ample()+r.ample()/8, min(3*r.ample(), r.most+r.most/8, mostAhead))
-	}
 	// The runtime gives back what a shrunken heap does not need.
-	r.touched = min(r.touched, r.wanted) / faultStep * faultStep
+	r.touched = min(r.touched, r.wanted()) / faultStep * faultStep
 }
 
-// ample returns the goal that a busy heap would have if memory cost nothing to touch.
-func (r *room) ample() uint64 { return min(2*r.live+4*(r.live-busyHeap), 4*r.live, r.most) }
+// least returns the goal below which the heap would thrash.
+func (r *room) least() uint64 {
+	if r.busy {
+		return r.live * 3 / 2
+	}
+	return 2 * r.live
+}
+
+// ample returns the goal that the heap would have if memory cost nothing to touch.
+func (r *room) ample() uint64 {
+	if !r.busy {
+		return r.least()
+	}
+	return max(min(max(2*r.live, min(4*r.live, max(burstHeap, r.most/2))), r.most), r.least())
+}
+
+// extent returns the memory that a heap takes at a goal. The runtime's own tables and the gaps take about an eighth more.
+func extent(goal uint64) uint64 { return goal + goal/8 + lead }
+
+// needed returns how much is touched at once. It stays within the heap's most, though the heap may not.
+func (r *room) needed() uint64 { return extent(min(r.least(), r.most)) }
+
+// wanted returns how much is touched in the end.
+func (r *room) wanted() uint64 { return extent(min(r.ample(), r.most)) }
 
 // goal returns how large the heap may grow before it is collected.
 func (r *room) goal() uint64 {
-	if !r.busy {
-		return 2 * r.live
+	least, paid := r.least(), (max(r.touched, lead)-lead)/9*8
+	return least + uint64(r.stride*float64(max(min(r.ample(), paid), least)-least))
+}
+
+// toTouch returns how far to touch in the next tick, and the processor time that it may take,
+// given the share of the cores that all other work uses.
+func (r *room) toTouch(share float64, cores int) (upTo uint64, allowed time.Duration) {
+	most := roomTick * time.Duration((cores+3)/4)
+	if r.touched < r.needed() {
+		return r.needed(), most
 	}
-	return max(min(r.ample(), r.touched-r.touched/9), r.least())
-}
-
-// least returns the goal below which a busy heap would thrash.
-func (r *room) least() uint64 { return r.live * 3 / 2 }
-
-// earn takes the processor time that all collections have taken so far.
-func (r *room) earn(collected time.Duration) {
-	r.credit, r.collected = min(r.credit+(collected-r.collected)/2, maxCredit), collected
-}
-
-func (r *room) onCredit() bool { return r.touched >= r.least()+r.least()/8 && !r.calm }
-
-// mayTouch reports whether another faultStep is wanted, and worth its time.
-func (r *room) mayTouch() bool { return r.touched < r.wanted && (!r.onCredit() || r.credit > 0) }
-
-// touch notes a faultStep, and the time that it took.
-func (r *room) touch(took time.Duration) {
-	if r.onCredit() {
-		r.credit -= took
-	}
-	r.touched += faultStep
-}
-
-// tradingShare takes the time spent touching out of the share of the cores that the process used over a span.
-// After a slow step that span is many ticks.
-func tradingShare(share float64, spent, span time.Duration, cores int) float64 {
-	return share - spent.Seconds()/max(span, roomTick).Seconds()/float64(cores)
-}
-
-// timeToTouch returns how much of the next tick may go to touching memory: what leaves a quarter of the
-// cores idle beside trading's share, or else a twentieth of them.
-func timeToTouch(share float64, cores int) time.Duration {
-	all := roomTick * time.Duration(cores)
-	spare := time.Duration((0.75 - share) * float64(all))
-	return min(max(spare, all/20), roomTick)
+	return r.wanted(), min(time.Duration(max(0.5-share, 0)*float64(roomTick)*float64(cores)), most)
 }
