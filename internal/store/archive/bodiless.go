@@ -21,17 +21,11 @@ type unit struct {
 // unitBytes is a unit's size in memory.
 const unitBytes = 24
 
-// withoutBodies returns p with units in place of its bodies and their addresses.
-func (p *Page) withoutBodies() Page {
-	bodies, count := p.bodies(), 0
-	for i := range p.Txs {
-		if !bodies.Continues(i) {
-			count++
-		}
-	}
-	units := make([]unit, 0, count)
-	for i := range p.Txs {
-		if pool.WarmUnitAhead(bodies, i); bodies.Continues(i) {
+// describe appends the units of the entries [low, high), by their bodies and addresses.
+func (p *Page) describe(units []unit, low, high int) []unit {
+	bodies := p.bodies()
+	for i := low; i < high; i++ {
+		if pool.WarmUnitAhead(bodies, i); i > low && bodies.Continues(i) {
 			continue
 		}
 		body, call := bodies.Unit(i), bodies.Call(i)
@@ -41,7 +35,26 @@ func (p *Page) withoutBodies() Page {
 		}
 		units = append(units, u)
 	}
-	return Page{Certificate: p.Certificate, Entries: p.Entries, Span: p.Span, units: units}
+	return units
+}
+
+// withoutBodies returns p with units in place of its bodies and their addresses.
+func (p *Page) withoutBodies() Page {
+	bodies, count := p.bodies(), 0
+	for i := range p.Txs {
+		if !bodies.Continues(i) {
+			count++
+		}
+	}
+	return Page{Certificate: p.Certificate, Entries: p.Entries, Span: p.Span, units: p.describe(make([]unit, 0, count), 0, len(p.Txs))}
+}
+
+// unitsOf returns the units of the entries [low, high). The first may begin before them.
+func (p *Page) unitsOf(low, high int) []unit {
+	if p.units == nil {
+		return p.describe(nil, low, high)
+	}
+	return p.units[p.unitOf(low) : p.unitOf(high-1)+1]
 }
 
 // unitOf returns the number of the unit that has an entry.
@@ -78,8 +91,7 @@ func (p *Page) portion(unit, low, high int, begun bool) portion {
 // readUnits reads the units of the entries [low, high) into room, which grows to fit them, and visits each.
 // The newest log is in memory, so that mostly needs no disk.
 func (a *Archive) readUnits(p *Page, low, high int, room *[]byte, visit func(number int, body protocol.Unit)) error {
-	first, size := p.unitOf(low), 0
-	units := p.units[first : p.unitOf(high-1)+1]
+	first, units, size := p.unitOf(low), p.unitsOf(low, high), 0
 	for i := range units {
 		size += int(units[i].length)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"tidewater/protocol"
 )
@@ -44,8 +45,8 @@ func (r Range) group(position uint64) (Range, int) {
 // appendPiece encodes the entries [low, high) of a page.
 func appendPiece(b []byte, page *Page, low, high int) []byte {
 	r := Range{page.Entries[low].Position, page.Entries[high-1].Position + 1}
-	bodies, version := page.bodies().Slice(low, high), byte(FormatVersion)
-	if bodies.Calls != nil {
+	units, version := page.unitsOf(low, high), byte(FormatVersion)
+	if slices.ContainsFunc(units, func(u unit) bool { return u.calls > 0 }) {
 		version = bundledVersion
 	}
 	b = page.Certificate.Append(append(b, version))
@@ -59,7 +60,7 @@ func appendPiece(b []byte, page *Page, low, high int) []byte {
 		b = appendProofEdit(b, previous, proof)
 		previous, at = proof, group.To
 	}
-	return appendSlots(b, page.Entries[low:high], &bodies, page.Locs[low:high])
+	return appendSlots(b, page.Entries[:high], low, units, version)
 }
 
 func appendProofEdit(b []byte, previous, proof []protocol.Hash) []byte {

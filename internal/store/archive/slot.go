@@ -38,23 +38,21 @@ func (s slot) continues(last slot) bool {
 
 func checksumOf(body []byte) uint32 { return crc32.Checksum(body, castagnoli) }
 
-// appendSlots encodes the slots of some entries.
-func appendSlots(b []byte, entries []protocol.Entry, bodies *protocol.Bodies, locs []wal.Loc) []byte {
+// appendSlots encodes the slots of the entries from low on, which are those of units.
+func appendSlots(b []byte, entries []protocol.Entry, low int, units []unit, version byte) []byte {
 	var last slot
-	for i := 0; i < len(entries); {
-		next := slot{loc: locs[i], length: uint32(len(bodies.Unit(i))), batch: entries[i].Batch, time: entries[i].Time}
-		b, last = appendSlot(b, last, next), next
-		calls := 1
-		for i+calls < len(entries) && bodies.Continues(i+calls) {
-			calls++
+	for i, u := range units {
+		from, to := max(int(u.entry), low), len(entries)
+		if i+1 < len(units) {
+			to = int(units[i+1].entry)
 		}
-		if call := bodies.Call(i); call.Bundle != nil {
-			b = binary.AppendVarint(binary.AppendVarint(b, int64(calls)), int64(call.Index))
-			b = binary.AppendVarint(b, int64(checksumOf(call.Bundle)))
-		} else if bodies.Calls != nil {
+		next := slot{loc: u.loc, length: u.length, batch: entries[from].Batch, time: entries[from].Time}
+		if b, last = appendSlot(b, last, next), next; u.calls > 0 {
+			b = binary.AppendVarint(binary.AppendVarint(b, int64(to-from)), int64(int(u.call)+from-int(u.entry)))
+			b = binary.AppendVarint(b, int64(u.checksum))
+		} else if version == bundledVersion {
 			b = append(b, 0)
 		}
-		i += calls
 	}
 	return b
 }

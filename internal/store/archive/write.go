@@ -22,6 +22,7 @@ func (a *Archive) Append(page Page) error {
 		return fmt.Errorf("archive a page: %w", err)
 	}
 	kept := page.withoutBodies()
+	page.units = kept.units
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.store(&page, a.undurable(&page))

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -43,10 +44,17 @@ func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
 		return bytes, errors.Join(file.Truncate(bytes), file.Sync())
 	}
 	goal := min(bytes, size+max(growth, 0))
-	// A file system may compress zeros away, or share equal blocks. So each step starts a byte further into some noise.
-	noise := make([]byte, min(goal-size, reserveStep)+(goal-size)/reserveStep)
+	if size >= goal {
+		return size, nil
+	}
+	file.BypassCache()
+	noise := disk.Aligned(make([]byte, min(goal-size, reserveStep)+disk.SectorBytes), size)
 	_, _ = rand.Read(noise) // It never fails.
-	for ; size < goal; noise = noise[1:] {
+	for size < goal {
+		// A file system may compress zeros away, or share equal blocks. So each sector of the noise gets its offset.
+		for at := 0; at+8 <= len(noise); at += disk.SectorBytes {
+			binary.BigEndian.PutUint64(noise[at:], uint64(size)+uint64(at))
+		}
 		filling := noise[:min(goal-size, reserveStep)]
 		if _, err := file.WriteAt(filling, size); err != nil {
 			return size, unlessFull(err)
