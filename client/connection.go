@@ -43,7 +43,8 @@ type connection struct {
 	counts bool // it sent a Tally
 
 	decoder  protocol.StreamDecoder
-	amid     atomic.Bool // set while a frame is partly read
+	amid     atomic.Bool   // set while a frame is partly read
+	received atomic.Uint64 // bytes
 	verified atomic.Pointer[protocol.Certificate]
 }
 
@@ -167,6 +168,7 @@ func (s *connection) readUnverified(ctx context.Context) (protocol.Frame, error)
 		return nil, err
 	}
 	s.amid.Store(false)
+	s.received.Add(uint64(buffer.Len()))
 	frame, err := s.decoder.Decode(bytes.Clone(buffer.Bytes())) // the frame keeps it
 	if err != nil {
 		return nil, forgeryError{err}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const prunedPatience = 30 * time.Second
 
 // pagesAhead is how many pages are verified side by side, ahead of the handler. That is a few blocks
 // of a burst, so the cores stay busy while a handler works on one.
-const pagesAhead = 16
+func pagesAhead() int { return min(max(4*runtime.GOMAXPROCS(0), 16), 64) }
 
 var (
 	errFeedLags  = errors.New("the feed lags behind the network")
@@ -62,7 +63,7 @@ func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*pr
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
-	f := feed{client: c, next: from, window: minFeedWindow, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}, forged: nodeSet{}}
+	f := feed{client: c, next: from, window: minFeedWindow, width: width{split: c.config.split, busy: time.Now()}, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}, forged: nodeSet{}}
 	f.handle = func(page *protocol.Proven) {
 		if err := handle(page); err != nil {
 			cancel(err)
@@ -114,6 +115,7 @@ type feed struct {
 	next    uint64
 	time    protocol.Stamp // of the last entry handled, or of the last block that ends there
 	window  time.Duration
+	width   width
 	tried   nodeSet // nodes that have had their stint since the feed was last seen to be current
 	// These describe the next position. slow is the nodes that timed out while
 	// sending it. pruned is the nodes that cannot supply it, and includes forged,
@@ -141,6 +143,11 @@ func (f *feed) choose() *link {
 func (f *feed) blame(l *link, err error) {
 	f.tried[l.number] = true
 	switch {
+	case errors.Is(err, errRestrand):
+		delete(f.tried, l.number)
+	case errors.Is(err, errNoStrands):
+		delete(f.tried, l.number)
+		l.wholeUntil.Store(new(time.Now().Add(wholeFor)))
 	case protocol.CodeOf(err) == protocol.CodePruned:
 		f.pruned[l.number] = true
 	case errors.Is(err, errBadCopy):
@@ -184,14 +191,14 @@ func (f *feed) whyGone() error {
 	return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
 }
 
-// read follows one node until its stint ends. The feed has a connection of its own, so
+// read follows one node until its stint ends. The feed has connections of its own, so
 // that a slow handler holds up neither receipts nor heartbeats.
 func (f *feed) read(ctx context.Context, l *link) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	_, roundTrip := f.target(l)
 	opening := time.AfterFunc(f.window+4*roundTrip, cancel)
-	s, err := l.connect(ctx, f.options)
+	s, err := l.openBraid(ctx, f.width.strands(l, roundTrip), f.options)
 	if !opening.Stop() {
 		if err == nil {
 			s.close()
@@ -200,7 +207,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	} else if err != nil {
 		return err
 	}
-	pages := make(chan pendingPage, pagesAhead)
+	pages := make(chan pendingPage, pagesAhead())
 	var failure error
 	go func(next uint64, silence time.Duration) {
 		defer close(pages)
@@ -214,19 +221,25 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		}
 	}()
 
+	f.width.begin(roundTrip)
+	ramped := time.Now().Add(rampTrips * roundTrip)
 	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)
 		window, before, due := f.window+roundTrip, f.time, f.due()
-		count, err := f.await(ctx, l, pages, window)
+		began := time.Now()
+		count, err := f.await(ctx, l, s, pages, window)
 		if errors.Is(err, errLineEased) {
 			continue
 		} else if errors.Is(err, io.EOF) {
 			err = failure
 		}
+		if err == nil && began.Before(ramped) && (count > 0 || s.amid()) {
+			continue
+		}
 		// A reader that is behind must gain on the clock. Otherwise a node could
 		// keep it behind by sending pages slowly.
 		if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && (f.next < target || f.time < due) && (f.time-before).Duration() <= window {
-			if s.amid.Load() {
+			if s.amid() {
 				return errSlowPage
 			}
 			return errFeedLags
@@ -248,7 +261,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 
 // await handles pages until its waits for them add up to left, and returns how
 // many it handled. It returns io.EOF if pages is closed.
-func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, left time.Duration) (count int, err error) {
+func (f *feed) await(ctx context.Context, l *link, s braid, pages <-chan pendingPage, left time.Duration) (count int, err error) {
 	timer := time.NewTimer(left)
 	defer timer.Stop()
 	for ; left > 0 && ctx.Err() == nil; count++ {
@@ -269,9 +282,11 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 			f.slow, f.pruned, f.forged, f.doomed = nodeSet{}, nodeSet{}, nodeSet{}, time.Time{}
 			if f.ease(l, waited) {
 				return count, errLineEased
+			} else if err := f.width.review(l, s); err != nil {
+				return count, err
 			}
 		case <-timer.C:
-			return count, nil
+			return count, f.width.review(l, s)
 		case <-ctx.Done():
 		}
 	}
@@ -351,11 +366,12 @@ type pageVerdict struct {
 
 // readPages asks for the feed and passes on pages that continue it exactly. It gets the handovers that
 // a page needs first, so that the wait for them counts as a wait for the page.
-func readPages(ctx context.Context, s *connection, next uint64, silence time.Duration, pages chan<- pendingPage) error {
-	if err := s.write((&protocol.Follow{From: next}).AppendFrame(nil)); err != nil {
+func readPages(ctx context.Context, b braid, next uint64, silence time.Duration, pages chan<- pendingPage) error {
+	if err := b.ask(next); err != nil {
 		return err
 	}
 	for {
+		s := b[protocol.StrandAt(next, len(b))]
 		if err := s.conn.SetReadDeadline(time.Now().Add(silence)); err != nil {
 			return err
 		}
@@ -368,7 +384,7 @@ func readPages(ctx context.Context, s *connection, next uint64, silence time.Dur
 		var verify func() pageVerdict
 		switch frame := frame.(type) {
 		case *protocol.Error:
-			return frame
+			return b.refusal(frame)
 		case *protocol.Page:
 			start, end, certificate = frame.Start(), frame.End(), frame.Certificate
 			verify = func() pageVerdict { return pageVerdict{&frame.Proven, s.verify(&frame.Proven)} }
@@ -384,7 +400,7 @@ func readPages(ctx context.Context, s *connection, next uint64, silence time.Dur
 			continue
 		}
 		if start != next {
-			return forgeryError{fmt.Errorf("a page does not continue the feed at %d", next)}
+			return b.astray(next)
 		}
 		if err := s.link.fetchCommitteeOf(ctx, certificate); err != nil {
 			return forgeryError{err}

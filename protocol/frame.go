@@ -98,7 +98,11 @@ type SubmitBundle struct {
 type Watch struct{ IDs []ID }
 
 // Follow asks for the feed from a position on. It replaces an earlier Follow.
-type Follow struct{ From uint64 }
+type Follow struct {
+	From uint64
+	// Strand, unless zero, asks only for some strides.
+	Strand Strand `json:",omitzero"`
+}
 
 // Hello is a node's first frame.
 type Hello struct {
@@ -250,7 +254,11 @@ func appendIDs(b []byte, ids []ID) []byte {
 
 // AppendFrame implements Frame.
 func (f *Follow) AppendFrame(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(b, byte(KindFollow)), f.From)
+	b = binary.BigEndian.AppendUint64(append(b, byte(KindFollow)), f.From)
+	if f.Strand != (Strand{}) {
+		b = append(b, f.Strand.Index, f.Strand.Of)
+	}
+	return b
 }
 
 // AppendFrame implements Frame.

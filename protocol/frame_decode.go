@@ -24,7 +24,7 @@ func (r *Reader) clientFrame() Frame {
 	case kindRelease:
 		return &Unknown{Kind: kind, Fields: r.Bytes(r.Len())}
 	case KindFollow:
-		return &Follow{From: r.Uint64()}
+		return r.follow()
 	default:
 		r.Fail(fmt.Errorf("a client cannot send kind %d", kind))
 		return nil

@@ -116,7 +116,7 @@ func (d *Door) hand(b *Batch) {
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
 		f, s := &b.frames[i], b.frames[i].stream
-		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Sifted: f.sifted}
+		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Strand: f.strand, Sifted: f.sifted}
 		switch {
 		case s.session != session:
 		case f.kind == deskapi.Submit:

@@ -33,6 +33,7 @@ type frame struct {
 	txs         []byte // once it is in a batch
 	ids         []protocol.ID
 	from        uint64
+	strand      protocol.Strand
 	failure     *protocol.Error
 }
 

@@ -81,13 +81,12 @@ const (
 	// archiveReaders is how many lookups of old receipts run at once, and how many reads
 	// of recent pages, so that they cannot take all the processors from ordering.
 	archiveReaders = 4
-	// archiveReplays does the same for exports, and for pages more than replayDistance positions
-	// behind the head, so that readers of the past never hold up those of the present.
+	// archiveReplays does the same for exports. Pages more than replayDistance positions behind
+	// the head take spare cores, so that readers of the past never hold up those of the present.
 	archiveReplays = 2
 	replayDistance = 1 << 17
-	// A replay's pages end at multiples of replayStride, so the next ones are known
-	// before this one is read. That many usual transactions fit in pageBytes.
-	replayStride = 768
+	// A replay's pages end with their strides, so it knows the next pagesAhead before it has read this one.
+	pagesAhead = 16
 )
 
 // Times.

@@ -11,6 +11,9 @@ type pageStart struct {
 	from uint64
 	// byBlock ends the page with its first block, so that it has that block's certificate.
 	byBlock bool
+	// strided ends the page with its stride at the latest. With opening it is the stride's
+	// first, and from is where the stride would start if no bundle reached into it.
+	strided, opening bool
 }
 
 // encodedPage is a Page frame that every reader at one position shares.
@@ -19,7 +22,8 @@ type encodedPage struct {
 	start       pageStart
 	end         uint64
 	certificate *protocol.Certificate
-	frame       []byte
+	frame       []byte // nil if no unit begins in the stride, or none has yet
+	closes      bool   // its stride, at the end of a unit
 	err         error
 }
 
@@ -33,20 +37,16 @@ type pageCache struct {
 	limit   int
 }
 
-// page returns a stream's page from a position on. Rebuilding old pages takes a
-// core longer than a burst takes to make them, so a replay reads ahead on others.
-func (d *Desk) page(address uint32, at pageStart) *encodedPage {
-	read := func(at pageStart) (*protocol.Proven, error) {
-		if d.isReplay(at.from) {
-			return d.replayPage(address, at)
-		}
-		return d.feed(d.life, address, at, uint64(protocol.MaxProvenEntries))
-	}
-	if at.from%replayStride == 0 && d.isReplay(at.from) {
-		for ahead := range uint64(archiveReplays) {
-			if next := (pageStart{at.from + (1+ahead)*replayStride, at.byBlock}); !d.pages.has(next) {
+// page returns a stream's page. Rebuilding old pages takes a core longer than
+// a burst takes to make them, so a replay on one connection reads ahead on others.
+func (d *Desk) page(address uint32, at pageStart, strand protocol.Strand) *encodedPage {
+	read := func(page *encodedPage) { d.readPage(address, page) }
+	if at.opening && strand.Of == 0 && d.isReplay(at.from) {
+		for next := at; next.from < at.from+pagesAhead*protocol.StridePositions; {
+			if next.from += protocol.StridePositions; !d.pages.has(next) {
+				ahead := next
 				d.readsAhead.TryGo(func() error {
-					d.pages.get(next, read) // a failure is not kept, so the reader meets it anew
+					d.pages.get(ahead, read) // a failure is not kept, so the reader meets it anew
 					return nil
 				})
 			}
@@ -55,16 +55,31 @@ func (d *Desk) page(address uint32, at pageStart) *encodedPage {
 	return d.pages.get(at, read)
 }
 
-// replayPage ends a page with its stride, unless that would cut its first bundle, which the next page would then carry again.
-func (d *Desk) replayPage(address uint32, at pageStart) (*protocol.Proven, error) {
-	page, err := d.feed(d.life, address, at, replayStride-at.from%replayStride)
-	if err != nil {
-		return nil, err
+func strideEnd(position uint64) uint64 {
+	return position - position%protocol.StridePositions + protocol.StridePositions
+}
+
+func (d *Desk) readPage(address uint32, page *encodedPage) {
+	at, end := page.start, page.start.from+uint64(protocol.MaxProvenEntries)
+	if at.opening {
+		at.from = d.config.Archive.NextUnit(at.from)
 	}
-	if calls := page.Bodies().Unit(0).Calls() - page.Bodies().Call(0).Index; calls > len(page.Entries) {
-		return d.feed(d.life, address, at, uint64(calls))
+	if at.strided {
+		end = strideEnd(page.start.from)
+		if at.from > page.start.from && at.from >= min(end, d.config.Archive.Size()) {
+			page.end, page.closes = at.from, at.from >= end
+			return
+		}
+		end = d.config.Archive.NextUnit(end)
 	}
-	return page, nil
+	proven, err := d.feed(d.life, address, at, end-at.from)
+	if page.err = err; err != nil {
+		return
+	}
+	last := len(proven.Entries) - 1
+	page.certificate, page.end = proven.Certificate, proven.End()
+	page.closes = at.strided && page.end >= strideEnd(page.start.from) && proven.Bodies().Call(last).Index+1 == proven.Bodies().Unit(last).Calls()
+	page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
 }
 
 func (d *Desk) isReplay(from uint64) bool {
@@ -81,7 +96,7 @@ func (c *pageCache) has(at pageStart) bool {
 // pageOverhead stands for a page's certificate and its place in the cache.
 const pageOverhead = 2048
 
-func (c *pageCache) get(at pageStart, read func(at pageStart) (*protocol.Proven, error)) *encodedPage {
+func (c *pageCache) get(at pageStart, read func(*encodedPage)) *encodedPage {
 	c.mu.Lock()
 	page := c.byStart[at]
 	if page == nil {
@@ -90,11 +105,7 @@ func (c *pageCache) get(at pageStart, read func(at pageStart) (*protocol.Proven,
 	}
 	c.mu.Unlock()
 	page.once.Do(func() {
-		var proven *protocol.Proven
-		if proven, page.err = read(at); page.err == nil {
-			page.certificate, page.end = proven.Certificate, proven.End()
-			page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
-		}
+		read(page)
 		c.keep(page)
 	})
 	return page

@@ -135,7 +135,8 @@ func (c *Client) lacksBlock(head *protocol.Certificate) bool {
 func (c *Client) sendPage(out *outgoing) {
 	d := c.line.desk
 	d.mu.Lock()
-	next, byBlock, follows, stuck := c.next, c.byBlock, c.follows, c.stuck > holePatience
+	next, strand, follows, stuck := c.next, c.strand, c.follows, c.stuck > holePatience
+	at := pageStart{from: next, byBlock: c.byBlock, strided: c.opening || strand.Of > 0 || d.isReplay(next), opening: c.opening}
 	if head := d.config.Archive.Head(); c.lacksBlock(head) {
 		c.height = head.Result.Height
 		out.add(c, caughtUp, head)
@@ -148,7 +149,7 @@ func (c *Client) sendPage(out *outgoing) {
 	if !stuck && !d.held(next) && next >= d.config.Archive.First() {
 		return
 	}
-	page := d.page(c.address, pageStart{next, byBlock})
+	page := d.page(c.address, at, strand)
 	var failure *protocol.Error
 	if page.err != nil {
 		failure = d.readFailure(d.state(), page.err)
@@ -160,9 +161,15 @@ func (c *Client) sendPage(out *outgoing) {
 		c.following = false
 		out.add(c, failure.AppendFrame(nil), nil)
 	default:
-		c.next, c.height, c.stuck, c.poked = page.end, page.certificate.Result.Height, 0, true
-		out.add(c, page.frame, page.certificate)
-		out.mark(c, out.bytes)
+		c.next, c.opening, c.stuck, c.poked = page.end, false, 0, true
+		if page.closes && (strand.Of > 0 || d.isReplay(page.end)) {
+			c.next, c.opening = strand.Next(strideEnd(next)), true
+		}
+		if page.frame != nil {
+			c.height = page.certificate.Result.Height
+			out.add(c, page.frame, page.certificate)
+			out.mark(c, out.bytes)
+		}
 	}
 	d.mu.Unlock()
 	out.flushInTurn()

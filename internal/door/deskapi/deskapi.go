@@ -92,7 +92,7 @@ const (
 	Decline
 	// Release takes the next Count of IDs. Only a door of release 0.6.0 sends it, and the desk ignores it.
 	Release
-	// Follow asks for the feed from position From.
+	// Follow asks for the feed from position From. A core of 0.6.0 ignores its Strand.
 	Follow
 	// Drained answers one Send with Mark set.
 	Drained
@@ -140,6 +140,7 @@ type Event struct {
 	Address uint32
 	// Sifted is the share of such Submits that the door leaves unchecked, by their lots.
 	Sifted float32
+	Strand protocol.Strand
 	Kind   Kind
 	Flags  Flags
 }

@@ -107,7 +107,7 @@ func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 	for i := range batch.Events {
 		e := &batch.Events[i]
 		b = appendNumbers(b, uint64(e.Stream), uint64(e.Age), e.From)
-		b = wire.AppendUint32(wire.AppendUint32(b, e.Count), e.Address)
+		b = wire.AppendUint32(wire.AppendUint32(b, e.Count|uint32(e.Strand.Of)<<8|uint32(e.Strand.Index)), e.Address) // only a Follow has a strand, and it has no count
 		b = binary.BigEndian.AppendUint16(append(appendFloat(b, e.Sifted), byte(e.Kind)), uint16(e.Flags))
 	}
 	b = appendCount(b, len(batch.IDs))
@@ -278,6 +278,9 @@ func (d *decoder) readBatch() (*deskapi.Batch, error) {
 		if e.Kind < deskapi.Submit || e.Kind > deskapi.Closed {
 			r.Fail(fmt.Errorf("no event has kind %d", e.Kind))
 			break
+		}
+		if strand := (protocol.Strand{Index: uint8(e.Count), Of: uint8(e.Count >> 8)}); e.Kind == deskapi.Follow && strand.Valid() && e.Count>>16 == 0 {
+			e.Count, e.Strand = 0, strand
 		}
 		b.Events[i] = e
 		taken[e.Kind] += uint64(e.Count)

@@ -35,7 +35,7 @@ func genesisOf(t testing.TB, name string) *protocol.Genesis {
 func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *deskapi.Batch {
 	t.Helper()
 	b := &deskapi.Batch{Sent: time.Hour, Pending: 7, Flow: deskapi.Flow{Read: 9, Missed: 2}, IDs: []protocol.ID{{1}, {2}}, Events: []deskapi.Event{
-		{Stream: 1, Kind: deskapi.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: deskapi.Follow, From: 1 << 40}, {Stream: 3, Kind: deskapi.Drained}, {Stream: 4, Kind: deskapi.Closed},
+		{Stream: 1, Kind: deskapi.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: deskapi.Follow, From: 1 << 40, Strand: protocol.Strand{Index: 3, Of: 32}}, {Stream: 3, Kind: deskapi.Drained}, {Stream: 4, Kind: deskapi.Closed},
 	}}
 	for i := range 3 * frames {
 		if i%3 == 0 {

@@ -224,6 +224,15 @@ func (s *Sequencer) Seal(txs ...protocol.Tx) {
 	s.SealUnits(units...)
 }
 
+// Import adds a page that the caller has made and certified, in place of Seal.
+func (s *Sequencer) Import(page *protocol.Proven) error {
+	if err := s.Archive.ImportVerified(page); err != nil {
+		return err
+	}
+	_, err := s.log.Sync()
+	return err
+}
+
 // SealUnits is Seal for either format. It obeys no bundle's link.
 func (s *Sequencer) SealUnits(units ...protocol.Unit) {
 	page := s.order(units, s.State().Clock)

@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/committeetest"
+	"tidewater/internal/door/doortest"
+	"tidewater/internal/store/archive/feedtest"
+	"tidewater/protocol"
+)
+
+var burstRate = flag.Int("burst", 400_000, "calls a second in BenchmarkLiveFeed's burst")
+
+// mill adds blocks to a network's archive faster than they could be signed, by using bundles many times.
+type mill struct {
+	*doortest.Sequencer
+	bundles []protocol.Bundle
+	random  *rand.Rand
+	edge    protocol.Edge
+	height  uint64
+}
+
+func newMill(t testing.TB, bundles int, shape func() (*protocol.PrivateKey, int)) *mill {
+	m := &mill{Sequencer: doortest.Start(t, nil), random: rand.New(rand.NewPCG(3, 4))}
+	for range bundles {
+		account, count := shape()
+		calls := slices.Repeat([]protocol.UnsignedCall{{Key: account, Payload: make([]byte, 89)}}, count)
+		calls[0].Nonce = m.random.Uint64()
+		bundle, err := protocol.SignBundle(m.Genesis.Network(), feedtest.Start, protocol.ID{}, calls)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.bundles = append(m.bundles, bundle)
+	}
+	return m
+}
+
+// add makes a block of at least so many calls.
+func (m *mill) add(t testing.TB, calls int) {
+	now, start := protocol.StampOf(time.Now()), m.edge.Size()
+	page := &protocol.BundlePage{Start: start}
+	for page.Count < calls {
+		bundle := m.bundles[m.random.IntN(len(m.bundles))]
+		page.Units, page.Count = append(page.Units, protocol.PagedUnit{Time: now, Bundle: bundle}), page.Count+bundle.Header().CallCount()
+	}
+	proven, err := page.Unpack(m.Genesis.Network())
+	if err == nil {
+		m.height++
+		proven.Proof = m.edge.Extend(protocol.Leaves(proven.Entries)).ProveRange(start, m.edge.Size())
+		proven.Certificate = committeetest.Certify(m.Genesis, m.Keys(), protocol.Commit{Result: protocol.Result{Height: m.height, Size: m.edge.Size(), Root: m.edge.Root(), Time: now}})
+		err = m.Import(proven)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func (m *mill) dial(t testing.TB, config client.Config) *client.Client {
+	config.Genesis = m.Genesis
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// BenchmarkReplay reads old pages in bundles of about three. The node shares the reader's cores.
+func BenchmarkReplay(b *testing.B) {
+	m := newMill(b, 1<<15, feedtest.Crowd(rand.New(rand.NewPCG(1, 2)), 3))
+	for range 1000 {
+		m.add(b, 3000)
+	}
+	c := m.dial(b, client.Config{})
+	b.ReportAllocs()
+	for b.Loop() {
+		err := c.Follow(b.Context(), 0, func(page *protocol.Proven) error {
+			if page.End() == m.edge.Size() {
+				return errDone
+			}
+			return nil
+		})
+		if !errors.Is(err, errDone) {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N)*float64(m.edge.Size())/b.Elapsed().Seconds(), "calls/s")
+}
+
+// BenchmarkLiveFeed measures how old pages are when a reader gets them, over 15 s of a burst that
+// follows 15 s at 150,000 calls a second. The node is 250 ms away, and one packet in 10,000 is lost.
+func BenchmarkLiveFeed(b *testing.B) {
+	const tick, phase = 20 * time.Millisecond, 15 * time.Second
+	m := newMill(b, 1<<15, feedtest.Crowd(rand.New(rand.NewPCG(1, 2)), 3))
+	ctx, cancel := context.WithCancel(b.Context())
+	began := time.Now()
+	go func() {
+		defer cancel()
+		for at := time.Duration(0); at < 2*phase; at += tick {
+			time.Sleep(at - time.Since(began))
+			m.add(b, []int{150_000, *burstRate}[at/phase]/int(time.Second/tick))
+		}
+	}()
+	var ages []time.Duration
+	var worst [2 * phase / time.Second]time.Duration
+	_ = m.dial(b, client.Config{ByBlock: true, Dial: farLink{250 * time.Millisecond, 0.0001}.dial}).Follow(ctx, 0, func(page *protocol.Proven) error { // it ends with ctx
+		age, second := (protocol.StampOf(time.Now()) - page.Entries[0].Time).Duration(), min(int(time.Since(began)/time.Second), len(worst)-1)
+		if worst[second] = max(worst[second], age.Round(10*time.Millisecond)); time.Since(began) > phase {
+			ages = append(ages, age)
+		}
+		return nil
+	})
+	if slices.Sort(ages); len(ages) == 0 {
+		b.Fatal("no page came")
+	}
+	if worst[len(worst)-1] == 0 {
+		b.Error("no page came in the last second")
+	}
+	b.Log("the oldest page of each second:", worst)
+	b.ReportMetric(ages[len(ages)/2].Seconds(), "p50-s")
+	b.ReportMetric(ages[len(ages)-1].Seconds(), "worst-s")
+}

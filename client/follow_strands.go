@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// A TCP connection carries a few megabytes each round trip at best, and nothing while it mends a loss. So a
+// reader with much in flight splits the feed into strands. journal/feed-strands.md has the measurements.
+const (
+	// It takes one for each strandTrip of the round trip. At 1,000,000 calls a second each then has 1.4 MB in flight.
+	strandTrip = 8 * time.Millisecond
+	// It splits once splitFlight bytes come in a round trip, and joins again after joinAfter with under a quarter of that.
+	splitFlight = 256 << 10
+	joinAfter   = 30 * time.Second
+	// A node that does not give strands is not asked for them for wholeFor.
+	wholeFor = 10 * time.Minute
+	// New connections take rampTrips round trips to reach their speed.
+	rampTrips = 12
+)
+
+var (
+	errRestrand  = errors.New("the feed needs another number of connections")
+	errNoStrands = errors.New("the node does not split its feed")
+)
+
+// width decides how many strands a reader takes.
+type width struct {
+	split bool
+	busy  time.Time // when much was last in flight
+
+	// These are of the present connections.
+	roundTrip time.Duration
+	reviewed  time.Time
+	received  uint64 // by then
+}
+
+func (w *width) begin(roundTrip time.Duration) {
+	w.roundTrip, w.reviewed, w.received = roundTrip, time.Now(), 0
+}
+
+// review returns errRestrand if the feed should be split, or joined again.
+func (w *width) review(l *link, b braid) error {
+	since := time.Since(w.reviewed)
+	if since < max(w.roundTrip, strandTrip) {
+		return nil
+	}
+	received := b.received()
+	w.observe(received-w.received, since, w.roundTrip)
+	if w.reviewed, w.received = time.Now(), received; (len(b) > 1) != (w.strands(l, w.roundTrip) > 1) {
+		return errRestrand
+	}
+	return nil
+}
+
+func (w *width) strands(l *link, roundTrip time.Duration) int {
+	if until := l.wholeUntil.Load(); !w.split || until != nil && time.Now().Before(*until) {
+		return 1
+	}
+	return min(max(int(roundTrip/strandTrip), 1), protocol.MaxStrands)
+}
+
+// observe takes the bytes that have come in some time.
+func (w *width) observe(bytes uint64, in, roundTrip time.Duration) {
+	switch flight := float64(bytes) * float64(roundTrip) / float64(max(in, 1)); {
+	case flight >= splitFlight || w.split && flight >= splitFlight/4:
+		w.split, w.busy = true, time.Now()
+	case time.Since(w.busy) > joinAfter:
+		w.split = false
+	}
+}
+
+// braid is the connections to one node that carry the feed between them. What
+// comes on one waits in the kernel until its turn.
+type braid []*connection
+
+// openBraid opens all its strands, or none.
+func (l *link) openBraid(ctx context.Context, strands int, options string) (braid, error) {
+	b, failures := make(braid, strands), make([]error, strands)
+	var group sync.WaitGroup
+	for i := range b {
+		group.Go(func() { b[i], failures[i] = l.connect(ctx, options) })
+	}
+	group.Wait()
+	switch b = slices.DeleteFunc(b, func(s *connection) bool { return s == nil }); len(b) {
+	case strands:
+		return b, nil
+	case 0:
+		return nil, failures[0]
+	}
+	b.close()
+	return nil, errNoStrands
+}
+
+func (b braid) close() {
+	for _, s := range b {
+		s.close()
+	}
+}
+
+// amid reports whether a frame is partly read.
+func (b braid) amid() bool {
+	return slices.ContainsFunc(b, func(s *connection) bool { return s.amid.Load() })
+}
+
+func (b braid) received() (bytes uint64) {
+	for _, s := range b {
+		bytes += s.received.Load()
+	}
+	return bytes
+}
+
+// ask sends each strand its Follow.
+func (b braid) ask(from uint64) error {
+	for i, s := range b {
+		follow := protocol.Follow{From: from}
+		if len(b) > 1 {
+			follow.Strand = protocol.Strand{Index: uint8(i), Of: uint8(len(b))}
+		}
+		if err := s.write(follow.AppendFrame(nil)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refusal returns the cause for an Error frame. A door of 0.6.0 takes a strand for malformed.
+func (b braid) refusal(frame *protocol.Error) error {
+	if len(b) > 1 && frame.Code == protocol.CodeMalformed {
+		return errNoStrands
+	}
+	return frame
+}
+
+// astray returns the cause for a page that does not start at next. A core of 0.6.0 gives each strand the whole feed.
+func (b braid) astray(next uint64) error {
+	if len(b) > 1 {
+		return errNoStrands
+	}
+	return forgeryError{fmt.Errorf("a page does not continue the feed at %d", next)}
+}
