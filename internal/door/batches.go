@@ -49,6 +49,7 @@ type batches struct {
 	rate      float64 // transactions a second, lately
 	lastCut   time.Duration
 	cuts      uint64
+	loads     loads // of the cut in hand
 	busy      []*Stream
 	verifiers []*verifier
 }
@@ -231,22 +232,23 @@ func (b *batches) cut(trays []*tray, now time.Duration) {
 	var classOf class
 	count := 0
 	for _, t := range trays {
-		load := t.take()
-		for i := range load.frames {
-			f, s := &load.frames[i], load.frames[i].stream
-			f.txs, load.txs, count = load.txs[:f.size], load.txs[f.size:], count+f.checks
-			// A stream may be proven during the cut, and must stay in one class throughout.
-			if classOf = s.class; s.cut != b.cuts {
-				classOf, s.cut = b.classify(s), b.cuts
-			}
-			if filling[classOf] == nil || filling[classOf].full(b.classes[classOf].size) {
-				filling[classOf].seal()
-				filling[classOf] = b.begin(classOf)
-			}
-			filling[classOf].add(f)
-			b.countFrame(s, now)
-		}
+		b.loads = append(b.loads, t.take())
 	}
+	for f := b.loads.next(); f != nil; f = b.loads.next() {
+		s := f.stream
+		count += f.checks
+		// A stream may be proven during the cut, and must stay in one class throughout.
+		if classOf = s.class; s.cut != b.cuts {
+			classOf, s.cut = b.classify(s), b.cuts
+		}
+		if filling[classOf] == nil || filling[classOf].full(b.classes[classOf].size) {
+			filling[classOf].seal()
+			filling[classOf] = b.begin(classOf)
+		}
+		filling[classOf].add(f)
+		b.countFrame(s, now)
+	}
+	b.loads = empty(b.loads)
 	for c := range filling {
 		filling[c].seal()
 		b.classes[c].noteOldest()
@@ -283,6 +285,7 @@ func (b *batches) countFrame(s *Stream, now time.Duration) {
 	if s.frames++; s.frames == busyFrames {
 		if s.busyEnd == 0 {
 			b.busy = append(b.busy, s)
+			s.told.busy.Store(true)
 		}
 		s.busyEnd = now + busyTime
 	}
@@ -294,6 +297,7 @@ func (b *batches) busyStreams(now time.Duration) (streams []deskapi.Stream) {
 	b.busy = slices.DeleteFunc(b.busy, func(s *Stream) bool {
 		if s.busyEnd < now {
 			s.busyEnd = 0
+			s.told.busy.Store(false)
 			return true
 		}
 		streams = append(streams, s.id)

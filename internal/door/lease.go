@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/fifo"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -178,6 +179,9 @@ func (d *Door) Tick() {
 		return
 	}
 	d.Pulse() // nothing else renews it at an idle follower, or beside a busy core
+	for _, o := range d.outlets {
+		wait.Wake(o.wake) // for the probes that have waited long enough
+	}
 	now := d.config.Now()
 	held := !s.lease.lapsed.Load()
 	lost, refused := s.lease.tick(now)

@@ -138,6 +138,8 @@ const (
 	// as a frame, so slower streams are left to probe.
 	busyFrames = 8
 	busyTime   = 2 * time.Second
+	// A probe's Head waits for its Tally for probePatience, and then for the next tick at most. Clients allow 100 ms.
+	probePatience = 40 * time.Millisecond
 	// defaultWait and maxWait bound an HTTP submission's wait for its receipt.
 	defaultWait = 30 * time.Second
 	maxWait     = 2 * time.Minute

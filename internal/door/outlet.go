@@ -24,17 +24,18 @@ type letter struct {
 	// every stream that expects one while idle. all without a beat tells every
 	// stream that operators have moved.
 	beat int64
-	// decided is the number of a frame that the desk has decided, and submitted that of the last one before a probe.
-	decided, submitted       uint64
+	// submitted is the number of the last frame before a probe.
+	submitted                uint64
 	wasted                   uint32 // see deskapi.Send
 	all, mark, last, confirm bool
 	slow                     bool // the beat is
-	probed                   bool // a Head is due at once
+	probed                   bool // a Head is due
 }
 
 // told is what a stream has been sent. It is under its outlet's writing lock, but for the atomics.
 type told struct {
 	marks       atomic.Int32 // that it has not drained
+	busy        atomic.Bool  // it sends often enough to get Heads
 	cutsBack    atomic.Bool  // it is of a client that knows bundles
 	advice      float32
 	cutback     protocol.Cutback
@@ -63,6 +64,7 @@ type outlet struct {
 	// idlers get Heads unasked: all that are not quiet, any whose last Head was not ready, and any that is probing.
 	idlers  map[*Stream]bool
 	posted  []letter
+	decided []undecided // they count once the letters posted before them are carried out
 	bytes   int
 	drained []*Stream // once for each mark
 
@@ -72,6 +74,7 @@ type outlet struct {
 	refused   []*Stream
 	heldBytes int
 	slow      bool // the last beat was
+	tallies
 	priority
 }
 
@@ -99,16 +102,20 @@ func (d *Door) post(count int, letterAt func(i int) letter) {
 				o.posted, o.bytes = append(o.posted, l), o.bytes+len(l.frame)+letterBytes
 			}
 		}
-		if !locked {
-			continue
+		if locked {
+			o.finishPost()
 		}
-		over := o.bytes > maxPosted/len(d.outlets)
-		o.mu.Unlock()
-		if over {
-			o.flush()
-		}
-		wait.Wake(o.wake)
 	}
+}
+
+// finishPost unlocks mu, and sees that what was posted under it is carried out.
+func (o *outlet) finishPost() {
+	over := o.bytes > maxPosted/len(o.door.outlets)
+	o.mu.Unlock()
+	if over {
+		o.flush()
+	}
+	wait.Wake(o.wake)
 }
 
 const letterBytes = 96
@@ -232,8 +239,8 @@ func (o *outlet) flush() {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.mu.Lock()
-	letters := o.posted
-	o.posted, o.bytes, o.searched = o.spare, 0, 0
+	letters, decided := o.posted, o.decided
+	o.posted, o.decided, o.bytes, o.searched = o.spare, o.spareDecided, 0, 0
 	o.mu.Unlock()
 	if o.yielding = o.slow || len(letters) > manyLetters; o.yielding {
 		letters = o.takeProofs(letters)
@@ -264,7 +271,8 @@ func (o *outlet) flush() {
 		}
 	}
 	o.write(s)
-	o.spare = empty(letters)
+	o.tellDecided(decided)
+	o.spare, o.spareDecided = empty(letters), empty(decided)
 }
 
 func (o *outlet) find(id deskapi.Stream) *Stream {
@@ -277,15 +285,11 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	if l.wasted > 0 {
 		o.door.meters.charge(s, o.door.config.Now(), int(l.wasted/wastedBytes), 0)
 	}
-	if l.decided > 0 {
-		o.noteDecided(s, l.decided)
-	}
 	if l.beat > s.told.beat {
 		s.told.beat, s.told.due = l.beat, 0
 		o.queueHead(s, l.slow)
 	} else if l.probed {
-		s.told.tally.noteProbe(l.submitted)
-		o.answerProbe(s)
+		o.takeProbe(s, l.submitted)
 	}
 	if l.certificate != nil {
 		const commitEnd = 1 + 144 // the votes may differ, and any will do

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
@@ -45,7 +46,7 @@ func (r *rig) lanePasses() {
 }
 
 func TestOnlyAQuietStreamGetsTallies(t *testing.T) {
-	for quiet, want := range map[bool][]string{true: {"0", "head", "head", "1"}, false: {"head", "head"}} {
+	for quiet, want := range map[bool][]string{true: {"0", "head", "1", "head"}, false: {"head", "head"}} {
 		r := newRig(t, nil)
 		w := &wire{rig: r}
 		w.Stream = r.door.Open(w, netip.IPv6Loopback(), 0, quiet)
@@ -80,9 +81,60 @@ func TestEachProbeGetsItsTallyThoughLaterFramesAreUndecided(t *testing.T) {
 		w.probe()
 		r.run()
 		r.take()
+		r.run()
 	}
 	r.lanePasses()
-	w.expectTold("head", "head", "1", "head", "2", "head", "3", "4")
+	w.expectTold("head", "1", "head", "2", "head", "3", "4", "head")
+}
+
+func TestALightCallAndItsProbeCostOneWrite(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dial(1)
+	w.submit(r.Sign(1, 8))
+	w.probe()
+	r.lanePasses()
+	if w.expectTold("1", "head"); w.writes != 1 {
+		t.Errorf("the door wrote %d times", w.writes)
+	}
+}
+
+// A client that waits 100 ms for a Head stops relying on the door.
+func TestAProbesHeadDoesNotWaitLongForItsTally(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dial(1)
+	w.submit(r.Sign(1, 8))
+	w.probe()
+	r.run()
+	w.expectTold()
+	r.now += door.TickInterval
+	r.run()
+	w.expectTold("head")
+	r.lanePasses()
+	w.expectTold("1")
+}
+
+func TestABusyStreamThatHasHadToAskGetsTalliesAtEachTick(t *testing.T) {
+	r := newRig(t, nil)
+	r.seal()
+	w, nonce := r.dial(1), uint64(0)
+	trade := func(frames int, gap time.Duration) {
+		for range frames {
+			nonce++
+			r.now += gap
+			w.submit(r.Sign(nonce, 8))
+			r.lanePasses()
+		}
+	}
+	tick := r.Genesis.Params.Tick.Duration()
+	trade(10, tick)
+	w.expectTold()
+	w.probe()
+	r.run()
+	w.expectTold("10", "head")
+	trade(2, tick)
+	w.expectTold("11", "12")
+	trade(4, tick/2)
+	w.expectTold("14", "16")
 }
 
 func TestATallyFollowsTheLanesRefusal(t *testing.T) {
@@ -94,10 +146,10 @@ func TestATallyFollowsTheLanesRefusal(t *testing.T) {
 	r.take()
 	w.submit(r.SignUntil(2, 8, r.clock()+60*60*protocol.Second)) // which the desk decides alone
 	r.run()
-	w.expectTold("head", "expiry_too_far")
+	w.expectTold("expiry_too_far")
 	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(tx), Code: protocol.CodeBusy}})
 	r.lanePasses()
-	w.expectTold("busy", "1")
+	w.expectTold("busy", "1", "head")
 }
 
 func TestATallyFollowsTheRefusalsThatWaitForAHeartbeat(t *testing.T) {
@@ -120,11 +172,11 @@ func TestAProbeGetsItsTallyThoughTheDoorRefusesTheLastFrame(t *testing.T) {
 	w.submit(foreign)
 	w.probe()
 	r.lanePasses()
-	w.expectTold("head", "wrong_network", "2")
+	w.expectTold("wrong_network", "2", "head")
 	w.submit(foreign)
 	w.probe()
 	r.run()
-	w.expectTold("head", "wrong_network", "3")
+	w.expectTold("wrong_network", "3", "head")
 }
 
 // What follows a forgery is dropped without a refusal.
@@ -139,7 +191,7 @@ func TestNoTallyCoversAFrameWithAForgery(t *testing.T) {
 }
 
 func TestATallyFollowsTheNamesOfWhatCameAfterItsExpiry(t *testing.T) {
-	for options, want := range map[deskapi.Flags][]string{deskapi.Never: {"1 late", "1 late", "head", "2"}, 0: {"head", "2"}} {
+	for options, want := range map[deskapi.Flags][]string{deskapi.Never: {"1 late", "1 late", "2", "head"}, 0: {"2", "head"}} {
 		r := newRig(t, nil)
 		w, past := r.dial(1), r.clock()-20*protocol.Millisecond
 		w.SetOptions(options)
@@ -175,7 +227,7 @@ func TestANodeWithoutALaneCountsAtOnce(t *testing.T) {
 	w.submit(r.Sign(1, 8))
 	w.probe()
 	r.run()
-	w.expectTold("head", "1")
+	w.expectTold("1", "head")
 }
 
 // earlierCore is a desk of release 0.6.0, as its door hears it.

@@ -55,6 +55,25 @@ type load struct {
 	txs    []byte // of them all, in turn
 }
 
+// loads is what a cut has taken from the trays.
+type loads []load
+
+// next takes the frame that was read first, or returns nil. So the desk seldom has to sort a batch.
+func (all loads) next() *frame {
+	var first *load
+	for i := range all {
+		if l := &all[i]; len(l.frames) > 0 && (first == nil || l.frames[0].read < first.frames[0].read) {
+			first = l
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	f := &first.frames[0]
+	f.txs, first.txs, first.frames = first.txs[:f.size], first.txs[f.size:], first.frames[1:]
+	return f
+}
+
 // put copies a frame, and reports whether the tray was empty.
 func (t *tray) put(f *frame, txs []byte) (first bool) {
 	t.mu.Lock()

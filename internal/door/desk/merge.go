@@ -3,7 +3,6 @@ package desk
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -159,11 +158,7 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 			late++
 		}
 	}
-	if len(entries) > 0 {
-		from := sort.Search(len(q.entries), func(i int) bool { return q.entries[i].read > entries[0].read })
-		q.entries = append(q.entries, entries...)
-		sortEntries(q.entries[from:])
-	}
+	q.entries = mergeEntries(q.entries, entries)
 	news.Credit, news.Undecided = q.window.release(spent, m.limits, len(m.queues)), q.tally.add(batch, len(q.entries) > 0)
 	return lease, late
 }
@@ -173,6 +168,20 @@ func sortEntries(entries []entry) {
 	if !slices.IsSortedFunc(entries, byAge) {
 		slices.SortStableFunc(entries, byAge)
 	}
+}
+
+// mergeEntries adds one sorted list to another, from the back. Of two that were read together, the added one goes second.
+func mergeEntries(all, added []entry) []entry {
+	old := len(all)
+	all = append(all, added...)
+	for rest := len(added); rest > 0; {
+		if at := old + rest - 1; old > 0 && all[old-1].read > added[rest-1].read {
+			all[at], old = all[old-1], old-1
+		} else {
+			all[at], rest = added[rest-1], rest-1
+		}
+	}
+	return all
 }
 
 // Take lists, in the order of their stamps, the frames that no other can now precede. It lists none out of its

@@ -15,7 +15,7 @@ import (
 )
 
 // A message is its kind, the length of its fields, the fields, and then any bodies or
-// frames. Those come last so that they can be read straight into memory of their own.
+// frames. Those come last so that they can be read straight into place.
 type kind uint8
 
 const (
@@ -170,13 +170,14 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 }
 
 // decoder reads messages from the other end, which it does not trust to keep the
-// rules of deskapi. What it returns is valid until its next call, but for bodies and frames.
+// rules of deskapi. What it returns is valid until its next call, but for frames.
 type decoder struct {
 	input   io.Reader
 	genesis *protocol.Genesis
 
 	header    [headerSize]byte
 	fields    []byte
+	bodies    []byte
 	sizes     []int
 	pages     pages
 	buffers   buffers
@@ -289,7 +290,6 @@ func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	for i := range b.IDs {
 		b.IDs[i] = protocol.ID(r.Hash())
 	}
-	clear(b.Items) // so that no old body is kept alive
 	b.Items = resize(b.Items, r.Count(namesSize, deskapi.MaxItems))
 	for i := range b.Items {
 		names := r.Bytes(namesSize)
@@ -322,7 +322,8 @@ func checkBundlesAreAlone(b *deskapi.Batch) error {
 }
 
 func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {
-	bodies := make([]byte, size)
+	d.bodies = resize(d.bodies, size)
+	bodies := d.bodies
 	if _, err := io.ReadFull(d.input, bodies); err != nil {
 		return err
 	}
