@@ -149,7 +149,7 @@ func TestATallyFollowsTheLanesRefusal(t *testing.T) {
 	w.expectTold("expiry_too_far")
 	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(tx), Code: protocol.CodeBusy}})
 	r.lanePasses()
-	w.expectTold("busy", "1", "head")
+	w.expectTold("busy", "2", "head")
 }
 
 func TestATallyFollowsTheRefusalsThatWaitForAHeartbeat(t *testing.T) {

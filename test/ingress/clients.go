@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"tidewater/lab/scene"
@@ -128,9 +129,15 @@ func runClients() {
 	config.CurvePreferences, config.InsecureSkipVerify = []tls.CurveID{tls.X25519}, true // for speed
 	time.Sleep(time.Second)
 	conns := make([]*tls.Conn, makers+flags.Retail)
+	var dialers errgroup.Group
+	dialers.SetLimit(4)
 	for i := range conns {
-		conns[i] = dial(config, poll)
+		dialers.Go(func() error {
+			conns[i] = dial(config, poll)
+			return nil
+		})
 	}
+	check(dialers.Wait())
 	debug.FreeOSMemory()
 	began := time.Now().Add(time.Second)
 	must(fmt.Fprintln(os.NewFile(3, "core"), began.UnixNano()))

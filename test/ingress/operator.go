@@ -130,7 +130,6 @@ func runCore() {
 	b := &backend{Sequencer: doortest.Start(outside{}, nil), last: map[*desk.Source]protocol.Stamp{},
 		late: make([]protocol.Stamp, 0, frameCount()), drafted: make([]drafted, 0, frameCount())}
 	b.StopClock(start - protocol.Second)
-	tune.HeapFor(512 << 20)
 	back := desk.New(desk.Config{Genesis: b.Genesis, Backend: b, Archive: b.Archive})
 	go back.Run(ctx)
 	go b.keepSealing()

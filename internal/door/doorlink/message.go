@@ -27,6 +27,8 @@ const (
 	kindUndecided kind = mutual.FirstOptional
 	// kindLapsed comes before a batch that is Lapsed, and has no fields.
 	kindLapsed = kindUndecided + 1
+	// kindGrants comes before a delivery whose State is Granting. A long list takes several.
+	kindGrants = kindUndecided + 2
 )
 
 const (
@@ -34,6 +36,7 @@ const (
 	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 1 + 2
 	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
 	sendSize   = 8 + 4 + 4 + 4 + 1 + 1
+	grantSize  = 8 + 4 + 4
 	// Each send names a frame and a certificate at most.
 	maxFrames = 2 * deskapi.MaxSends
 	// maxTime keeps sums of times far from overflowing.
@@ -134,6 +137,9 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		before, start := begin(b, kindUndecided)
 		b = end(appendNumbers(before, d.Undecided), start)
 	}
+	if d.State != nil && d.State.Granting {
+		b = appendGrants(b, d.State.Grants)
+	}
 	b, start := begin(b, kindDelivery)
 	b = appendCount(appendNumbers(b, d.Credit.Items, d.Credit.Bytes), len(d.Frames))
 	for _, frame := range d.Frames {
@@ -169,23 +175,37 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 	return end(b, start), follow
 }
 
+func appendGrants(b []byte, grants []deskapi.Grant) []byte {
+	count := min(len(grants), maxOptional/grantSize)
+	b, start := begin(b, kindGrants)
+	for _, grant := range grants[:count] {
+		b = appendFloat(appendFloat(appendNumbers(b, grant.Stream), grant.Rate), grant.Cutback)
+	}
+	if b = end(b, start); count == len(grants) {
+		return b
+	}
+	return appendGrants(b, grants[count:])
+}
+
 // decoder reads messages from the other end, which it does not trust to keep the
-// rules of deskapi. What it returns is valid until its next call, but for frames.
+// rules of deskapi. What it returns is valid until its next call, but for frames and grants.
 type decoder struct {
 	input   io.Reader
 	genesis *protocol.Genesis
 
-	header    [headerSize]byte
-	fields    []byte
-	bodies    []byte
-	sizes     []int
-	pages     pages
-	buffers   buffers
-	batch     deskapi.Batch
-	delivery  deskapi.Delivery
-	state     deskapi.State
-	undecided [8]byte // for the next delivery
-	lapsed    bool    // for the next batch
+	header   [headerSize]byte
+	fields   []byte
+	bodies   []byte
+	sizes    []int
+	pages    pages
+	buffers  buffers
+	batch    deskapi.Batch
+	delivery deskapi.Delivery
+	state    deskapi.State
+	// These are what optional messages have said of the next batch or delivery.
+	undecided        uint64
+	lapsed, granting bool
+	grants           []deskapi.Grant
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -218,17 +238,33 @@ func (d *decoder) nextHeader() (kind, uint32, error) {
 		if size > maxOptional {
 			return 0, 0, fmt.Errorf("an optional message has %d bytes, and the limit is %d", size, maxOptional)
 		}
-		d.lapsed = d.lapsed || k == kindLapsed
-		var err error
-		if k == kindUndecided && int(size) == len(d.undecided) {
-			_, err = io.ReadFull(d.input, d.undecided[:])
-		} else {
-			_, err = io.CopyN(io.Discard, d.input, int64(size))
+		d.fields = resize(d.fields, int(size))
+		if _, err := io.ReadFull(d.input, d.fields); err != nil {
+			return 0, 0, err
 		}
-		if err != nil {
+		if err := d.readOptional(k); err != nil {
 			return 0, 0, err
 		}
 	}
+}
+
+func (d *decoder) readOptional(k kind) error {
+	switch r := protocol.NewReader(d.fields); k {
+	case kindLapsed:
+		d.lapsed = true
+	case kindUndecided:
+		if len(d.fields) == 8 {
+			d.undecided = r.Uint64()
+		}
+	case kindGrants:
+		d.granting = true
+		for range r.Fit(uint64(len(d.fields)/grantSize), grantSize, deskapi.MaxGrants-len(d.grants)) {
+			d.grants = append(d.grants, deskapi.Grant{Stream: deskapi.Stream(r.Uint64()), Rate: readFloat(r, math.MaxFloat32), Cutback: readFloat(r, 1)})
+		}
+		return r.Finish()
+	default:
+	}
+	return nil
 }
 
 func resize[T any](list []T, size int) []T { return slices.Grow(list[:0], size)[:size] }
@@ -340,7 +376,7 @@ func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {
 
 func (d *decoder) readDelivery() (*deskapi.Delivery, error) {
 	r, v := protocol.NewReader(d.fields), &d.delivery
-	v.Undecided, d.undecided = wire.Uint64(d.undecided[:]), [8]byte{}
+	v.Undecided, d.undecided = d.undecided, 0
 	v.Credit = deskapi.Credit{Items: r.Uint64(), Bytes: r.Uint64()}
 	d.sizes = resize(d.sizes, r.Count(4, maxFrames))
 	room := deskapi.MaxFrameBytes
@@ -394,6 +430,7 @@ func (d *decoder) readFrame(size int) ([]byte, error) {
 
 func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s := &d.state
+	s.Granting, s.Grants, d.granting, d.grants = d.granting, d.grants, false, nil
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}

@@ -69,8 +69,8 @@ func bundled(t testing.TB, genesis *protocol.Genesis, b *deskapi.Batch) *deskapi
 func deliveryOf(sizes ...int) *deskapi.Delivery {
 	d := &deskapi.Delivery{Undecided: 7, Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
 		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Cutback: protocol.Cutback{Usual: 0.25, Rest: 0.75}, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
-		Waiting: []deskapi.Stream{8, 9},
-		Sieve:   deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
+		Waiting: []deskapi.Stream{8, 9}, Granting: true, Grants: []deskapi.Grant{{Stream: 8, Rate: 100, Cutback: 0.5}},
+		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
 	for i, size := range sizes {
 		frame := make([]byte, size)
@@ -215,6 +215,20 @@ func TestAStopwatchThatStoodStillIsToldFromALinkThatWasHeldUp(t *testing.T) {
 	} {
 		if leads.frozen(c.now, c.lead, c.trip) != c.frozen {
 			t.Errorf("reading %d is misjudged", i)
+		}
+	}
+}
+
+func TestGrantsOfAnyCountCrossInMessagesThatAnEarlierDoorSkips(t *testing.T) {
+	for _, count := range []int{0, maxOptional / grantSize, deskapi.MaxGrants, deskapi.MaxGrants + 1} {
+		sent := deliveryOf()
+		sent.State.Grants = nil
+		for i := range count {
+			sent.State.Grants = append(sent.State.Grants, deskapi.Grant{Stream: deskapi.Stream(i), Rate: float32(1 + i)})
+		}
+		got, _, err := decodeOne(nil, encodeDelivery(sent))
+		if (err != nil) != (count > deskapi.MaxGrants) || err == nil && !reflect.DeepEqual(got.(*deskapi.Delivery).State, sent.State) {
+			t.Errorf("%d grants did not arrive as they should: %v", count, err)
 		}
 	}
 }
