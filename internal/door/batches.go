@@ -157,7 +157,7 @@ func (d *Door) Next() (batch *Batch, linger time.Duration) {
 	defer b.mu.Unlock()
 	// While the checkers are behind, frames stay on the trays and make fuller batches.
 	if q, oldest := &b.classes[proven], d.oldestOnTrays(); oldest != never && q.claimed == len(q.batches) {
-		if linger = oldest + b.linger(now, d.maxLinger()) - now; linger <= 0 || b.lastCut <= time.Duration(b.hurried.Load()) {
+		if linger = min(oldest+b.linger(now, d.maxLinger()), d.halfTickAfter(oldest)) - now; linger <= 0 || b.lastCut <= time.Duration(b.hurried.Load()) {
 			b.cut(d.trays, now)
 		}
 	}
@@ -208,9 +208,20 @@ func (d *Door) Hurry(age time.Duration) {
 	}
 }
 
-// maxLinger leaves a door that nobody hurries time to check its batch in the half tick that the lane waits.
 func (d *Door) maxLinger() time.Duration {
-	return min(d.config.Genesis.Latest().Params.Tick, protocol.DefaultParams().Tick).Duration() * 3 / 10
+	return min(d.config.Genesis.Latest().Params.Tick, protocol.DefaultParams().Tick).Duration() / 2
+}
+
+// halfTickAfter returns when the node's clock has next passed a multiple of half the tick. The lane seals at every second
+// one, so a cut there keeps it waiting only for the check, however long the batch has gathered.
+func (d *Door) halfTickAfter(read time.Duration) time.Duration {
+	s := d.live()
+	if s == nil {
+		return never
+	}
+	state, half := s.state.Load(), d.config.Genesis.Latest().Params.Tick.Duration()/2
+	phase := ((state.head.Clock%protocol.SpanOf(half)).Duration() + read - state.came - clockSlack) % half
+	return read + half - (phase+half)%half
 }
 
 // linger is how long a frame waits for company. At a trickle none would come.
@@ -219,7 +230,12 @@ func (b *batches) linger(now, maxLinger time.Duration) time.Duration {
 	if rate < lingerRate/20 {
 		return 0
 	}
-	return time.Duration(min(min(rate/lingerRate, 1)*float64(maxLinger), fullBatch/rate*float64(time.Second)))
+	// Checking the batch must leave some of the half tick that the lane waits.
+	q, full := &b.classes[proven], float64(fullBatch)
+	if cost := q.cost.Load() * int64(q.checkers); cost > 0 {
+		full = max(full, min(float64(maxLinger/2)/float64(cost), float64(q.size)*7/8))
+	}
+	return time.Duration(min(min(rate/lingerRate, 1)*float64(maxLinger), full/rate*float64(time.Second)))
 }
 
 // cut sorts all that is on the trays into batches.

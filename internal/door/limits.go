@@ -68,9 +68,11 @@ const (
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048
 	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
-	// They wait only for fullBatch transactions, past which a check gets little cheaper.
+	// They wait for over fullBatch transactions only if those are soon checked.
 	lingerRate = 20_000
 	fullBatch  = 768
+	// clockSlack is how far a door's view of the node's clock may be ahead.
+	clockSlack = 200 * time.Microsecond
 	// No pulse is worth sending that would move the desk's time by under passedLittle.
 	passedLittle = time.Millisecond
 )
