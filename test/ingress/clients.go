@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -140,7 +141,7 @@ func runClients() {
 	check(dialers.Wait())
 	debug.FreeOSMemory()
 	began := time.Now().Add(time.Second)
-	must(fmt.Fprintln(os.NewFile(3, "core"), began.UnixNano()))
+	must(fmt.Fprintln(os.NewFile(3, "core"), began.UnixNano(), len(frames)-slices.IndexFunc(frames, func(f frame) bool { return f.Due >= warmUp })))
 	events, room := make([]unix.EpollEvent, 64), make([]byte, 1<<20)
 	for i, f := range frames {
 		if early := f.Due - time.Since(began); early > time.Millisecond {

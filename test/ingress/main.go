@@ -3,7 +3,7 @@
 // Ingress measures what the crowd's frames cost from a client's socket to the desk's backend, and back with
 // the receipts. It needs three cores, where tidelab solo needs sixteen. A real door in a process of its own
 // is linked to a real desk, whose backend orders only the bundles that ask for receipts. Each client has
-// its own TLS connection. The run fails unless every frame is listed once, in its client's order.
+// its own TLS connection. The run fails unless every measured frame is listed once, in its client's order.
 //
 //	go run ./test/ingress --door-cores 0,1 --core-cores 2 --client-cores 2
 package main

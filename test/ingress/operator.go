@@ -107,7 +107,10 @@ func (d draft) List(frame int, stamp protocol.Stamp) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f := d.drafted[d.first+frame]
-	if d.late = append(d.late, stamp-f.due); f.due <= d.last[f.source] {
+	if f.due >= start+protocol.SpanOf(warmUp) {
+		d.late = append(d.late, stamp-f.due)
+	}
+	if f.due <= d.last[f.source] {
 		d.faults++
 	}
 	d.last[f.source] = f.due
@@ -151,8 +154,8 @@ func runCore() {
 	check(door.Start())
 	check(clients.Start())
 	check(writer.Close())
-	var began int64
-	must(fmt.Fscan(reader, &began))
+	var began, sent int64
+	must(fmt.Fscan(reader, &began, &sent))
 	b.SetState(desk.State{Clock: start - protocol.StampOf(time.Unix(0, began))})
 	b.StopClock(0)
 	time.Sleep(time.Until(time.Unix(0, began)))
@@ -162,10 +165,10 @@ func runCore() {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.late) != frameCount() || b.faults > 0 {
-		panic(fmt.Sprintf("%d frames of %d were listed, and %d refused or out of order", len(b.late), frameCount(), b.faults))
+	if len(b.late) != int(sent) || b.faults > 0 {
+		panic(fmt.Sprintf("%d frames of %d were listed, and %d refused or out of order", len(b.late), sent, b.faults))
 	}
-	late := b.late[int(warmUp.Seconds())*flags.Rate:]
+	late := b.late
 	slices.Sort(late)
 	fmt.Printf("stamped after the schedule by %v, and at p99 by %v\n", late[len(late)/2].Duration(), late[len(late)*99/100].Duration())
 }
