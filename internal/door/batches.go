@@ -220,7 +220,7 @@ func (d *Door) halfTickAfter(read time.Duration) time.Duration {
 		return never
 	}
 	state, half := s.state.Load(), d.config.Genesis.Latest().Params.Tick.Duration()/2
-	phase := ((state.head.Clock%protocol.SpanOf(half)).Duration() + read - state.came - clockSlack) % half
+	phase := ((state.head.Clock % protocol.SpanOf(half)).Duration() + read - state.came - clockSlack) % half
 	return read + half - (phase+half)%half
 }
 

@@ -55,11 +55,12 @@ const (
 	passBytes  = 256 << 10
 	leastShare = 4 << 10
 	spareParts = 4
-	// holdProcessor is how long the poller keeps its processor while nothing comes.
+	// holdProcessor is how long a poller keeps its processor while nothing comes.
 	holdProcessor = 10 * time.Millisecond
-	// A pass with manyReady streams, or after one that took longPass, is worth waking more threads for.
-	manyReady = 24
-	longPass  = 250 * time.Microsecond
+	// Passes begin passGap apart once that would have given each densePass reads, over a densitySpan.
+	passGap     = 200 * time.Microsecond
+	densePass   = 2
+	densitySpan = 10 * time.Millisecond
 	// writeBytes is the most that is encrypted and written at once.
 	writeBytes = 64 << 10
 	// maxCopied is the largest frame that Send copies.

@@ -19,41 +19,47 @@ import (
 	"tidewater/protocol/tcp"
 )
 
-// poller reads TCP sockets through epoll.
-//
-// Waking a thread costs more than reading a message. So one goroutine serves all the
-// loops for as long as it keeps up, and only a long pass is spread over more.
+// poller reads one loop's TCP sockets through epoll. The pollers share nothing, so reading has no serial stage.
 //
 // A read is a stamp, so it must not wait behind other work, and Go's scheduler has no priorities.
 // So while messages keep coming the poller sleeps in the kernel on a processor of its own.
+//
+// Waking a thread costs more than reading a message. So while they come densely, passes begin passGap apart.
 //
 // Events are level-triggered, so the kernel puts a socket that still has bytes
 // behind the others that are ready. No read or write here can block, so they are made
 // raw: the others wake the runtime's monitor, and may lose the processor.
 type poller struct {
+	loop    *loop
 	fd      int
 	stopper int // an eventfd
 	done    chan struct{}
-	shares  []*share     // by loop
-	called  atomic.Int32 // helpers that have not begun
+	room    []byte
+	wires   []*polledWire // by descriptor, under the loop's lock
 }
 
-// share is one loop's part of a poller.
-type share struct {
-	loop  *loop
-	room  []byte
-	wires []*polledWire // by descriptor, under the loop's lock
-}
-
-// pass is one read for each ready socket. An event's Pad is the number of its loop.
+// pass is one read for each ready socket.
 type pass struct {
-	events []unix.EpollEvent
-	spare  atomic.Int64 // bytes, for the streams that need more than their share
-	next   atomic.Int32 // the first loop that nobody has taken
-	left   sync.WaitGroup
+	share, spare int  // bytes for each stream, and for those that need more
+	unfinished   bool // a socket has more
 }
 
-func (p *poller) start(loops []*loop, rest func(worked time.Duration)) (err error) {
+// density says whether reads came densely in the last whole densitySpan.
+type density struct {
+	since time.Duration
+	reads int
+	dense bool
+}
+
+func (d *density) note(now time.Duration, reads int) (dense bool) {
+	if span := now - d.since; span >= densitySpan {
+		*d = density{since: now, dense: d.reads >= densePass*int(span/passGap)}
+	}
+	d.reads += reads
+	return d.dense
+}
+
+func (p *poller) start(l *loop, rest func(worked time.Duration)) (err error) {
 	if p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return os.NewSyscallError("epoll_create1", err)
 	}
@@ -63,10 +69,7 @@ func (p *poller) start(loops []*loop, rest func(worked time.Duration)) (err erro
 	if err = unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, p.stopper, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.stopper)}); err != nil {
 		return errors.Join(os.NewSyscallError("epoll_ctl", err), unix.Close(p.stopper), unix.Close(p.fd))
 	}
-	for _, l := range loops {
-		p.shares = append(p.shares, &share{loop: l, room: make([]byte, maxQuantum)})
-	}
-	p.done = make(chan struct{})
+	p.loop, p.room, p.done = l, make([]byte, maxQuantum), make(chan struct{})
 	go p.run(rest)
 	return nil
 }
@@ -96,11 +99,19 @@ func (p *poller) run(rest func(worked time.Duration)) {
 		added <- remove
 	}()
 	defer func() { (<-added)() }()
-	for last := time.Duration(0); int(events[0].Fd) != p.stopper; events = p.wait(room, time.Duration(hold.Load())) {
+	for flow := (density{}); int(events[0].Fd) != p.stopper; events = p.wait(room, time.Duration(hold.Load())) {
 		began := time.Since(epoch)
-		p.serve(events, len(events) >= manyReady || len(events) > 1 && last > longPass)
-		last = time.Since(epoch) - began
-		rest(last)
+		// Most streams need far less than an equal share, and a maker among them far more.
+		in := pass{share: max(passBytes/len(events), leastShare), spare: passBytes}
+		for _, event := range events {
+			p.handle(event, &in)
+		}
+		took := time.Since(epoch) - began
+		if flow.note(began, len(events)) && !in.unfinished && took < passGap {
+			gap := unix.NsecToTimespec(int64(passGap - took))
+			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&gap)), 0, 0) // a signal only ends it early
+		}
+		rest(took)
 	}
 }
 
@@ -128,46 +139,11 @@ func (p *poller) wait(room []unix.EpollEvent, hold time.Duration) []unix.EpollEv
 
 const forever = ^uintptr(0) // a timeout of -1
 
-// serve makes a pass. It waits for no helper to begin, since all other processors may be busy.
-func (p *poller) serve(events []unix.EpollEvent, spread bool) {
-	if !spread || len(p.shares) == 1 {
-		alone := pass{events: events}
-		alone.spare.Store(passBytes)
-		for _, event := range events {
-			p.shares[event.Pad].handle(event, &alone)
-		}
-		return
-	}
-	shared := &pass{events: events}
-	shared.spare.Store(passBytes)
-	shared.left.Add(len(p.shares))
-	for range min(len(p.shares), len(events)) - 1 - int(p.called.Load()) {
-		p.called.Add(1)
-		go func() {
-			p.called.Add(-1)
-			p.help(shared)
-		}()
-	}
-	p.help(shared)
-	shared.left.Wait()
-}
-
-func (p *poller) help(with *pass) {
-	for loop := with.next.Add(1) - 1; int(loop) < len(p.shares); loop = with.next.Add(1) - 1 {
-		for _, event := range with.events {
-			if event.Pad == loop {
-				p.shares[loop].handle(event, with)
-			}
-		}
-		with.left.Done()
-	}
-}
-
 // handle may be given an event of a closed socket whose number has been reused. That does no harm.
-func (s *share) handle(event unix.EpollEvent, in *pass) {
-	s.loop.mu.Lock()
-	defer s.loop.mu.Unlock()
-	w := s.wires[event.Fd]
+func (p *poller) handle(event unix.EpollEvent, in *pass) {
+	p.loop.mu.Lock()
+	defer p.loop.mu.Unlock()
+	w := p.wires[event.Fd]
 	if w == nil {
 		return
 	}
@@ -182,13 +158,9 @@ func (s *share) handle(event unix.EpollEvent, in *pass) {
 		w.setReading(false) // or it would be ready until it is closed
 		return
 	}
-	// Most streams need far less than an equal share, and a maker among them far more.
-	equal := max(passBytes/len(in.events), leastShare)
-	room := s.room[:min(equal+max(int(in.spare.Load()), 0)/spareParts, c.quantum)]
+	room := p.room[:min(in.share+in.spare/spareParts, c.quantum)]
 	n, errno := transfer(unix.SYS_RECVFROM, int(event.Fd), room, 0)
-	if n > equal {
-		in.spare.Add(int64(equal - n))
-	}
+	in.spare, in.unfinished = in.spare-max(n-in.share, 0), in.unfinished || n == len(room)
 	switch {
 	case errno == unix.EAGAIN:
 	case errno != 0:
@@ -220,7 +192,7 @@ func (p *poller) adopt(c *Conn, socket net.Conn) (wire, error) {
 		return nil, err
 	}
 	w := &polledWire{conn: c, poller: p, fd: fd}
-	p.shares[c.Loop()].set(fd, w)
+	p.set(fd, w)
 	return w, nil
 }
 
@@ -236,13 +208,13 @@ func detach(socket *net.TCPConn) (own int, _ error) {
 	return own, cmp.Or(err, dupErr)
 }
 
-func (s *share) set(fd int, w *polledWire) {
-	s.loop.mu.Lock()
-	defer s.loop.mu.Unlock()
-	if fd >= len(s.wires) {
-		s.wires = append(s.wires, make([]*polledWire, fd+1-len(s.wires))...)
+func (p *poller) set(fd int, w *polledWire) {
+	p.loop.mu.Lock()
+	defer p.loop.mu.Unlock()
+	if fd >= len(p.wires) {
+		p.wires = append(p.wires, make([]*polledWire, fd+1-len(p.wires))...)
 	}
-	s.wires[fd] = w
+	p.wires[fd] = w
 }
 
 // polledWire is a descriptor that a poller watches.
@@ -278,7 +250,7 @@ func (w *polledWire) watch() {
 		op = unix.EPOLL_CTL_ADD
 	}
 	w.events = events
-	if err := unix.EpollCtl(w.poller.fd, op, w.fd, &unix.EpollEvent{Events: events, Fd: int32(w.fd), Pad: int32(w.conn.Loop())}); err != nil {
+	if err := unix.EpollCtl(w.poller.fd, op, w.fd, &unix.EpollEvent{Events: events, Fd: int32(w.fd)}); err != nil {
 		go w.conn.end(os.NewSyscallError("epoll_ctl", err)) // the caller may hold the Conn's lock
 	}
 }
@@ -344,7 +316,7 @@ func (w *polledWire) queued(queue uint) int {
 }
 
 func (w *polledWire) close(reset bool) {
-	w.poller.shares[w.conn.Loop()].set(w.fd, nil)
+	w.poller.set(w.fd, nil)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// Closing alone would leave it in epoll while a child process, just forked, shares it.

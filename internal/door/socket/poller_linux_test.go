@@ -49,7 +49,7 @@ func TestAFloodIsReadInTurnWithTheOthers(t *testing.T) {
 	}
 }
 
-func TestALongPassIsSpreadOverTheLoops(t *testing.T) {
+func TestTheLoopsReadSideBySide(t *testing.T) {
 	var inside [2]atomic.Int32
 	var together atomic.Bool
 	f := serve(t, kind{}, Config{Loops: 2}, func(f *fixture) {
@@ -57,7 +57,7 @@ func TestALongPassIsSpreadOverTheLoops(t *testing.T) {
 			if inside[p.Loop()].Add(1) > 1 {
 				t.Error("two goroutines are one loop")
 			}
-			time.Sleep(longPass)
+			time.Sleep(passGap)
 			if inside[1-p.Loop()].Load() > 0 {
 				together.Store(true)
 			}
@@ -66,7 +66,7 @@ func TestALongPassIsSpreadOverTheLoops(t *testing.T) {
 		}
 	})
 	var conns []net.Conn
-	for range 2 * manyReady {
+	for range 48 {
 		conn, _ := f.raw(1)
 		conns = append(conns, conn)
 	}
@@ -215,4 +215,24 @@ func TestNoReadWaitsForThePollersProcessor(t *testing.T) {
 	conn, _ := serve(t, kind{}, Config{}).raw(1)
 	checkEcho(t, conn)
 	checkEcho(t, conn)
+}
+
+func TestOnlyDenseReadsMakeAPollerPause(t *testing.T) {
+	var flow density
+	var now time.Duration
+	for _, step := range []struct {
+		gap   time.Duration
+		dense bool
+	}{{passGap, false}, {passGap / (densePass + 1), true}, {passGap, false}, {passGap / 10, true}} {
+		var dense bool
+		for end := now + 3*densitySpan; now < end; now += step.gap {
+			dense = flow.note(now, 1)
+		}
+		if dense != step.dense {
+			t.Errorf("reads every %v count as dense: %t", step.gap, dense)
+		}
+	}
+	if flow.note(now+time.Second, 1) {
+		t.Error("the first read after a silence counts as dense")
+	}
 }

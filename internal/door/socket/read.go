@@ -11,9 +11,10 @@ import (
 )
 
 // loop reads a share of the streams, one at a time. Whoever holds mu is the loop:
-// a goroutine of the poller, or that of a stream which cannot be polled.
+// its poller, or the goroutine of a stream which cannot be polled.
 type loop struct {
 	index   int
+	poller  poller
 	leaving sync.Mutex
 	// reading is when the read in hand began, since the epoch, or zero between reads.
 	reading atomic.Int64

@@ -92,7 +92,6 @@ type Server struct {
 	permits    *permits
 	proxies    *proxies
 	loops      []*loop
-	poller     poller
 	swamped    atomic.Bool
 	writers    atomic.Int64 // goroutines that drain a backlog
 	answering  atomic.Int64 // HTTP calls under way
@@ -127,10 +126,12 @@ func New(config Config) *Server {
 // has been told. Call it once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Server) error {
 	defer listener.Close()
-	if err := s.poller.start(s.loops, s.Rest); err != nil {
-		return fmt.Errorf("serve clients: %w", err)
+	for _, l := range s.loops {
+		if err := l.poller.start(l, s.Rest); err != nil {
+			return fmt.Errorf("serve clients: %w", err)
+		}
+		defer l.poller.stop()
 	}
-	defer s.poller.stop()
 	web.ReadHeaderTimeout = cmp.Or(web.ReadHeaderTimeout, s.patience.handshake)
 	web.IdleTimeout = cmp.Or(web.IdleTimeout, idleCaller)
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -214,7 +215,7 @@ func (s *Server) Upgrade(w http.ResponseWriter, r *http.Request, open func(*Conn
 		return fmt.Errorf("open a stream: %w", net.ErrClosed)
 	}
 	tcp.Widen(innermost(socket))
-	if c.wire, err = s.poller.adopt(c, socket); err != nil {
+	if c.wire, err = c.loop.poller.adopt(c, socket); err != nil {
 		s.table.closing()
 		return fmt.Errorf("open a stream: %w", err)
 	}
