@@ -25,7 +25,7 @@ type loop struct {
 	pongs   [][]byte
 }
 
-func newLoop(index int) *loop { return &loop{index: index, plain: make([]byte, 16<<10)} }
+func newLoop(index int) *loop { return &loop{index: index, plain: make([]byte, maxSealed)} }
 
 // begin must come before the clock is read to stamp messages. See ReadUpTo.
 func (l *loop) begin() { l.reading.Store(int64(time.Since(epoch))) }
@@ -63,9 +63,13 @@ func (c *Conn) receive(data []byte, now time.Time) {
 		return
 	}
 	held := 0
-	if c.tls == nil {
+	switch {
+	case c.records.inUse:
+		c.openRecords(data, now)
+		held = cap(c.records.partial)
+	case c.tls == nil:
 		c.parse(data, now)
-	} else {
+	default:
 		c.decrypt(data, now)
 		held = max(0, c.transport.room+c.undigested-freeTLSBytes)
 	}
@@ -79,6 +83,22 @@ func (c *Conn) sendPongs() {
 	if l := c.loop; len(l.pongs) > 0 {
 		c.send(ws.OpPong, l.pongs)
 		l.pongs = nil
+	}
+}
+
+func (c *Conn) openRecords(wire []byte, now time.Time) {
+	for len(wire) > 0 {
+		data, rest, err := c.records.read(wire, c.loop.plain, &c.loop.scratch)
+		if wire = rest; err != nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if errors.Is(err, errBadRecord) && !c.writing && !c.ended.Load() {
+				c.alert(badRecordMAC)
+			}
+			c.endLocked(err)
+			return
+		}
+		c.parse(data, now)
 	}
 }
 
