@@ -124,7 +124,8 @@ type Archive struct {
 	hollowed    wal.Hollowed // Those files go whatever the size.
 
 	// drafting orders the writers of the draft, and is held while they wait for the disk.
-	drafting sync.Mutex
+	drafting   sync.Mutex
+	syncsLater bool // See enterDraft.
 
 	// recording orders the writers of the inventory, and guards what they last stored.
 	recording sync.Mutex

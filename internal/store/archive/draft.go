@@ -100,6 +100,7 @@ func (a *Archive) write(positions bool, change func(*draft)) error {
 		a.draft = d
 		a.mu.Unlock()
 	}
+	a.draft.out.Paced = a.syncsLater
 	change(a.draft)
 	if file := a.draft.out.Span(); int64(file.To-file.From) >= a.volumeBytes() {
 		return a.sealDraft()
@@ -116,8 +117,7 @@ func (a *Archive) volumeBytes() int64 {
 
 // fill puts into the draft what is wanted of a page. A failure is not the source's fault, and is left for Maintain.
 func (a *Archive) fill(page *Page) {
-	a.drafting.Lock()
-	defer a.drafting.Unlock()
+	defer a.enterDraft()()
 	for _, hole := range a.wanted(page) {
 		_ = a.write(true, func(d *draft) {
 			d.add(page, hole, func(r Range, t *table) {
@@ -132,12 +132,24 @@ func (a *Archive) fill(page *Page) {
 	}
 }
 
+// enterDraft takes the lock on drafting. leave lets the next writer in before it waits for the disk.
+func (a *Archive) enterDraft() (leave func()) {
+	a.drafting.Lock()
+	a.syncsLater = true
+	return func() {
+		d := a.draft
+		a.syncsLater = false
+		if a.drafting.Unlock(); d != nil {
+			d.out.Pace()
+		}
+	}
+}
+
 func (d *draft) hasPositions() bool { return d.head != nil }
 
 // StoreBundle puts a bundle of reports into the draft, and fills in where it is. It waits for the disk.
 func (a *Archive) StoreBundle(b Bundle, data []byte) (Bundle, error) {
-	a.drafting.Lock()
-	defer a.drafting.Unlock()
+	defer a.enterDraft()()
 	err := a.write(false, func(d *draft) { b = d.addBundle(b, data) })
 	return b, err
 }

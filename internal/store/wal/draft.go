@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tidewater/internal/store/disk"
@@ -28,9 +30,14 @@ type Draft struct {
 	err    error
 
 	// These are set if it lies in a log's folder.
-	log    *Log
-	file   disk.File
-	synced int64
+	log  *Log
+	file disk.File
+	// Paced says that its writers call Pace, which Append otherwise does.
+	Paced bool
+
+	syncing sync.Mutex
+	synced  atomic.Int64 // or being synced
+	syncErr atomic.Pointer[error]
 }
 
 // NewDraft begins a volume that goes elsewhere.
@@ -64,6 +71,9 @@ func (d *Draft) Span() Span { return Span{d.base, d.base + Loc(d.size.Load())} }
 
 // Err returns the failure, if there was one.
 func (d *Draft) Err() error {
+	if failure := d.syncErr.Load(); failure != nil {
+		d.err = cmp.Or(d.err, *failure)
+	}
 	if d.err != nil {
 		return fmt.Errorf("write a volume: %w", d.err)
 	}
@@ -92,12 +102,35 @@ func (d *Draft) write(b []byte) {
 	if d.err == nil {
 		_, d.err = d.out.Write(b)
 	}
-	size := d.size.Add(int64(len(b)))
+	d.size.Add(int64(len(b)))
 	if d.err != nil || d.log == nil {
 		return
 	}
-	if d.log.drafted.Add(uint64(len(b))); size-d.synced >= draftStep {
-		d.synced, d.err = size, d.file.Sync()
+	if d.log.drafted.Add(uint64(len(b))); !d.Paced {
+		d.Pace()
+		_ = d.Err() // which keeps a failure
+	}
+}
+
+// Pace syncs once draftStep bytes wait. Any goroutine may call it, while another appends, and after Seal.
+func (d *Draft) Pace() {
+	due := func() bool { return d.file != nil && d.size.Load()-d.synced.Load() >= draftStep }
+	if !due() {
+		return
+	}
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	if due() {
+		d.sync(d.size.Load())
+	}
+}
+
+// sync needs the lock on syncing.
+func (d *Draft) sync(size int64) {
+	if d.synced.Store(size); d.syncErr.Load() == nil {
+		if err := d.file.Sync(); err != nil {
+			d.syncErr.Store(&err)
+		}
 	}
 }
 
@@ -105,16 +138,21 @@ func (d *Draft) write(b []byte) {
 func (d *Draft) Seal(summary []byte) error {
 	loc := d.Append(KindSummary, summary)
 	d.Append(kindTrailer, binary.BigEndian.AppendUint64(nil, uint64(loc)))
-	if d.err == nil && d.log != nil {
+	if d.Err() == nil && d.log != nil {
+		d.syncing.Lock()
+		d.sync(math.MaxInt64)
+		d.syncing.Unlock()
+	}
+	if d.Err() == nil && d.log != nil {
 		d.err = d.shelve()
 	}
 	return d.Err()
 }
 
-// shelve gives the file its lasting name, once all of it is durable.
+// shelve gives the file its lasting name. All of it must be durable.
 func (d *Draft) shelve() error {
 	l, name := d.log, d.log.path(d.base)
-	if err := cmp.Or(d.file.Sync(), d.file.CheckName(), l.Err()); err != nil {
+	if err := cmp.Or(d.file.CheckName(), l.Err()); err != nil {
 		return err
 	}
 	if err := l.fsys.Rename(name+draftSuffix, name); err != nil {
