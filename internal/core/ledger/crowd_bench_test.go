@@ -7,6 +7,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/pprof"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,11 +15,22 @@ import (
 
 	"tidewater/internal/core/rules"
 	"tidewater/internal/set"
+	"tidewater/internal/tune"
+	"tidewater/protocol"
 )
 
 var crowds = []crowd{
 	{name: "healthy"},
-	{name: "healthy-1M", rate: 1e6},
+	{name: "healthy-20k", rate: 20e3},
+	{name: "healthy-1M", rate: 1e6, loss: 0.0001},
+	{name: "healthy-2M", rate: 2e6, loss: 0.0001},
+	{name: "routes20-400k", spread: 20 * ms, loss: 0.0001},
+	{name: "routes5-1M", rate: 1e6, spread: 5 * ms, loss: 0.0001},
+	{name: "routes20-1M", rate: 1e6, spread: 20 * ms, loss: 0.0001},
+	{name: "routes20-2M", rate: 2e6, spread: 20 * ms, loss: 0.0001},
+	{name: "loss0.1-1M", rate: 1e6, loss: 0.001},
+	{name: "dead5-1M", rate: 1e6, faulty: 5, loss: 0.0001},
+	{name: "dead5-loss0.1-1M", rate: 1e6, faulty: 5, loss: 0.001},
 	{name: "sessions-1M", rate: 1e6, sessions: 4},
 	{name: "sessions-dead5-loss0.1", sessions: 4, faulty: 5, loss: 0.001},
 	{name: "sessions-reverse5", sessions: 4, faulty: 5, lie: reversing},
@@ -45,6 +57,9 @@ var crowds = []crowd{
 	{name: "scramble5-loss0.01", faulty: 5, lie: scrambled, loss: 0.0001},
 }
 
+// hugePages gives the heap those of a node. A miss costs far more without them.
+var hugePages = sync.OnceFunc(func() { tune.DoorHeap(16 << 30) })
+
 // spend runs work under a profiler's label, and returns the processor time that its thread used.
 func spend(b *testing.B, label string, work func()) time.Duration {
 	now := func() time.Duration {
@@ -59,7 +74,7 @@ func spend(b *testing.B, label string, work func()) time.Duration {
 	return now() - began
 }
 
-// BenchmarkCrowd runs 2.4 s of the crowd's burst through both stages, and leaves the start out of its
+// BenchmarkCrowd runs 3.4 s of the crowd's burst through both stages, and leaves the start out of its
 // figures. They are processor time, so a busy machine moves them less. Use -benchtime 1x.
 func BenchmarkCrowd(b *testing.B) {
 	for _, c := range crowds {
@@ -74,7 +89,8 @@ func BenchmarkCrowd(b *testing.B) {
 }
 
 func benchmarkCrowd(b *testing.B, c crowd) {
-	const length, warmUp = 2400 * ms, 400 * ms
+	const length, warmUp = 3400 * ms, 1400 * ms
+	hugePages()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	config := testConfig(b, c.lanes, 30*second)
@@ -82,7 +98,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 	blocks, frames := c.blocks(config.Genesis.Network(), length)
 	runtime.GC()
 	var ordering, sealing, orderPause, sealPause time.Duration
-	var outputs float64
+	var outputs, units float64
 	for b.Loop() {
 		orderer, sealer, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
 		if err != nil {
@@ -90,6 +106,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 		}
 		var ordered *Ordered
 		var sealed *Sealed
+		var checkpoint protocol.Hash
 		skipped := 0
 		for _, in := range blocks {
 			order := spend(b, "order", func() { ordered = orderer.Order(in) })
@@ -103,20 +120,23 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 			}
 			if ordered.Watermark > start+warmUp {
 				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(sealed.Entries))
+				units += float64(len(ordered.Txs))
 				if sealed.Checkpoint != nil {
 					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint, ordered.Pending).Hash() })
-					b.Logf("checkpoint of %d bytes: %s", len(sealed.Checkpoint.Bytes()), sealed.Result.Checkpoint)
+					checkpoint = sealed.Result.Checkpoint
 				}
 			}
 		}
 		if ordered.Naming != 1 || ordered.Rules != rules.Known[len(rules.Known)-1] {
 			b.Fatalf("the blocks have the rules %+v with naming %d, which no new network makes", ordered.Rules, ordered.Naming)
 		}
+		b.Logf("the last checkpoint is %s", checkpoint) // which two builds must agree on
 		stats := orderer.rule.Stats()
 		calls := float64(sealed.Result.Size)
-		b.ReportMetric(float64(stats.Searches)/calls, "searches/tx")
-		b.ReportMetric(float64(stats.Tiles)/calls, "tiles/tx")
-		b.ReportMetric(float64(stats.Sheets)/calls, "sheets/tx")
+		b.ReportMetric(float64(stats.Searches)/float64(stats.Output), "searches/unit")
+		b.ReportMetric(float64(stats.Tiles)/float64(stats.Output), "tiles/unit")
+		b.ReportMetric(float64(stats.Sheets)/float64(stats.Output), "sheets/unit")
+		b.ReportMetric(float64(stats.Passed)/float64(stats.Output), "passed/unit")
 		b.ReportMetric(float64(skipped)/calls, "skips/tx")
 		b.ReportMetric(100*float64(stats.Forced)/float64(stats.Output), "forced-%")
 		b.ReportMetric(100*float64(stats.Floored)/float64(stats.Output), "floored-%")
@@ -124,6 +144,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(frames)/length.Duration().Seconds(), "frames/s")
 	b.ReportMetric(float64(ordering)/outputs, "order-ns/tx")
+	b.ReportMetric(float64(ordering)/units, "order-ns/unit")
 	b.ReportMetric(float64(sealing)/outputs, "seal-ns/tx")
 	b.ReportMetric(orderPause.Seconds()*1e3, "checkpoint-order-ms")
 	b.ReportMetric(sealPause.Seconds()*1e3, "checkpoint-seal-ms")

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
 
@@ -10,27 +9,15 @@ import (
 // output by an earlier block, or below the horizon. No counted report then disputes the pair, so the order puts
 // the predecessor first. The gate keeps no state: a predecessor leaves the order only by being decided.
 
-// link ties a bundle to its predecessor, if that was pending when it was looked up.
-type link struct {
-	after   order.Name
-	follows bool
-}
-
-// inTurn reports whether a lane may list a unit now, and returns the link by which other lanes' reports are judged.
-func (o *Orderer) inTurn(lane int, tx *pool.Tx) (link, bool) {
-	if !tx.IsBundle() {
-		return link{}, true
+// inTurn reports whether a lane may list a unit now. It also returns the unit's predecessor
+// if that is pending, by which other lanes' reports are judged.
+func (o *Orderer) inTurn(lane int, s *sight) (after order.Name, inTurn bool) {
+	if !s.linked || protocol.ID(s.after.name).UnitExpiry() < o.horizon {
+		return noName, true
 	}
-	after, linked := tx.After()
-	if !linked || after.UnitExpiry() < o.horizon {
-		return link{}, true
-	}
-	o.predecessor = protocol.Ref(after)
-	var l lookup
-	l.set(&o.predecessor)
-	slot, pending := o.pending.find(&l)
+	slot, pending := o.pending.find(&s.after)
 	if !pending {
-		return link{}, o.ordered.has(&l.place)
+		return noName, o.ordered.has(&s.after.place)
 	}
-	return link{o.rule.Name(slot), true}, o.rule.Reported(lane, slot)
+	return o.rule.Name(slot), o.rule.Reported(lane, slot)
 }

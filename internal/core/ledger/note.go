@@ -14,9 +14,9 @@ import (
 //   - no expiry is too far ahead if the run's stamp is earliest or later;
 //   - each transaction is done, or has the name that names locates; first is the first such;
 //   - if it is whole, the order has found them chained;
-//   - if it is a bundle, its predecessor is decided or is the one in its link.
+//   - if it is a bundle, its predecessor is decided or is after.
 //
-// Each of these stays true until the era ends. Notes never affect a result.
+// Each of these stays true until the notes are dropped. Notes never affect a result.
 
 const (
 	// A note's names holds, from the top, where its names start, their number less one, and whole.
@@ -26,89 +26,89 @@ const (
 
 	// noName stands for a transaction that was done when its run was noted. As a
 	// note's first, it means that the whole run is done.
-	noName = ^order.Name(0)
+	noName = order.NoName
 
-	// eraBlocks keeps the notes few on a quiet network.
-	eraBlocks = 256
-	// maxNotePages is 64 MiB of notes.
-	maxNotePages = 1 << 14
+	// The ring of notes doubles, up to 64 MiB, until it lasts for eraBlocks.
+	leastNoteBits = 9
+	maxNotes      = 1 << 21
+	eraBlocks     = 64
+	// nameBlocks keeps the names few on a quiet network.
+	nameBlocks = 256
+	// tagBlocks is far fewer than it takes for tags to repeat.
+	tagBlocks = 1 << 16
 )
 
 // note is what the ledger remembers of a run. The zero value remembers nothing.
 type note struct {
-	first          order.Name
-	earliest       protocol.Stamp
-	after          order.Name // of its link, whose fields would not pack
-	names          uint32
-	taken, follows bool
+	earliest     protocol.Stamp
+	first, after order.Name
+	names        uint32
+	tag          uint32 // of the run's number
 }
 
-// A notePage has the notes of runs with consecutive numbers.
-type notePage [128]note
-
-// notes holds those of this era, by the run's number, and the names of their transactions.
+// notes is a ring of them by the run's number, and has the names of runs of several transactions.
 type notes struct {
-	pages map[uint64]*notePage
-	// recent saves the map lookup.
-	recent [8192]struct {
-		number uint64
-		page   []note // a pointer would be checked by a load, which misses the cache
-	}
+	ring  []note
+	wear  int // notes taken in this era
 	names []order.Name
 }
 
-// noteOf returns where the note of the run with a number is kept until the era ends.
+// tagOf has the bits of a number that its place in the ring may lack. It is never zero.
+func tagOf(run uint64) uint32 { return uint32(run>>leastNoteBits) | 1<<31 }
+
+// noteOf returns the note of the run with a number, or nil.
 func (n *notes) noteOf(run uint64) *note {
-	const size = uint64(len(notePage{}))
-	number := run / size
-	recent := &n.recent[number%uint64(len(n.recent))]
-	if recent.number != number || recent.page == nil {
-		recent.number, recent.page = number, n.page(number)[:]
+	if note := &n.ring[run&uint64(len(n.ring)-1)]; note.tag == tagOf(run) {
+		return note
 	}
-	return &recent.page[run%size]
+	return nil
 }
 
-func (n *notes) page(number uint64) *notePage {
-	if n.pages[number] == nil {
-		n.pages[number] = new(notePage)
+func (n *notes) dropNotes() {
+	if n.ring == nil {
+		n.ring = make([]note, 1<<leastNoteBits)
 	}
-	return n.pages[number]
+	clear(n.ring)
+	n.names = n.names[:0]
 }
 
-func (n *notes) dropNotes() { *n = notes{pages: map[uint64]*notePage{}, names: n.names[:0]} }
-
-// tendNotes starts a new era between blocks, so that a block seldom runs out of names.
+// tendNotes makes room between blocks, so that a block seldom runs out.
 func (n *notes) tendNotes(height uint64) {
-	if len(n.names) > maxNames/2 || len(n.pages) > maxNotePages || height%eraBlocks == 0 {
+	if len(n.names) > maxNames/2 || len(n.names) > 0 && height%nameBlocks == 0 || height%tagBlocks == 0 {
 		n.dropNotes()
+	}
+	if n.wear > len(n.ring) && len(n.ring) < maxNotes {
+		// Each note is then also where no number with its tag can look.
+		n.ring = slices.Concat(n.ring, n.ring)
+	}
+	if height%eraBlocks == 0 {
+		n.wear = 0
 	}
 }
 
 func countOf(note *note) int { return int(note.names>>1&(1<<countBits-1)) + 1 }
 
-// isSingle reports whether a note is taken, and of one transaction.
-func (n *note) isSingle() bool { return n.names&(1<<(1+countBits)-1) == whole }
-
+// namesOf takes the note of several transactions.
 func (n *notes) namesOf(note *note) []order.Name {
 	return n.names[note.names>>(1+countBits):][:countOf(note)]
 }
 
 // takeNote notes a run, given the name of each of its transactions, if there is room.
-func (o *Orderer) takeNote(run *pool.Run, names []order.Name, link link, into *note) {
-	from, count := len(o.names), len(names)
-	if count == 0 || count > 1<<countBits || from+count > maxNames {
+func (o *Orderer) takeNote(number uint64, txs []*pool.Tx, names []order.Name, after order.Name) {
+	into, from, count := &o.ring[number&uint64(len(o.ring)-1)], len(o.names), len(names)
+	if into.tag == tagOf(number) || count == 0 || count > 1<<countBits || from+count > maxNames {
 		return
 	}
-	*into = note{taken: true, names: uint32(from<<countBits|(count-1)) << 1, first: noName, after: link.after, follows: link.follows}
+	o.wear++
+	*into = note{tag: tagOf(number), names: whole, after: after}
 	for i, name := range slices.Backward(names) {
 		if name != noName {
 			into.first = name
-			into.earliest = max(into.earliest, o.config.Genesis.Params.EarliestStamp(run.Txs[i].Expiry())-protocol.Stamp(i))
+			into.earliest = max(into.earliest, o.config.Genesis.Params.EarliestStamp(txs[i].Expiry())-protocol.Stamp(i))
 		}
 	}
-	if count == 1 {
-		into.names |= whole
+	if count > 1 {
+		into.names, o.names = uint32(from<<countBits|(count-1))<<1, append(o.names, names...)
+		o.sample(into)
 	}
-	o.names = append(o.names, names...)
-	o.sample(into)
 }

@@ -61,7 +61,7 @@ func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {
 func (p *pendingSet) find(l *lookup) (order.Slot, bool) {
 	mask, hash := p.mask(), l.hash
 	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
-		if cell := p.cells[i]; cell.hash == hash && p.rule.Has(order.Slot(cell.place-1), l.name) {
+		if cell := p.cells[i]; cell.hash == hash && p.rule.Has(order.Slot(cell.place-1), &l.name) {
 			return order.Slot(cell.place - 1), true
 		}
 	}

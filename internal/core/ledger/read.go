@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -15,7 +16,7 @@ import (
 // and a row. So a batch of entries goes through one loop for each, and each is loaded ahead.
 
 // readSpan is the most entries in a batch.
-const readSpan = 256
+const readSpan = math.MaxUint8 + 1
 
 // batchWork is about the most transactions in a batch that are looked at one by one.
 const batchWork = 8 * readSpan
@@ -23,17 +24,17 @@ const batchWork = 8 * readSpan
 // reading is the scratch space of read.
 type reading struct {
 	notes
+	places   [readSpan]uint32        // of the batch's notes in the ring
 	listings [readSpan]order.Listing // one for each of the batch's entries, which holds a place if its note does not stand for it
 	strange  []int                   // the entries that have no note
 	several  []int                   // those whose notes are of several transactions
-	lookups  []lookup                // of the strangers' transactions, in order
-	guesses  []order.Name            // of the slots that those lookups will find
+	sights   []sight                 // of the strangers' transactions, in order
+	guesses  []order.Name            // of the slots that those will find
 
-	admitted    []order.Name      // of the run that is being admitted
-	singles     []order.Listing   // of the run that is being listed one by one
-	ignored     map[*pool.Tx]bool // in this block
-	predecessor protocol.Ref      // that is being looked up; a local would be allocated
-	early       []*pool.Run       // whose listings were out of turn
+	admitted []order.Name      // of the run that is being admitted
+	singles  []order.Listing   // of the run that is being listed one by one
+	ignored  map[*pool.Tx]bool // in this block
+	early    []*pool.Run       // whose listings were out of turn
 }
 
 // cursor is a place in one lane's new segments.
@@ -80,7 +81,7 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 		case c.entry == len(segment.Entries):
 			o.frontiers[lane] = max(o.frontiers[lane], segment.Frontier)
 			c.segments, c.entry = c.segments[1:], 0
-		case c.tx == len(segment.Entries[c.entry].Run.Txs):
+		case c.tx > 0 && c.tx == len(segment.Entries[c.entry].Run.Txs):
 			c.entry, c.tx = c.entry+1, 0
 		default:
 			return c.stamp()
@@ -92,6 +93,8 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 // readBatch reports some of the first entries, and returns how many.
 func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
+	listings := o.listings[:len(entries)]
+	o.rule.WarmListings(listings)
 	o.warmStrangers(entries)
 	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
 	for _, i := range o.several {
@@ -99,20 +102,20 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 			break
 		}
 		note := o.noteOf(entries[i].Number)
-		if o.sample(note); o.listings[i].Count == 0 {
+		if o.sample(note); listings[i].Count == 0 {
 			o.rule.Warm(o.namesOf(note))
 		}
 	}
 
-	listings, strange, lookups := o.listings[:len(entries)], o.strange, o.lookups
+	strange, sights := o.strange, o.sights
 	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
-		switch entry, note := entries[i], o.noteOf(entries[i].Number); {
+		switch entry, note := &entries[i], o.noteOf(entries[i].Number); {
 		case listings[i].Count == 1:
 			o.early = append(o.early, entry.Run)
 		case len(strange) > 0 && strange[0] == i:
-			strange, lookups = strange[1:], o.admitRun(lane, entry, lookups, out)
-		case note.first == noName:
-		case entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
+			strange, sights = strange[1:], o.admitRun(lane, entry, sights, out)
+		case note != nil && note.first == noName:
+		case note == nil || countOf(note) == 1 || entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
 			o.admitRun(lane, entry, nil, out)
 		default:
 			o.listEach(lane, entry.Stamp, note)
@@ -120,7 +123,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	}
 	o.skipEarly(lane, out)
 	for _, i := range o.strange {
-		if note := o.noteOf(entries[i].Number); note.taken && countOf(note) > 1 {
+		if note := o.noteOf(entries[i].Number); note != nil && countOf(note) > 1 {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
 				note.names |= whole
 			}
@@ -132,31 +135,28 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 // drawListings makes the entries' listings from their notes, and collects those that need more. It returns
 // the number of entries that make a batch of a size to fit the cache.
 func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) int {
-	var places [readSpan]*note // on the stack, where the collector need not watch each pointer that is stored
+	places, mask := o.places[:len(entries)], uint32(len(o.ring)-1)
 	for i := range entries {
-		places[i] = o.noteOf(entries[i].Number)
+		places[i] = uint32(entries[i].Number) & mask
 	}
-	kept, listings := places[:len(entries)], o.listings[:len(entries)]
-	simd.TouchPointed(kept, 0, 0)
+	simd.TouchNumbered(o.ring, places, 0)
 	o.strange, o.several = o.strange[:0], o.several[:0]
 	work := 0
-	for i := 0; i < len(kept); i++ {
-		l, at, note := &listings[i], entries[i].Stamp, kept[i]
-		l.At, l.Name, l.Count, l.Follows, l.After = at, note.first, 1, note.follows, note.after
-		switch timely := at > frontier && at >= note.earliest && note.first != noName; {
-		case timely && note.isSingle():
-		case !note.taken:
-			l.Count, o.strange = 0, append(o.strange, i)
+	for i := o.drawSingles(entries, 0, frontier); i < len(entries); i = o.drawSingles(entries, i+1, frontier) {
+		l, note := &o.listings[i], o.noteOf(entries[i].Number)
+		switch l.Count = 0; {
+		case note == nil:
+			l.Name, l.After, o.strange = noName, noName, append(o.strange, i)
+			entries[i].Run.WarmName()
 			entries[i].Run.Warm()
-		case !timely:
-			l.Count = 0
+		case l.At <= frontier || l.At < note.earliest || note.first == noName:
 		case note.names&whole != 0:
 			l.Count, o.several = int32(countOf(note)), append(o.several, i)
 		default:
-			l.Count, o.several = 0, append(o.several, i)
+			o.several = append(o.several, i)
 			simd.Touch(&o.namesOf(note)[0])
 			if work += countOf(note); work >= batchWork {
-				kept = kept[:i+1]
+				entries = entries[:i+1]
 			}
 		}
 	}
@@ -166,34 +166,69 @@ func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) in
 			return i + 1
 		}
 	}
-	return len(kept)
+	return len(entries)
 }
 
-// warmStrangers loads the transactions of runs that have no note, and where their searches begin.
+// drawSingles makes listings from index i on, up to and including the first that is not a timely one
+// of a single pending transaction, and returns its index.
+func (o *Orderer) drawSingles(entries []lane.Entry, i int, frontier protocol.Stamp) int {
+	for ring := o.ring; i < len(entries); i++ {
+		entry, l := &entries[i], &o.listings[uint8(i)]
+		at, note := entry.Stamp, &ring[o.places[uint8(i)]]
+		l.At, l.Name, l.After, l.Count = at, note.first, note.after, 1
+		if note.tag != tagOf(entry.Number) || note.names != whole || at <= frontier || at < note.earliest || note.first == noName {
+			break
+		}
+	}
+	return i
+}
+
+// warmStrangers loads the transactions of runs that have no note, and all that their searches will meet.
 func (o *Orderer) warmStrangers(entries []lane.Entry) {
-	o.lookups = o.lookups[:0]
+	count := 0
 	for _, i := range o.strange {
-		simd.Touch(unsafe.SliceData(entries[i].Run.Txs))
+		txs := entries[i].Run.Txs
+		if count += len(txs); len(txs) > 1 {
+			simd.TouchAll(txs)
+		}
 	}
 	for _, i := range o.strange {
 		pool.WarmTxs(entries[i].Run.Txs)
 	}
+	o.sights, o.guesses = slices.Grow(o.sights[:0], count)[:count], o.guesses[:0]
+	sights := o.sights
 	for _, i := range o.strange {
 		for _, tx := range entries[i].Run.Txs {
-			o.lookups = append(o.lookups, lookup{})
-			l := &o.lookups[len(o.lookups)-1]
+			warmHeader(tx)
+			l := &sights[0].lookup
 			l.set(o.naming.Of(tx))
 			o.pending.warm(l.hash)
-			warmHeader(tx)
+			o.ordered.warm(&l.place)
+			sights = sights[1:]
 		}
 	}
-	o.guesses = o.guesses[:0]
-	for i := range o.lookups {
-		if slot, found := o.pending.guess(o.lookups[i].hash); found {
+	sights = o.sights
+	for _, i := range o.strange {
+		for _, tx := range entries[i].Run.Txs {
+			if sights[0].setAfter(tx); sights[0].linked {
+				o.pending.warm(sights[0].after.hash)
+			}
+			sights = sights[1:]
+		}
+	}
+	for i := range o.sights {
+		s := &o.sights[i]
+		if slot, found := o.pending.guess(s.hash); found {
 			o.guesses = append(o.guesses, order.Name(slot))
 			simd.Touch(&o.pending.held[slot])
+		}
+		if !s.linked {
+			continue
+		}
+		if slot, found := o.pending.guess(s.after.hash); found {
+			o.guesses = append(o.guesses, order.Name(slot))
 		} else {
-			o.ordered.warm(&o.lookups[i].place)
+			o.ordered.warm(&s.after.place)
 		}
 	}
 	o.rule.Warm(o.guesses)
@@ -208,29 +243,30 @@ func warmHeader(tx *pool.Tx) {
 	}
 }
 
-// admitRun reports a run's transactions one by one. It takes their lookups, if any are given, from
+// admitRun reports a run's transactions one by one. It takes their sights, if any are given, from
 // the front, and returns the rest.
-func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Ordered) []lookup {
-	names, lasts := o.admitted[:0], entry.Number != 0 && !o.config.plain
-	var link link
-	for i, tx := range entry.Run.Txs {
-		var l *lookup
-		if len(lookups) > 0 {
-			l, lookups = &lookups[0], lookups[1:]
+func (o *Orderer) admitRun(lane int, entry *lane.Entry, sights []sight, out *Ordered) []sight {
+	names, txs, lasts, after := o.admitted[:0], entry.Run.Txs, entry.Number != 0 && !o.config.plain, noName
+	for i, tx := range txs {
+		var s *sight
+		if len(sights) > 0 {
+			s, sights = &sights[0], sights[1:]
 		}
 		at := entry.Stamp + protocol.Stamp(i)
-		got, name := o.admit(lane, tx, at, l, false, out), noName
+		got, name := o.admit(lane, tx, at, s, false, out), noName
 		if got.slot != order.NoSlot {
 			name = o.rule.Name(got.slot)
 			o.rule.Report(lane, got.slot, at)
 		}
-		names, lasts, link = append(names, name), lasts && got.lasts, got.link
+		names, lasts, after = append(names, name), lasts && got.lasts, got.after
 	}
-	if note := o.noteOf(entry.Number); lasts && !note.taken {
-		o.takeNote(entry.Run, names, link, note)
+	if lasts {
+		o.takeNote(entry.Number, txs, names, after)
 	}
-	o.admitted = names
-	return lookups
+	if cap(names) != cap(o.admitted) {
+		o.admitted = names
+	}
+	return sights
 }
 
 // listEach reports the transactions of a noted run that is not one chain, or is so no longer.

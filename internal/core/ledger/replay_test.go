@@ -237,7 +237,7 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 			}
 		}
 		for _, run := range noting.runs {
-			if note := noting.orderer.noteOf(run.Number()); len(run.Txs) > 1 && note.taken {
+			if note := noting.orderer.noteOf(run.Number()); len(run.Txs) > 1 && note != nil {
 				noted[note.first == noName]++
 			}
 		}

@@ -15,7 +15,7 @@ func (o *Order) blocker(id entryID, weighed bool) edge {
 	if w := v.weighing; w != nil && w.floor == o.valve.floor && w.key == key && o.current(keyed{w.fromKey, w.from}) {
 		return w.edge
 	}
-	s.listBlockers(v)
+	s.aimAtVisit(v)
 	best := edge{s.lowestInfinite(), infinite}
 	if best.from == noEntry {
 		if best = s.strongest(); best.from == noEntry {
@@ -50,7 +50,7 @@ func (o *Order) lowestBlocker(id entryID) entryID {
 		best = s.lowestSuspect(v)
 	}
 	if best.id == noEntry && v.unready {
-		if s.setTarget(id); s.aboveFloor(v.witness, 0) {
+		if s.setTarget(id); v.sure == o.valve.floor || s.aboveFloor(v.witness, 0) {
 			return v.witness
 		}
 		s.searchAboveFloor(0, func(from entryID) {
@@ -76,7 +76,7 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 			break
 		}
 		e := &o.entries[suspect.id]
-		if e.length > 0 && s.aboveFloor(suspect.id, 0) {
+		if e.length > 0 && (v.sure == o.valve.floor || s.aboveFloor(suspect.id, 0)) {
 			if next := (keyed{e.key, suspect.id}); o.before(next, best) {
 				best = next
 			}
@@ -135,10 +135,13 @@ func (s *searcher) lowestInfinite() entryID {
 // oweBlockers makes every blocker of a visited entry owed. All its members have the same, so once in a block is enough.
 func (s *searcher) oweBlockers(id entryID) {
 	v := s.o.visited(id)
-	if v.indebted {
+	if v == nil || v.indebted { // one that was never visited has none
 		return
 	}
-	v.indebted = true
+	if v.indebted = true; v.shortlist.state == listed {
+		s.oweShortlist(v.shortlist)
+		return
+	}
 	s.setTarget(id)
 	s.aim(0)
 	s.search(unowed, s.o.f, func(from entryID) {
@@ -150,6 +153,7 @@ func (s *searcher) oweBlockers(id entryID) {
 
 // oweAll does the same for every indexed entry.
 func (s *searcher) oweAll() {
-	s.within = nil
-	s.search(unowed, s.o.n, s.o.owe)
+	for leaf := range s.o.index.wake {
+		s.o.oweColumns(leaf, 1<<fan-1)
+	}
 }

@@ -15,6 +15,9 @@ const (
 	// about a third of that, is worth trying: it packs thinned leaves, and groups entries by all their stamps.
 	rebuildTiles = 120
 
+	// usualTiles is the comparisons for each output that do not count towards that.
+	usualTiles = 24
+
 	// ownGroup is how many entries on each side of a gap are worth an inner tile of their own.
 	// The padding stops short of what would make a rebuild due at once.
 	ownGroup = 64
@@ -31,47 +34,64 @@ const (
 
 // refreshIndex takes in the entries that reached f+1 listings in this block.
 func (o *Order) refreshIndex() {
-	x := &o.index
-	if x.live == 0 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
-		o.rebuild()
-		return
+	switch x := &o.index; {
+	case x.live == 0:
+		o.rebuild(o.watermark)
+	case len(x.entries) > 3*x.live+min(8*x.live+4096, spareColumns):
+		o.rebuild(x.base)
+	default:
+		o.encodeFresh(x.scale)
+		o.insertFresh()
 	}
-	o.insertFresh()
 }
 
 // tendIndex rebuilds the index between two roots, if that looks cheaper than searching it as it is.
 func (o *Order) tendIndex() {
 	x := &o.index
-	distance := o.root.key - x.base
-	if max(distance, -distance) > exactRange/2 || o.searcher.tiles-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
-		o.rebuild()
+	if distance := o.root.key - x.base; max(distance, -distance) > nearRange/2 || x.searched > rebuildTiles*int64(x.live+256) {
+		o.rebuild(o.root.key)
 	}
 }
 
-func (o *Order) rebuild() {
+func (o *Order) rebuild(base Stamp) {
 	x := &o.index
 	o.stats.Rebuilds++
 	o.forgetVisits() // their shortlists name columns
-	o.fresh = x.empty(o.fresh)
-	o.findRoot()
-	x.base, x.tilesAtBuild = min(o.watermark, o.root.key), o.searcher.tiles
+	o.fresh = x.appendLive(o.fresh)
+	o.encodeFresh(scale{base})
+	x.empty()
+	x.base = base
 	o.insertFresh()
+}
+
+// encodeFresh moves the fresh entries' stamps to the cluster. Only one that has a far stamp keeps a row.
+func (o *Order) encodeFresh(by scale) {
+	c := &o.index.cluster
+	c.codes, c.owed = extend(c.codes[:0], len(o.fresh)*o.n+o.stride), c.owed[:0] // the last item is padded too
+	c.lanes, c.items = o.n, c.items[:0]
+	for item, id := range o.fresh {
+		o.prefetch(o.fresh, item)
+		e := &o.entries[id]
+		if e.far = by.encode(o.kernel, c.codesOf(int64(item)), o.peek(id), 0); e.far {
+			o.stamps(id)
+		} else {
+			o.freeRow(e)
+		}
+		c.items, c.owed = append(c.items, int64(item)), append(c.owed, o.isOwed(e))
+	}
 }
 
 func (o *Order) insertFresh() {
 	x, c := &o.index, &o.index.cluster
-	c.lanes, c.kernel, c.doubted = o.n, o.kernel, o.trust.doubted
-	c.codes = extend(c.codes[:0], len(o.fresh)*o.n+o.stride) // the last item is padded too
-	c.items, c.guesses = c.items[:0], c.guesses[:0]
-	for item, id := range o.fresh {
-		o.prefetch(o.fresh, item)
-		x.encode(o.kernel, c.codesOf(int64(item)), o.stamps(id), 0)
-		c.items = append(c.items, int64(item))
-	}
+	c.kernel, c.doubted, c.guesses = o.kernel, o.trust.doubted, c.guesses[:0]
 	for _, frontier := range o.frontiers {
 		c.guesses = append(c.guesses, x.code(min(frontier+unheardDelay, Missing)))
 	}
+	c.columns = extend(c.columns[:0], len(o.fresh))
 	o.insert(c.items, true)
+	for item, id := range o.fresh {
+		o.entries[id].column = c.columns[item]
+	}
 	o.fresh = o.fresh[:0]
 }
 
@@ -90,7 +110,7 @@ func (o *Order) insert(items []int64, wide bool) {
 			// A tile that mixed two clients' sites would be early in every lane, and match every search.
 			cut := splitBelow(items, pivot)
 			o.insert(items[:cut], true)
-			if min(cut, len(items)-cut) > ownGroup && x.used < 2*x.live+spareColumns/2 {
+			if min(cut, len(items)-cut) > ownGroup && len(x.entries) < 2*x.live+spareColumns/2 {
 				x.endGroup()
 			}
 			o.insert(items[cut:], true)
@@ -98,9 +118,10 @@ func (o *Order) insert(items []int64, wide bool) {
 		}
 	}
 	// Cut at the roundest column in the range, so that no tile straddles a cut higher up.
-	last := x.used + len(items) - 1
-	roundness := bits.Len(uint(x.used^last)) - 1
-	cut := last>>roundness<<roundness - x.used
+	first := x.nextColumn()
+	last := first + len(items) - 1
+	roundness := bits.Len(uint(first^last)) - 1
+	cut := last>>roundness<<roundness - first
 	c.label(items, trusted)
 	partition(items, cut)
 	o.insert(items[:cut], wide)
@@ -114,14 +135,15 @@ func (o *Order) insertLeaf(items []int64) {
 	var ids [fan]entryID
 	var codes [fan][]int32
 	var owed uint16
+	c := &o.index.cluster
 	for i, item := range items {
-		ids[i], codes[i] = o.fresh[uint32(item)], o.index.cluster.codesOf(item)
-		e := &o.entries[ids[i]]
-		if e.column = int32(o.index.used + i); e.owed {
-			owed |= 1 << i
-		}
+		ids[i], codes[i] = o.fresh[uint32(item)], c.codesOf(item)
+		owed |= uint16(oneIf(c.owed[uint32(item)])) << i
 	}
-	o.index.fillLeaf(ids[:len(items)], codes[:len(items)], owed)
+	first := o.index.fillLeaf(o.kernel, ids[:len(items)], codes[:len(items)], owed)
+	for i, item := range items {
+		c.columns[uint32(item)] = int32(first + i)
+	}
 }
 
 // cluster is the scratch space of insert.
@@ -130,6 +152,8 @@ type cluster struct {
 	lanes   int
 	doubted []int   // lanes not to split on
 	codes   []int32 // lanes for each item
+	owed    []bool  // by item
+	columns []int32 // by item
 	guesses []int32 // by lane, for a missing code
 	items   []int64 // the code being split on, above the item's place in Order.fresh
 }

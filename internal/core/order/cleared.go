@@ -47,7 +47,7 @@ func (c *clearing) examine(id entryID) {
 	var room [MaxLanes]Stamp
 	for member, length := Stamp(0), Stamp(c.entries[id].length); member < length; {
 		counted, next := room[:c.n], length
-		for lane, at := range c.stamps(id) {
+		for lane, at := range c.peek(id) {
 			if counted[lane] = min(at+member, Missing); at != Missing && at+member <= c.above[lane] {
 				counted[lane], next = Missing, min(next, c.above[lane]-at+1)
 			}

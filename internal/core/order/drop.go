@@ -13,7 +13,7 @@ func (o *Order) Drop(slots ...Slot) {
 			e := &o.entries[id]
 			if int(e.listings) <= o.f {
 				e.lanes.count(o.lonely, -1)
-			} else if e.dirty || e.column == nowhere {
+			} else if e.column == nowhere {
 				queued = true
 			}
 			o.retire(id)
@@ -23,7 +23,7 @@ func (o *Order) Drop(slots ...Slot) {
 	}
 	if queued {
 		gone := func(id entryID) bool { return o.entries[id].length == 0 }
-		o.fresh, o.dirty = slices.DeleteFunc(o.fresh, gone), slices.DeleteFunc(o.dirty, gone)
+		o.fresh = slices.DeleteFunc(o.fresh, gone)
 	}
 }
 

@@ -7,11 +7,19 @@ import "math"
 
 // setTarget names the ready entry whose blockers the searcher looks for.
 func (s *searcher) setTarget(id entryID) {
-	s.row, s.hasTarget, s.early = s.o.stamps(id), false, -1
-	s.within = nil
+	s.id, s.stamps, s.hasTarget, s.early = id, nil, false, -1
+	s.within = unlisted
 	if v := s.o.visited(id); v != nil {
 		s.within = v.shortlist
 	}
+}
+
+// row returns the target's stamps.
+func (s *searcher) row() []Stamp {
+	if s.stamps == nil {
+		s.stamps = s.o.stamps(s.id)
+	}
+	return s.stamps
 }
 
 // aim makes a lane a dissenter against an entry unless it leads the target there by more than lead.
@@ -25,7 +33,7 @@ func (s *searcher) aim(lead Stamp) {
 func (s *searcher) dissent(from entryID, bar Stamp) int {
 	if !s.hasTarget {
 		s.hasTarget = true
-		for lane, at := range s.row {
+		for lane, at := range s.row() {
 			// A lane that does not list the target gives a lead that no real one exceeds.
 			s.target[lane] = at | (at << 1 >> 63 & math.MaxInt64)
 		}
@@ -88,7 +96,7 @@ func (s *searcher) searchLastRungs(dissenters int, slack Stamp, found func(entry
 // earlyStamp is the target's (f+1)-th lowest stamp.
 func (s *searcher) earlyStamp() Stamp {
 	if s.early < 0 {
-		s.early = s.o.kernel.Nth(s.row, s.o.f)
+		s.early = s.o.kernel.Nth(s.row(), s.o.f)
 	}
 	return s.early
 }

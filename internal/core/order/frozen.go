@@ -37,7 +37,7 @@ func (o *Order) Freeze() *Frozen {
 	z := &Frozen{
 		Slots: make([]Slot, 0, o.pending), Refs: make([]protocol.Ref, 0, o.pending), entryOf: make([]int32, 0, o.pending),
 		debt: o.valve.debt, frontiers: slices.Clone(o.frontiers),
-		entries: make([]frozenEntry, 0, o.pending), rows: make([]Stamp, 0, (o.rowCount-o.freeRows.count)*o.n),
+		entries: make([]frozenEntry, 0, o.pending), rows: make([]Stamp, 0, (o.index.live+len(o.rows)/o.stride-len(o.freeRows))*o.n),
 	}
 	for id := range o.entries {
 		if ahead := &o.entries[min(id+2*lookahead, len(o.entries)-1)]; ahead.length > 0 && ahead.row != nowhere {
@@ -53,9 +53,9 @@ func (o *Order) Freeze() *Frozen {
 			z.add(Slot(id), &o.refs[id])
 			continue
 		}
-		frozen.first, frozen.lane, frozen.length, frozen.listings, frozen.owed = e.key, uint8(e.lanes.lowest()), e.length, e.listings, e.owed
-		if e.row != nowhere {
-			row := o.row(e.row)
+		frozen.first, frozen.lane, frozen.length, frozen.listings, frozen.owed = e.key, uint8(e.lanes.lowest()), e.length, e.listings, o.isOwed(e)
+		if !e.lacksRow() {
+			row := o.peek(entryID(id))
 			frozen.first, frozen.row, z.rows = row[frozen.lane], int32(len(z.rows)/o.n), append(z.rows, row...)
 		}
 		for s := e.head; s != NoSlot; s = o.entries[s].next {

@@ -9,10 +9,9 @@ import (
 
 const (
 	fan         = simd.Columns
-	maxDepth    = 8 // fan^maxDepth is more columns than an int32 can number
+	groupSize   = fan * fan // columns under one tile of the first inner level
+	maxDepth    = 8         // fan^maxDepth is more columns than an int32 can number
 	missingCode = math.MaxInt32
-	missingCell = math.MaxInt16
-	noOrigin    = missingCode>>simd.LeafShift - missingCell // no code has it, and it leaves missingCode missing
 )
 
 type maskKind int
@@ -20,49 +19,55 @@ type maskKind int
 const (
 	pending maskKind = iota
 	unowed
+	loose // the tile below has lost an entry since its minima were taken
+	maskKinds
 )
 
 // A level is a row of tiles, each of fan columns.
 type level struct {
-	codes []int32     // by tile, lane and column; not used for leaves
-	masks [][2]uint16 // by tile and maskKind: the columns with such an entry at or below them
+	codes []int32             // by tile, lane and column
+	masks [][maskKinds]uint16 // by tile: the columns with such an entry at or below them
 }
 
-// index is a tree over the entries that f+1 lanes list. An inner column holds, as 32-bit codes,
-// the lane-wise minima of the stamps below it, so a column with too many dissenters against it has
-// no blocker below it. A leaf column holds one entry's stamps in 16 bits each, since searches spend
-// most of their time loading leaves. They count from origins that fan leaves share.
+// index holds the entries that f+1 lanes list. A leaf's column is one entry's stamps, as codes, and
+// for most entries the only copy. An inner column holds the lane-wise minima of the codes below it, so
+// one with too many dissenters against it has no blocker below it. An empty column has missing codes.
 //
-// It is only a filter. Every code is a lower bound, and whatever a search finds is checked against
-// the exact stamps. That lets minima lag behind removals, and lets the shape of the tree
-// differ between operators. Columns are handed out in order and reclaimed by rebuilding.
+// Minima may lag behind removals, and the shape of the tree may differ between operators.
+// Columns are handed out a group at a time, round and round.
 type index struct {
-	lanes, stride, leafCells int
+	lanes, tileCells int
 	scale
 	levels  [maxDepth]level
-	leaves  []int16   // see simd.LeafCell
-	origins []int32   // by group of fan leaves, and then by padded lane
 	entries []entryID // by column
-	used    int       // columns handed out
+	filed   []int32   // by column: the key under which it is among the roots, if that is near
+	wake    []int32   // by leaf: no key that is still to be filed is lower
+	next    int       // column; at a group's start, another group must be opened
 	live    int
 
-	tilesAtBuild uint64
-	minima       [MaxLanes]int32 // the scratch space of tighten
-	leafMinima   [MaxLanes + 1]int16
-	cluster      cluster
+	freeGroups freeSet
+	searched   int64 // tiles since the last rebuild, beyond usualTiles for each output
+	cluster    cluster
 }
 
-func (x *index) init(lanes int) {
-	x.lanes, x.stride, x.leafCells = lanes, simd.Padded(lanes), simd.LeafCell(lanes+1, 0)
-}
+func (x *index) init(lanes int) { x.lanes, x.tileCells = lanes, lanes*fan }
 
 // top is the lowest level that has a single tile.
-func (x *index) top() int { return max(0, bits.Len(uint(x.used-1))-1) / 4 }
+func (x *index) top() int { return max(0, bits.Len(uint(len(x.entries)-1))-1) / 4 }
+
+func (x *index) tile(depth, tile int) []int32 {
+	return x.levels[depth].codes[tile*x.tileCells:][:x.tileCells]
+}
+
+// column returns the codes of a level's column. Each lane's comes fan after the last.
+func (x *index) column(depth, column int) []int32 {
+	return x.levels[depth].codes[column>>4*x.tileCells+column&(fan-1):][:x.tileCells-fan+1]
+}
 
 // lower brings one lane of a column, and of those above it, down to code.
 func (x *index) lower(depth, column, lane int, code int32) {
 	for ; depth < maxDepth; depth, column = depth+1, column>>4 {
-		cell := &x.levels[depth].codes[(column>>4*x.lanes+lane)*fan+column&(fan-1)]
+		cell := &x.levels[depth].codes[column>>4*x.tileCells+lane*fan+column&(fan-1)]
 		if *cell <= code {
 			return
 		}
@@ -70,70 +75,78 @@ func (x *index) lower(depth, column, lane int, code int32) {
 	}
 }
 
-// write records new stamps of entries that have a column.
-func (x *index) write(writes []write) {
+// A cellWrite is a code on its way to a leaf.
+type cellWrite struct{ cell, leaf, code int32 }
+
+// write records one lane's new stamps.
+func (x *index) write(lane int, writes []cellWrite) {
+	leaves, above, wake, tileCells := x.levels[0].codes, x.levels[1].codes[lane*fan:], x.wake, x.tileCells
 	for _, w := range writes {
-		column, lane, code := int(w.column), int(w.lane), x.code(w.at)
-		origin := &x.origins[column>>8*x.stride+lane]
-		if *origin == noOrigin { // the first stamp in each lane of a group becomes the origin
-			*origin = code >> simd.LeafShift
+		leaf := int(w.leaf)
+		leaves[w.cell], wake[leaf] = w.code, min(wake[leaf], w.code)
+		if above[leaf>>4*tileCells+leaf&(fan-1)] > w.code {
+			x.lower(1, leaf, lane, w.code)
 		}
-		x.leaves[column>>4*x.leafCells+simd.LeafCell(lane, column&(fan-1))] = min(simd.Narrow(code, *origin), missingCell-1)
-		x.lower(1, column>>4, lane, code)
 	}
 }
 
-// fillLeaf gives the next leaf to at most fan entries. Each comes with a code for every lane.
-func (x *index) fillLeaf(ids []entryID, codes [][]int32, owed uint16) {
-	first, tile := x.used, x.used/fan
-	x.addLeaf()
-	x.live += len(ids)
+// fillLeaf gives the next leaf to at most fan entries, and returns the first's column. Each comes with a code for every lane.
+func (x *index) fillLeaf(k simd.Kernel, ids []entryID, codes [][]int32, owed uint16) int {
+	first := x.nextColumn()
+	leaf := first / fan
+	x.next, x.live, x.wake[leaf] = first+fan, x.live+len(ids), math.MinInt32
 	copy(x.entries[first:], ids)
-	origins, leaf := x.origins[tile/fan*x.stride:][:x.lanes], x.leaves[tile*x.leafCells:][:x.leafCells]
-	for lane := range origins {
-		least := int32(missingCode)
-		for _, codes := range codes {
-			least = min(least, codes[lane])
+	for i, codes := range codes {
+		cells := x.column(0, first+i)
+		for lane, code := range codes {
+			cells[lane*fan] = code
 		}
-		if least == missingCode {
-			continue
-		}
-		if origins[lane] == noOrigin {
-			origins[lane] = least >> simd.LeafShift
-		}
-		origin, cells := origins[lane], (*[2*fan - 1]int16)(leaf[simd.LeafCell(lane, 0):])
-		for column, codes := range codes {
-			// A missing code narrows to a missing cell, or to a lower bound of one.
-			cells[2*(column%fan)] = simd.Narrow(codes[lane], origin)
-		}
-		x.lower(1, tile, lane, least)
+	}
+	above := x.column(1, leaf)
+	k.Minima(above, x.tile(0, leaf))
+	for lane := range x.lanes {
+		x.lower(2, leaf/fan, lane, above[lane*fan])
 	}
 	columns := uint16(1<<len(ids) - 1)
-	x.mark(pending, tile, columns)
-	x.mark(unowed, tile, columns&^owed)
+	x.mark(pending, leaf, columns)
+	x.mark(unowed, leaf, columns&^owed)
+	return first
 }
 
-// addLeaf appends an empty leaf tile, and any tiles that are needed above it.
-func (x *index) addLeaf() {
-	x.entries = extend(x.entries, fan)
-	x.leaves = extendWith(x.leaves, x.leafCells, missingCell)
-	if x.used%(fan*fan) == 0 {
-		x.origins = extendWith(x.origins, x.stride, noOrigin)
-	}
-	for depth, tile := 0, x.used/fan; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
-		level := &x.levels[depth]
-		level.masks = append(level.masks, [2]uint16{})
-		if depth > 0 {
-			level.codes = extendWith(level.codes, x.lanes*fan, missingCode)
+// nextColumn returns where the next leaf begins.
+func (x *index) nextColumn() int {
+	if x.next%groupSize == 0 {
+		group := x.freeGroups.take(len(x.entries) / groupSize)
+		if x.next = group * groupSize; x.next == len(x.entries) {
+			x.addGroup()
 		}
+		x.next += opened
 	}
-	x.used += fan
+	return x.next &^ opened
 }
 
-// endGroup leaves empty what is left of the last group of fan leaves.
+// opened is added to index.next while a group has no leaf yet.
+const opened = 1
+
+// addGroup appends an empty group, and any tiles that are needed above it.
+func (x *index) addGroup() {
+	group := len(x.entries) / groupSize
+	x.entries, x.filed, x.wake = extend(x.entries, groupSize), extendWith(x.filed, groupSize, missingCode), extendWith(x.wake, fan, missingCode)
+	x.addTiles(0, fan)
+	for depth, tile := 1, group; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
+		x.addTiles(depth, 1)
+	}
+}
+
+func (x *index) addTiles(depth, count int) {
+	level := &x.levels[depth]
+	level.codes, level.masks = extendWith(level.codes, count*x.tileCells, missingCode), extendWith(level.masks, count, [maskKinds]uint16{})
+}
+
+// endGroup leaves empty what is left of the open group, unless that is all of it.
 func (x *index) endGroup() {
-	for x.used%(fan*fan) != 0 {
-		x.addLeaf()
+	if x.next%groupSize > opened && x.levels[1].masks[x.next/groupSize][pending] != 0 {
+		x.next = 0
 	}
 }
 
@@ -144,21 +157,40 @@ func (x *index) mark(kind maskKind, tile int, columns uint16) {
 	}
 }
 
-func (x *index) clear(kind maskKind, column int) {
+// unmark clears some columns of a leaf, and those above that have no other.
+func (x *index) unmark(kind maskKind, tile int, columns uint16) {
 	for depth := range maxDepth {
-		mask := &x.levels[depth].masks[column/fan][kind]
-		if *mask &^= 1 << (column % fan); *mask != 0 {
+		mask := &x.levels[depth].masks[tile][kind]
+		if *mask &^= columns; *mask != 0 {
 			return
 		}
-		column /= fan
+		tile, columns = tile/fan, 1<<(tile%fan)
 	}
 }
 
-func (x *index) remove(k simd.Kernel, column int) {
+func (x *index) has(kind maskKind, column int32) bool {
+	return x.levels[0].masks[column>>4][kind]>>(column&(fan-1))&1 != 0
+}
+
+func (x *index) remove(column int) {
 	x.live--
-	x.clear(pending, column)
-	x.clear(unowed, column)
-	x.tighten(k, column/fan)
+	x.filed[column] = missingCode
+	x.unmark(unowed, column>>4, 1<<(column&(fan-1)))
+	for depth := range maxDepth {
+		cells, tile := x.column(depth, column), column>>4
+		for cell := 0; cell < len(cells); cell += fan {
+			cells[cell] = missingCode
+		}
+		mask := &x.levels[depth].masks[tile][pending]
+		if *mask &^= 1 << (column & (fan - 1)); *mask != 0 {
+			x.loosen(depth, tile)
+			return
+		}
+		if depth == 1 && (x.next%groupSize == 0 || tile != x.next/groupSize) {
+			x.freeGroups.give(tile)
+		}
+		column = tile
+	}
 }
 
 // appendLive appends every entry to ids.
@@ -171,13 +203,12 @@ func (x *index) appendLive(ids []entryID) []entryID {
 	return ids
 }
 
-// empty removes every entry, and appends them to ids.
-func (x *index) empty(ids []entryID) []entryID {
-	ids = x.appendLive(ids)
+// empty removes every entry.
+func (x *index) empty() {
 	for depth := range x.levels {
 		level := &x.levels[depth]
 		level.codes, level.masks = level.codes[:0], level.masks[:0]
 	}
-	x.leaves, x.origins, x.entries, x.used, x.live = x.leaves[:0], x.origins[:0], x.entries[:0], 0, 0
-	return ids
+	x.entries, x.filed, x.wake = x.entries[:0], x.filed[:0], x.wake[:0]
+	x.next, x.live, x.searched, x.freeGroups = 0, 0, 0, freeSet{words: x.freeGroups.words[:0]}
 }

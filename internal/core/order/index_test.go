@@ -12,8 +12,8 @@ func (o *Order) checkMinima() error {
 	x := &o.index
 	for _, id := range x.appendLive(nil) {
 		for depth, column := 1, int(o.entries[id].column)/fan; depth < maxDepth; depth, column = depth+1, column/fan {
-			for lane, at := range o.stamps(id) {
-				if at != Missing && x.above(depth-1, column)[lane*fan] > x.code(at) {
+			for lane, at := range o.peek(id) {
+				if at != Missing && x.column(depth, column)[lane*fan] > x.code(at) {
 					return fmt.Errorf("level %d of the index hides a stamp in lane %d", depth, lane)
 				}
 			}
@@ -25,17 +25,19 @@ func (o *Order) checkMinima() error {
 func TestAGroupThatWasEmptiedHidesNoLaterEntry(t *testing.T) {
 	var x index
 	x.init(5)
-	fill := func(code int32) { x.fillLeaf([]entryID{0}, [][]int32{{code, code, code, code, code}}, 0) }
+	fill := func(code int32) { x.fillLeaf(simd.Best(), []entryID{0}, [][]int32{{code, code, code, code, code}}, 0) }
 	for range fan*fan + fan {
 		fill(9000)
 	}
 	fill(1000)
-	x.remove(simd.Best(), x.used-fan)
-	if top := x.above(2, 1)[0]; top != 9000 {
+	x.remove(x.next - fan)
+	x.tighten(simd.Best(), 1, fan, 2)
+	x.tighten(simd.Best(), 2, 0, 2)
+	if top := x.column(3, 1)[0]; top != 9000 {
 		t.Errorf("the minimum is %d once the earliest has gone", top)
 	}
-	if fill(2000); x.above(2, 1)[0] != 2000 {
-		t.Errorf("the minimum is %d, above an entry", x.above(2, 1)[0])
+	if fill(2000); x.column(3, 1)[0] != 2000 {
+		t.Errorf("the minimum is %d, above an entry", x.column(3, 1)[0])
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 // gets it until 2^32 have passed through the same slot.
 type Name uint64
 
+// NoName is that of no transaction.
+const NoName Name = 0
+
 // Name returns the name of a pending transaction.
 func (o *Order) Name(s Slot) Name { return Name(o.entries[s].life)<<32 | Name(s) }
 
@@ -35,16 +38,12 @@ func (o *Order) Chained(names []Name) bool {
 // A Listing is a lane's report of Count transactions at consecutive stamps: the one named, and those
 // that Chained has found after it. One whose Count is zero only holds a place for the caller's own work.
 type Listing struct {
-	At    Stamp
-	Name  Name
+	At   Stamp
+	Name Name
+	// A listing of one is out of turn while After is pending and the lane has not reported it.
+	After Name
 	Count int32
-	// If Follows, a listing of one is out of turn while After is pending and the lane has not reported it.
-	Follows bool
-	After   Name
 }
-
-// touchAhead is how many reports pass between asking for an entry and needing it.
-const touchAhead = 24
 
 // Warm starts to load what Holds, or a report, will need of some transactions.
 func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
@@ -58,9 +57,7 @@ func (o *Order) WarmRefs(names []Name) { simd.TouchNumbered(o.refs, names, 0) }
 // that has been cut or has lost its first member, at a listing that is out of
 // turn, and at a placeholder.
 func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
-	if from == 0 {
-		o.warmListings(listings[:min(touchAhead, len(listings))])
-	}
+	o.readyWriter(lane, len(listings)-from)
 	for i := o.reportPlain(lane, listings, from); i < len(listings); i = o.reportPlain(lane, listings, i+1) {
 		switch l := &listings[i]; {
 		case l.Count == 0:
@@ -70,7 +67,7 @@ func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
 				return i
 			}
 		case !o.Holds(l.Name):
-		case l.Follows && o.Holds(l.After) && !o.Reported(lane, l.After.Slot()):
+		case o.Holds(l.After) && !o.Reported(lane, l.After.Slot()):
 			return i
 		default:
 			o.Report(lane, l.Name.Slot(), l.At)
@@ -79,46 +76,71 @@ func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
 	return len(listings)
 }
 
-func (o *Order) warmListings(listings []Listing) {
+// WarmListings starts to load what ReportAll will need.
+func (o *Order) WarmListings(listings []Listing) {
 	simd.TouchNumbered(o.entries, listings, unsafe.Offsetof(Listing{}.Name))
 	simd.TouchNumbered(o.entries, listings, unsafe.Offsetof(Listing{}.After))
 }
 
-// reportPlain is ReportAll's fast path. From index i, it takes listings of
-// whole entries that another lane has already listed, and returns the index of
-// the first other listing.
+// reportPlain is ReportAll's fast path. From index i, it takes listings of whole entries that
+// another lane has already listed, and returns the index of the first other listing.
 func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
-	entries, frontier := o.entries, o.frontiers[lane]
-	half, bit := lane>>6&1, uint64(1)<<(lane&63)
-	for ; i < len(listings); i++ {
-		if i%8 == 0 && i+touchAhead < len(listings) {
-			o.warmListings(listings[i+touchAhead : min(i+touchAhead+8, len(listings))])
+	listings = listings[:min(len(listings), i+maxWrites-o.written)]
+	if i == len(listings) || o.open.count > 0 || lane != o.lane || !isNear(listings[i].At-o.index.base) {
+		return i
+	}
+	for {
+		i += o.listWhole(lane, listings[i:])
+		for _, id := range o.crossed[:o.crossings] {
+			o.endLoneliness(id)
 		}
+		if o.crossings = 0; i == len(listings) || listings[i].Count == 0 {
+			return i
+		}
+		l := &listings[i]
+		if e := &o.entries[l.Name.Slot()]; !o.Holds(l.Name) || int32(e.length) != l.Count || !e.lacksRow() {
+			return i
+		}
+		o.giveRow(entryID(l.Name.Slot()))
+	}
+}
+
+// listWhole is list for as many as it can take without a call, which would spill its registers. It returns how many.
+func (o *Order) listWhole(lane int, listings []Listing) int {
+	entries, frontier, ceiling := o.entries, o.frontiers[lane], min(o.index.base+nearRange, Missing-maxRun)
+	half, bit := lane>>6&1, uint64(1)<<(lane&63)
+	i, lonely := 0, 0
+	for ; i < len(listings); i++ {
 		l := &listings[i]
 		if l.Count == 0 {
 			break
 		}
-		s := l.Name.Slot()
-		e := &entries[s]
+		e := &entries[uint32(l.Name)]
 		if e.life != uint32(l.Name>>32) {
 			if l.Count == 1 {
 				continue
 			}
 			break
 		}
-		if int32(e.length) != l.Count || e.lanes[half]&bit != 0 || o.open.count > 0 || l.At <= frontier || l.At >= Missing-maxRun {
+		if int32(e.length) != l.Count || e.lanes[half]&bit != 0 || e.lacksRow() || l.At <= frontier || l.At >= ceiling {
 			break
 		}
 		// Whether a bundle follows another is as good as random, so one that does not takes the same path.
-		after := &entries[l.After.Slot()]
-		awaits := oneIf(l.Follows) & oneIf(after.life == uint32(l.After>>32))
-		if awaits&^(oneIf(after.length > 0)&oneIf(after.lanes[half]&bit != 0)) != 0 {
+		if after := &entries[uint32(l.After)]; uint64(after.life^uint32(l.After>>32))|after.lanes[half]&bit == 0 {
 			break // also if it is not the first of its entry
 		}
-		o.list(entryID(s), lane, l.At)
+		e.lanes[half] |= bit
+		o.writes[uint8(o.written)] = write{l.At, e.row, e.column}
+		o.written++
 		frontier = l.At + Stamp(l.Count-1)
+		spare := o.f - int(e.listings)
+		e.listings++
+		lonely += int(l.Count) &^ (spare >> 63)
+		o.crossed[uint8(o.crossings)] = entryID(uint32(l.Name))
+		o.crossings += oneIf(spare == 0)
 	}
 	o.frontiers[lane] = frontier
+	o.lonely[lane] += lonely
 	return i
 }
 

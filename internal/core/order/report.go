@@ -1,11 +1,5 @@
 package order
 
-import (
-	"unsafe"
-
-	"tidewater/internal/core/order/simd"
-)
-
 // openRun is an entry whose first members a lane has just reported, back to back. The listing is
 // recorded once for all of them, when the run ends.
 type openRun struct {
@@ -96,7 +90,7 @@ func (o *Order) listFirst(lane int, s Slot, at Stamp) {
 	o.newest = s
 	if last != NoSlot {
 		e := &o.entries[o.entries[last].entry]
-		if e.listings == 1 && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
+		if e.lacksRow() && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
 			o.join(last, s)
 			return
 		}
@@ -108,36 +102,35 @@ func (o *Order) listFirst(lane int, s Slot, at Stamp) {
 // list adds a further lane's stamp to a whole entry.
 func (o *Order) list(id entryID, lane int, at Stamp) {
 	e := &o.entries[id]
-	if e.row == nowhere {
-		e.row = o.newRow(o.blank)
-		o.row(e.row)[e.lanes.lowest()], e.key = e.key, Missing
-	}
-	e.listings++
-	listings := int(e.listings)
-	if listings == o.f+1 {
-		// With fewer listings it could block nothing that has a key.
-		e.lanes.count(o.lonely, -int(e.length))
-		o.fresh = append(o.fresh, id)
+	if e.lacksRow() {
+		o.giveRow(id)
 	}
 	e.lanes.add(lane)
-	// Neighbours in a lane come from different sites, so a branch on how many list each would often be mispredicted.
-	o.lonely[lane] += int(e.length) * oneIf(listings <= o.f)
-	lowers := oneIf(listings > 2*o.f) & oneIf(at < e.key)
-	o.dirty = append(o.dirty, id) // in two steps, so that no pointer is stored
-	o.dirty = o.dirty[:len(o.dirty)-1+lowers&^oneIf(e.dirty)]
-	e.dirty = lowers|oneIf(e.dirty) != 0
-	o.writes[o.written%maxWrites] = write{at, int(e.row)*o.stride + lane, e.column, int32(lane)}
-	if o.written++; o.written%warmWrites == 0 {
-		o.tendWrites()
+	o.lonely[lane] += int(e.length) * oneIf(int(e.listings) <= o.f)
+	if e.listings++; int(e.listings) == o.f+1 {
+		o.endLoneliness(id)
 	}
+	if o.readyWriter(lane, 1); e.column != nowhere && !isNear(at-o.index.base) {
+		o.flush()
+		o.stamps(id)
+		e.far = true
+	}
+	o.writes[o.written] = write{at, e.row, e.column}
+	o.written++
 }
 
-// tendWrites starts to load the latest writes' rows, and makes room for more.
-func (o *Order) tendWrites() {
-	simd.TouchNumbered(o.rows, o.writes[o.written-warmWrites:o.written], unsafe.Offsetof(write{}.cell))
-	if o.written == maxWrites {
-		o.flush()
-	}
+// giveRow prepares an entry for its second listing.
+func (o *Order) giveRow(id entryID) {
+	e := &o.entries[id]
+	e.row = o.newRow(o.blank)
+	o.row(e.row)[e.lanes.lowest()], e.key = e.key, Missing
+}
+
+// endLoneliness takes an entry that f+1 lanes now list. With fewer it could block nothing that has a key.
+func (o *Order) endLoneliness(id entryID) {
+	e := &o.entries[id]
+	e.lanes.count(o.lonely, -int(e.length))
+	o.fresh = append(o.fresh, id)
 }
 
 // oneIf compiles to no branch.
@@ -146,26 +139,6 @@ func oneIf(condition bool) int {
 		return 1
 	}
 	return 0
-}
-
-// A write is a stamp on its way to a row and a column. Nearly every one misses the cache, and in
-// a tight loop of their own the misses overlap.
-type write struct {
-	at           Stamp
-	cell         int // in the rows
-	column, lane int32
-}
-
-const warmWrites, maxWrites = 16, 256
-
-func (o *Order) flush() {
-	rows, indexed := o.rows, uint(0)
-	for _, w := range o.writes[:o.written] {
-		rows[w.cell], o.writes[indexed%maxWrites] = w.at, w
-		indexed += uint(oneIf(w.column != nowhere))
-	}
-	o.index.write(o.writes[:indexed])
-	o.written = 0
 }
 
 // catchUp brings the rows up to date with every report so far.
@@ -184,10 +157,10 @@ func (o *Order) split(id entryID, keep int) entryID {
 	}
 	back := entry{
 		key: front.key + Stamp(keep), row: nowhere, head: o.entries[last].next, length: front.length - uint8(keep),
-		listings: front.listings, lanes: front.lanes, owed: front.owed, dirty: int(front.listings) > 2*o.f,
+		listings: front.listings, lanes: front.lanes, owed: o.isOwed(&front),
 	}
-	if front.row != nowhere {
-		back.key, back.row = Missing, o.newRow(o.row(front.row))
+	if !front.lacksRow() {
+		back.key, back.row = Missing, o.newRow(o.peek(id))
 		shift(o.row(back.row), Stamp(keep))
 	}
 	o.entries[last].next, o.entries[id].length = NoSlot, uint8(keep)
@@ -200,9 +173,6 @@ func (o *Order) split(id entryID, keep int) entryID {
 	}
 	if int(back.listings) > o.f {
 		o.fresh = append(o.fresh, rest)
-	}
-	if back.dirty {
-		o.dirty = append(o.dirty, rest)
 	}
 	return rest
 }

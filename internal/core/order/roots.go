@@ -8,50 +8,6 @@ import (
 	"tidewater/internal/core/order/simd"
 )
 
-// refreshKeys recomputes the keys that new reports may have lowered, and queues what is now ready.
-func (o *Order) refreshKeys(watermarkMoved bool) {
-	for i, id := range o.dirty {
-		o.prefetch(o.dirty, i)
-		e := &o.entries[id]
-		e.key, e.dirty, e.risen = o.kernel.Nth(o.row(e.row), 2*o.f), false, false
-		if e.key <= o.watermark {
-			o.roots.fresh, e.unready = append(o.roots.fresh, keyed{e.key, id}), false
-		} else {
-			o.awaitWatermark(id)
-		}
-	}
-	if watermarkMoved {
-		o.sweepUnready()
-	}
-	o.dirty = o.dirty[:0]
-	o.roots.merge()
-}
-
-func (o *Order) awaitWatermark(id entryID) {
-	if e := &o.entries[id]; !e.unready {
-		e.unready = true
-		o.unready = append(o.unready, id)
-	}
-}
-
-// sweepUnready queues the entries that the watermark has reached. The list may also hold entries
-// that left by another way, or whose number has been used again; their flag is what counts.
-func (o *Order) sweepUnready() {
-	kept := o.unready[:0]
-	for i, id := range o.unready {
-		simd.Touch(&o.entries[o.unready[min(i+2*lookahead, len(o.unready)-1)]])
-		switch e := &o.entries[id]; {
-		case !e.unready:
-		case e.key <= o.watermark:
-			e.unready = false
-			o.roots.fresh = append(o.roots.fresh, keyed{e.key, id})
-		default:
-			kept = append(kept, id)
-		}
-	}
-	o.unready = kept
-}
-
 type keyed struct {
 	key Stamp
 	id  entryID
@@ -153,12 +109,19 @@ func (o *Order) findRoot() bool {
 	return o.root.id != noEntry
 }
 
-// warmRoots starts to load what the next roots will need.
+// warmAhead is how many roots ahead of the first are loaded. Most blockers are among them.
+const warmAhead = 512
+
+// warmRoots starts to load what later roots will need.
 func (o *Order) warmRoots() {
-	if waiting := o.roots.waiting(); len(waiting) > lookahead {
-		simd.Touch(&o.entries[waiting[lookahead].id])
-		if e := &o.entries[waiting[lookahead/2].id]; e.length > 0 && e.row != nowhere {
-			simd.Prefetch(o.row(e.row))
+	waiting := o.roots.waiting()
+	if o.roots.first%lookahead != 0 || len(waiting) < warmAhead+lookahead {
+		return
+	}
+	o.warmKeyed(waiting[warmAhead:][:lookahead])
+	for _, r := range waiting[warmAhead/2:][:lookahead] {
+		if e := &o.entries[r.id]; e.column&(fan-1) == 0 && e.length > 0 {
+			simd.TouchAll(o.index.tile(0, int(e.column>>4)))
 		}
 	}
 }

@@ -14,6 +14,7 @@ type searcher struct {
 	lead    Stamp
 	query   []int32 // the target less the lead, once encoded
 	encoded bool
+	exact   bool    // the query has no far code, so whatever passes it in a leaf is truly sought
 	second  []int32 // if not nil, another query that an entry must pass
 	ceiling Stamp   // with second: no entry that passes it has a higher key
 	highest Stamp   // if not Missing, entries with a higher key may be left out
@@ -22,10 +23,11 @@ type searcher struct {
 	among   maskKind
 	stopped bool
 
-	row           []Stamp    // the target's
-	within        *shortlist // the target's, or nil
-	early         Stamp      // for earlyStamp, or negative
-	hasTarget     bool       // target has been made from row
+	id            entryID   // the target
+	stamps        []Stamp   // its row, once that is needed
+	within        shortlist // the target's
+	early         Stamp     // for earlyStamp, or negative
+	hasTarget     bool      // target has been made from row
 	target, leads []Stamp
 	secondQuery   []int32
 	keyQuery      []int32 // highest, in every lane
@@ -58,7 +60,7 @@ func (s *searcher) nth(stamps []Stamp, k int) Stamp {
 // search calls found for every entry with at most most dissenters against it, and perhaps for others.
 func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 	s.among, s.most, s.stopped = among, most, false
-	if s.within != nil {
+	if s.within.state == listed {
 		s.searchShortlist(found)
 		return
 	}
@@ -70,10 +72,10 @@ func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 // descend searches the tiles first+i of a level, for each bit i of which.
 func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) {
 	var hits [fan]uint16
-	if which = s.scan(&hits, depth, first, which); depth == 0 {
-		if which != 0 && (!s.listing || !s.listPatch(first, which, &hits)) {
-			s.yield(first, which, &hits, found)
-		}
+	passed := s.scan(&hits, depth, first, which)
+	s.o.index.tighten(s.o.kernel, depth, first, which&^passed)
+	if which = passed; depth == 0 {
+		s.yield(first, which, &hits, found)
 		return
 	}
 	masks, aims := s.o.index.levels[depth].masks, s.aims
@@ -106,10 +108,23 @@ func (s *searcher) yield(first int, which uint16, hits *[fan]uint16, found func(
 	}
 }
 
+// encode makes the query.
+func (s *searcher) encode() {
+	x, e := &s.o.index, &s.o.entries[s.id]
+	if s.encoded, s.exact = true, true; e.far || s.lead >= nearRange/2 {
+		s.exact = !x.encode(s.o.kernel, s.query, s.row(), s.lead+1)
+		return
+	}
+	cells, back, query := x.column(0, int(e.column)), int32(s.lead+1), s.query
+	for lane := range query {
+		code := cells[lane*fan]
+		query[lane] = code - back&-int32(oneIf(code != missingCode))
+	}
+}
+
 func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint16 {
 	if !s.encoded {
-		s.encoded = true
-		s.o.index.encode(s.o.kernel, s.query, s.row, s.lead+1)
+		s.encode()
 	}
 	query := s.query
 	if s.second != nil {
@@ -151,9 +166,7 @@ func (s *searcher) narrow(query []int32, most int, hits *[fan]uint16, depth, fir
 
 func (s *searcher) scanWith(query []int32, most int, hits *[fan]uint16, depth, first int, which uint16) uint16 {
 	x := &s.o.index
-	s.tiles += uint64(bits.OnesCount16(which))
-	if depth == 0 {
-		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, query, x.origins[first/fan*x.stride:], most)
-	}
-	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, query, most)
+	count := bits.OnesCount16(which)
+	s.tiles, x.searched = s.tiles+uint64(count), x.searched+int64(count)
+	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.tileCells:], which, query, most)
 }

@@ -1,149 +1,158 @@
 package order
 
-import (
-	"math/bits"
+import "math/bits"
 
-	"tidewater/internal/core/order/simd"
-)
+// listRest is the visits that go without a shortlist, after one was too long. It only trades time.
+const listRest = 4
 
-// These only trade time. None can affect the output.
-const (
-	fewHits   = 3  // in a group of leaves, which are named one by one
-	fewLeaves = 2  // of a patch, which are compared without a look at the tile above them
-	patchCost = 16 // in a shortlist's length, beyond one for each leaf
-	listRest  = 4  // visits that go without a shortlist, after one was too long
-)
-
-// A shortlist holds every blocker of an entry, however weak. An open valve or a weighed walk
+// A shortlist holds exactly an entry's blockers, however weak. An open valve or a weighed walk
 // asks up to ten questions about an entry, and only the first has to search the index.
 type shortlist struct {
-	named   []named
-	patches []patch
+	from, to int32 // in lister.spots
+	state    listState
 }
 
-// named is a true blocker, with the fewest dissenters that its edge can have.
-type named struct {
-	id         entryID
-	dissenters int32
-}
+type listState uint8
 
-// A patch is some columns of one group of leaves, where blockers lie too thick to be checked one by one.
-type patch struct {
-	first   int32 // leaf
-	which   uint16
-	columns [fan]uint16
+const (
+	notListed listState = iota
+	listed
+	crowded // it has too many blockers
+)
+
+var unlisted shortlist
+
+func (l shortlist) empty() bool { return l.state == listed && l.from == l.to }
+
+// A spot is some columns of one leaf.
+type spot struct {
+	leaf    int32
+	columns uint16
 }
 
 // lister makes shortlists.
 type lister struct {
-	lists   []shortlist
-	backing shortlist // of all those
-	listing bool      // the search under way makes one
-	length  int       // of that one
-	resting int       // visits to go without one
+	spots   []spot
+	resting int // visits to go without one
+	heeded  []uint16
+	own     int // the target's leaf
+	most    int // spots
 }
 
-// listBlockers makes v's entry the target, with a shortlist unless that would be too long.
-func (s *searcher) listBlockers(v *visit) {
-	if s.setTarget(v.id); v.shortlist != nil || v.crowded {
-		return
+// aimAtVisit makes v's entry the target, with a shortlist unless that would be too long.
+func (s *searcher) aimAtVisit(v *visit) {
+	if v.shortlist.state == notListed {
+		v.shortlist = s.listBlockers(v.id)
 	}
+	s.setTarget(v.id)
+}
+
+func (s *searcher) listBlockers(id entryID) shortlist {
 	if s.resting > 0 {
 		s.resting--
-		return
+		return unlisted
 	}
-	b := &s.backing
-	names, patches := len(b.named), len(b.patches)
+	o, from := s.o, len(s.spots)
+	s.setTarget(id)
 	s.aim(0)
-	s.length, s.listing = 0, true
-	s.search(pending, s.o.f, func(id entryID) {
-		simd.Touch(&s.o.entries[id])
-		b.named = append(b.named, named{id: id})
-		s.lengthen(1)
-	})
-	if s.listing = false; s.stopped {
-		b.named, b.patches = b.named[:names], b.patches[:patches]
-		v.crowded, s.resting = true, listRest
-		return
+	s.searches++
+	s.own, s.lister.most, s.most, s.stopped = int(o.entries[id].column>>4), from+o.tuning.longestList, o.f, false
+	if !o.tendSieve() || !s.sift(s.listOne) {
+		s.encode()
+		if s.listBelow(o.index.top(), 0, 1); !s.exact {
+			s.keepBlockers(from)
+		}
 	}
-	b.named = b.named[:names+s.keepBlockers(b.named[names:])]
-	s.lists = append(s.lists, shortlist{b.named[names:], b.patches[patches:]})
-	v.shortlist = &s.lists[len(s.lists)-1]
-	s.within = v.shortlist
+	if s.stopped {
+		s.spots, s.resting = s.spots[:from], listRest
+		return shortlist{state: crowded}
+	}
+	return shortlist{int32(from), int32(len(s.spots)), listed}
 }
 
-func (s *searcher) lengthen(by int) {
-	s.length += by
-	s.stopped = s.length > s.o.tuning.longestList
+func (s *searcher) listOne(id entryID) {
+	column := s.o.entries[id].column
+	s.spots = append(s.spots, spot{column >> 4, 1 << (column & (fan - 1))})
+	s.stopped = len(s.spots) > s.lister.most
 }
 
-// keepBlockers moves the true blockers to the front, and counts them.
-func (s *searcher) keepBlockers(met []named) (kept int) {
-	for _, m := range met {
-		simd.Prefetch(s.o.stamps(m.id))
+// listBelow is descend for a shortlist.
+func (s *searcher) listBelow(depth, first int, which uint16) {
+	var hits [fan]uint16
+	o := s.o
+	passed := s.scanWith(s.query, o.f, &hits, depth, first, which)
+	// The target's own tiles are loosened again as soon as it is output.
+	if vain := which &^ passed &^ (1 << uint(s.own>>(4*depth)-first)); vain != 0 {
+		o.index.tighten(o.kernel, depth, first, vain)
 	}
-	for _, m := range met {
-		dissenters := s.dissent(m.id, 0)
-		met[kept] = named{m.id, int32(dissenters)}
-		kept += oneIf(dissenters <= s.o.f)
+	for ; passed != 0 && !s.stopped; passed &= passed - 1 {
+		i := bits.TrailingZeros16(passed) % fan
+		if depth > 0 {
+			s.listBelow(depth-1, (first+i)*fan, hits[i])
+			continue
+		}
+		s.spots = append(s.spots, spot{int32(first + i), hits[i]})
+		s.stopped = len(s.spots) > s.lister.most
 	}
-	return kept
 }
 
-// listPatch takes a search's hits in a group of leaves, unless they are few.
-func (s *searcher) listPatch(first int, which uint16, hits *[fan]uint16) bool {
-	masks, count, live := s.o.index.levels[0].masks[first:], 0, uint16(0)
-	for ; which != 0; which &= which - 1 {
-		i := bits.TrailingZeros16(which)
-		hits[i] &= masks[i][pending]
-		count, live = count+bits.OnesCount16(hits[i]), live|uint16(oneIf(hits[i] != 0))<<i
+// keepBlockers checks what an inexact query has listed.
+func (s *searcher) keepBlockers(from int) {
+	kept := s.spots[:from]
+	for _, p := range s.spots[from:] {
+		s.each(p.leaf, p.columns, func(id entryID) {
+			if s.dissent(id, 0) > s.o.f {
+				p.columns &^= 1 << (s.o.entries[id].column & (fan - 1))
+			}
+		})
+		if p.columns != 0 {
+			kept = append(kept, p)
+		}
 	}
-	if most := s.o.tuning.mostNamed; count <= min(fewHits, most) || s.length+count <= most {
-		return false
+	s.spots = kept
+}
+
+// each calls found for those of a leaf's columns that are still pending.
+func (s *searcher) each(leaf int32, columns uint16, found func(entryID)) {
+	x := &s.o.index
+	for columns &= x.levels[0].masks[leaf][pending]; columns != 0; columns &= columns - 1 {
+		s.passed++
+		found(x.entries[int(leaf)*fan+bits.TrailingZeros16(columns)])
 	}
-	s.backing.patches = append(s.backing.patches, patch{int32(first), live, *hits})
-	s.lengthen(patchCost + bits.OnesCount16(live))
-	return true
+}
+
+// eachHeeded calls found for exactly those in the target's shortlist whose edges the first walk heeds.
+func (s *searcher) eachHeeded(found func(entryID)) {
+	spots := s.spots[s.within.from:s.within.to]
+	switch {
+	case s.o.valve.floor == 0:
+		for _, p := range spots {
+			s.each(p.leaf, p.columns, found)
+		}
+	default:
+		s.searchAboveFloor(0, func(id entryID) {
+			if s.aboveFloor(id, 0) {
+				found(id)
+			}
+		})
+	}
+}
+
+func (s *searcher) oweShortlist(list shortlist) {
+	for _, p := range s.spots[list.from:list.to] {
+		s.o.oweColumns(int(p.leaf), p.columns)
+	}
 }
 
 // searchShortlist is search for a target that has one.
 func (s *searcher) searchShortlist(found func(entryID)) {
-	for _, b := range s.within.named {
-		switch e := &s.o.entries[b.id]; {
-		case s.stopped:
-			return
-		case int(b.dissenters) > s.most || e.length == 0 || e.owed && s.among == unowed:
-		case e.key > s.highest || s.second != nil && e.key > s.ceiling:
-		case s.lead == 0 || s.dissent(b.id, s.lead) <= s.most:
-			found(b.id)
-		}
-	}
-	patches := s.within.patches
-	s.rescans += uint64(min(1, len(patches)))
-	for i := 0; i < len(patches) && !s.stopped; i++ {
-		s.searchPatch(&patches[i], found)
-	}
-}
-
-func (s *searcher) searchPatch(p *patch, found func(entryID)) {
-	first, which := int(p.first), uint16(0)
-	masks := s.o.index.levels[0].masks[first:]
-	for left := p.which; left != 0; left &= left - 1 {
-		i := bits.TrailingZeros16(left)
-		which |= uint16(oneIf(p.columns[i]&masks[i][s.among] != 0)) << i
-	}
-	if s.lead == 0 && s.most == s.o.f && s.second == nil && s.highest == Missing {
-		s.yield(first, which, &p.columns, found) // the question that made the list
-		return
-	}
-	if bits.OnesCount16(which) > fewLeaves {
+	masks := s.o.index.levels[0].masks
+	s.rescans += uint64(oneIf(s.within.to > s.within.from))
+	for i := s.within.from; i < s.within.to && !s.stopped; i++ {
 		var hits [fan]uint16
-		if s.scan(&hits, 1, first/fan, 1) == 0 {
-			return
+		if p := s.spots[i]; p.columns&masks[p.leaf][s.among] != 0 && s.scan(&hits, 0, int(p.leaf), 1) != 0 {
+			hits[0] &= p.columns
+			s.yield(int(p.leaf), 1, &hits, found)
 		}
-		which &= hits[0]
-	}
-	if which != 0 {
-		s.descend(0, first, which, found)
 	}
 }

@@ -52,6 +52,7 @@ type sieve struct {
 	words  [][simd.Grades]uint64 // by lane: 64 columns on their way to rows
 	picks  []uint8               // by lane: the grade of the search
 	passed []entryID
+	cells  []uint16 // of the members' keys, while they are sorted
 }
 
 // cutter maps stamps to cells. The first and the last cell take all that is out of range.
@@ -106,17 +107,27 @@ func (o *Order) startSieve(reach int) {
 func (o *Order) sortMembers() {
 	v := &o.sieve
 	clear(v.ends[:])
-	v.passed = o.index.appendLive(v.passed[:0])
-	for _, id := range v.passed {
-		v.ends[v.cell(o.entries[id].key)]++
+	x := &o.index
+	v.passed, v.cells = v.passed[:0], v.cells[:0]
+	for leaf, masks := range x.levels[0].masks {
+		if masks[pending] == 0 {
+			continue
+		}
+		keys := o.leafKeys(leaf)
+		for columns := masks[pending]; columns != 0; columns &= columns - 1 {
+			i := bits.TrailingZeros16(columns)
+			cell := v.cell(o.keyAt(leaf*fan+i, keys[i]))
+			v.passed, v.cells = append(v.passed, x.entries[leaf*fan+i]), append(v.cells, uint16(cell))
+			v.ends[cell]++
+		}
 	}
 	var total int32
 	for cell, count := range &v.ends {
 		v.ends[cell], total = total, total+count
 	}
 	v.members, v.columns = extend(v.members[:0], int(total)), extend(v.columns[:0], len(o.entries))
-	for _, id := range v.passed {
-		end := &v.ends[v.cell(o.entries[id].key)]
+	for i, id := range v.passed {
+		end := &v.ends[v.cells[i]]
 		v.members[*end], v.columns[id] = id, *end
 		*end++
 	}
@@ -189,7 +200,7 @@ func (v *sieve) remove(id entryID) {
 func (s *searcher) sift(found func(entryID)) bool {
 	o, v := s.o, &s.o.sieve
 	// Of the target's 2f+1+most lowest stamps, whatever is sought leads in 2f+1. That bounds its key.
-	ceiling := o.kernel.Nth(s.row, 2*o.f+s.most)
+	ceiling := o.kernel.Nth(s.row(), 2*o.f+s.most)
 	if s.second != nil {
 		ceiling = min(ceiling, s.ceiling)
 	}
@@ -208,7 +219,7 @@ func (s *searcher) sift(found func(entryID)) bool {
 	for len(v.live) < sheets {
 		o.addSheet()
 	}
-	for lane, at := range s.row {
+	for lane, at := range s.row() {
 		v.picks[lane] = simd.Grades - 1
 		if at != Missing {
 			v.picks[lane] = v.grades[lane][v.cell(max(at-s.lead-1, -1))]

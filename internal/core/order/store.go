@@ -3,6 +3,8 @@ package order
 import (
 	"bytes"
 	"math/bits"
+	"slices"
+	"unsafe"
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
@@ -29,19 +31,22 @@ type entryID int32
 // all that a report of a frame needs.
 type entry struct {
 	slot
-	key      Stamp   // the head's key or Missing; while there is no row, its only stamp
+	key      Stamp   // the head's key, or Missing if that is not ready; with one listing, its stamp
 	lanes    laneSet // that list it
-	row      int32   // of the head's stamps, from the second listing on
+	row      int32   // of the head's stamps: from the second listing until it has a column, and then if they are far or asked for
 	column   int32   // in the index
 	visit    int32   // in walk.visits, if that visit names this entry
 	head     Slot
 	length   uint8 // zero once all are output, and where no entry begins
 	listings uint8
-	owed     bool
-	dirty    bool // in Order.dirty
-	unready  bool // in Order.unready
+	owed     bool // while it has no column
+	far      bool // its column has a code that is not near
+	unready  bool // it has risen above the watermark
 	risen    bool // ready, and in Order.roots under a lower key than it has
 }
+
+// lacksRow reports whether the entry's key holds its only stamp.
+func (e *entry) lacksRow() bool { return e.row&e.column == nowhere }
 
 type laneSet [2]uint64
 
@@ -68,7 +73,7 @@ func (l *laneSet) count(counts []int, by int) {
 type slot struct {
 	entry entryID
 	next  Slot   // in its entry
-	life  uint32 // how many transactions it has held and lost
+	life  uint32 // counts the transactions that it has held, and is never zero
 	rank  uint8  // one more than that of the member before it, round and round
 }
 
@@ -76,21 +81,20 @@ type slot struct {
 type store struct {
 	lanes, stride int
 
-	refs     []protocol.Ref
-	entries  []entry
-	rows     []Stamp
-	rowCount int
-	pending  int
-	blank    []Stamp // a row with every lane missing
+	refs    []protocol.Ref
+	entries []entry
+	rows    []Stamp
+	pending int
+	blank   []Stamp // a row with every lane missing
+	peeked  []Stamp // see peek
 
-	freeSlots, freeRows freeSet
+	freeSlots freeSet
+	freeRows  []int32 // the last was used last, and may still be in the cache
 
 	lonely []int
 	newest Slot // the last to get its first listing in this block
 	open   openRun
-	// The first written of writes have yet to reach their rows and the index.
-	writes  [maxWrites]write
-	written uint
+	writer
 }
 
 func (s *store) initStore(lanes int) {
@@ -99,7 +103,7 @@ func (s *store) initStore(lanes int) {
 	for i := range s.blank {
 		s.blank[i] = Missing
 	}
-	s.lonely = make([]int, lanes)
+	s.lonely, s.peeked = make([]int, lanes), slices.Clone(s.blank)[:lanes]
 	s.newest, s.open.next = NoSlot, NoSlot
 }
 
@@ -108,6 +112,7 @@ func (o *Order) Add(ref protocol.Ref) Slot {
 	s := Slot(o.freeSlots.take(len(o.entries)))
 	if int(s) == len(o.entries) {
 		o.entries, o.refs = extend(o.entries, 1), extend(o.refs, 1)
+		o.entries[s].life = 1
 	}
 	o.entries[s].entry, o.entries[s].next, o.refs[s] = noEntry, NoSlot, ref
 	o.pending++
@@ -131,10 +136,13 @@ func (s *store) join(last, member Slot) {
 
 // newRow returns a new row that starts as a copy of from.
 func (s *store) newRow(from []Stamp) int32 {
-	row := int32(s.freeRows.take(s.rowCount))
-	if int(row) == s.rowCount {
-		s.rows, s.rowCount = extend(s.rows, s.stride), s.rowCount+1
+	if len(s.freeRows) == 0 {
+		s.freeRows, s.rows = append(s.freeRows, int32(len(s.rows)/s.stride)), extend(s.rows, s.stride)
 	}
+	left := len(s.freeRows) - 1
+	row := s.freeRows[left]
+	s.freeRows = s.freeRows[:left]
+	simd.Prefetch(s.row(s.freeRows[:left+1][max(0, left-lookahead)]))
 	copy(s.row(row)[:s.stride], from[:s.stride])
 	return row
 }
@@ -145,8 +153,38 @@ func (s *store) row(row int32) []Stamp {
 	return s.rows[start : start+s.lanes : start+s.stride]
 }
 
-// stamps is the row of an entry that at least two lanes list.
-func (s *store) stamps(id entryID) []Stamp { return s.row(s.entries[id].row) }
+// stamps returns the row of an entry that at least two lanes list, and gives it one if it has none.
+func (o *Order) stamps(id entryID) []Stamp {
+	e := &o.entries[id]
+	if e.row == nowhere {
+		e.row = o.newRow(o.blank)
+		o.index.decode(o.row(e.row), o.index.column(0, int(e.column)))
+	}
+	return o.row(e.row)
+}
+
+// peek returns any entry's stamps. Unless it has a row, they last only until the next call.
+func (o *Order) peek(id entryID) []Stamp {
+	e, row := &o.entries[id], o.peeked
+	switch {
+	case e.row != nowhere:
+		return o.row(e.row)
+	case e.column != nowhere:
+		o.index.decode(row, o.index.column(0, int(e.column)))
+	default:
+		copy(row, o.blank)
+		row[e.lanes.lowest()] = e.key
+	}
+	return row
+}
+
+// isOwed reports whether an entry must be output before the batch can close.
+func (o *Order) isOwed(e *entry) bool {
+	if e.column == nowhere {
+		return e.owed
+	}
+	return !o.index.has(unowed, e.column)
+}
 
 // lookahead is how many rows a loop asks for before it needs them.
 const lookahead = 8
@@ -157,18 +195,18 @@ func (s *store) prefetch(ids []entryID, i int) {
 		simd.Touch(&s.entries[ids[i+2*lookahead]])
 	}
 	if i+lookahead < len(ids) {
-		simd.Prefetch(s.stamps(ids[i+lookahead]))
+		s.warmRow(ids[i+lookahead])
 	}
 }
 
-func (s *store) appendStamps(into []Stamp, id entryID) []Stamp {
-	e := &s.entries[id]
-	if e.row != nowhere {
-		return append(into, s.row(e.row)...)
+func (s *store) warmRow(id entryID) {
+	if row := s.entries[id].row; row != nowhere {
+		simd.Prefetch(s.row(row))
 	}
-	into = append(into, s.blank[:s.lanes]...)
-	into[len(into)-s.lanes+e.lanes.lowest()] = e.key
-	return into
+}
+
+func (s *store) warmKeyed(records []keyed) {
+	simd.TouchNumbered(s.entries, records, unsafe.Offsetof(keyed{}.id))
 }
 
 // offset is the number of transactions ahead of member in its entry.
@@ -197,11 +235,15 @@ func shift(row []Stamp, by Stamp) {
 // freeEntry takes back an entry that has no members left.
 func (s *store) freeEntry(id entryID) {
 	e := &s.entries[id]
-	e.length, e.unready = 0, false
-	if e.row != nowhere {
-		s.freeRows.give(int(e.row))
-	}
+	e.length, e.lanes = 0, laneSet{}
+	s.freeRow(e)
 	s.freeSlots.give(int(id))
+}
+
+func (s *store) freeRow(e *entry) {
+	if e.row != nowhere {
+		s.freeRows, e.row = append(s.freeRows, e.row), nowhere
+	}
 }
 
 // freeSlot takes back a transaction's slot, unless its entry goes by that number.
@@ -211,6 +253,6 @@ func (s *store) freeSlot(member Slot) {
 		s.freeSlots.give(int(member))
 	}
 	slot.entry = finished
-	slot.life++
+	slot.life = max(slot.life+1, 1)
 	s.pending--
 }

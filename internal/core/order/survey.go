@@ -5,9 +5,6 @@ import "slices"
 const (
 	// surveyPairs bounds the pairs sampled in one block, whatever its size.
 	surveyPairs = 64
-	// surveyUnready bounds the search for the oldest key above the watermark. That list is in
-	// order of arrival, so the oldest is near its start.
-	surveyUnready = 64
 )
 
 // Survey describes one block for monitoring. It is no part of the agreed state.
@@ -34,13 +31,7 @@ type surveyor struct {
 
 // Survey describes the last Advance.
 func (o *Order) Survey() Survey {
-	survey := Survey{Lanes: slices.Clone(o.surveyor.lanes), Pending: o.Pending(), Oldest: o.root.key}
-	for _, id := range o.unready[:min(len(o.unready), surveyUnready)] {
-		if e := &o.entries[id]; e.unready {
-			survey.Oldest = min(survey.Oldest, e.key)
-		}
-	}
-	return survey
+	return Survey{Lanes: slices.Clone(o.surveyor.lanes), Pending: o.Pending(), Oldest: o.lowestKey()}
 }
 
 // beginBlock drops half a pair: a slow lane may have listed it since, and would seem to dissent.
@@ -52,7 +43,7 @@ func (s *surveyor) beginBlock(outputs uint64, pending int) {
 // sample takes the stamps of the transaction that is being output.
 func (o *Order) sample(id entryID) {
 	s := &o.surveyor
-	s.second = o.appendStamps(s.second[:0], id)
+	s.second = append(s.second[:0], o.peek(id)...)
 	if len(s.first) > 0 {
 		s.compare(o.f)
 		o.judgeLanes(s.first, s.second)

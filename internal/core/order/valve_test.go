@@ -97,7 +97,7 @@ func TestARisenFloorHidesAnEdgeThatWasWeighed(t *testing.T) {
 	}
 	o.AdvanceTo(0, slices.Repeat([]Stamp{100 * ms}, 5), nil)
 	o.watermark = 100 * ms
-	o.refreshKeys(true)
+	o.refreshKeys()
 	o.findRoot()
 	if from := o.blocker(entryID(b), true).from; from != entryID(a) {
 		t.Fatalf("the edge is from %d", from)

@@ -1,10 +1,6 @@
 package order
 
-import (
-	"slices"
-
-	"tidewater/internal/core/order/simd"
-)
+import "slices"
 
 // tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
 // inputs take the paths of large ones.
@@ -12,15 +8,14 @@ type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
 	mostVisits    int   // kept from one root to the next
 	wideFinds     int   // after which searchLastRungs gives up
-	mostNamed     int   // entries that a shortlist names one by one, however thick they lie
-	longestList   int   // after which listBlockers gives up
+	longestList   int   // the leaves after which listBlockers gives up
 
 	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
 	sieveLife  uint64 // in outputs
 	cellShift  uint   // a cell of the sieve is at least 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, mostNamed: 16, longestList: 256, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 64, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -32,14 +27,14 @@ type visit struct {
 	// have risen since, as runs were output, and some suspects may be no blockers at all.
 	suspects []keyed
 	cutoff   Stamp
+	sure     Stamp   // the floor under which all suspects are blockers, or negative
 	limit    int32   // on the suspects kept; zero before the first search
 	unready  bool    // with no cutoff: a blocker of some member is not ready
 	witness  entryID // that one
 
-	indebted  bool       // all its blockers are owed
-	crowded   bool       // it has too many blockers for a shortlist
-	shortlist *shortlist // or nil
-	weighing  *weighing  // or nil
+	indebted  bool // all its blockers are owed
+	shortlist shortlist
+	weighing  *weighing // or nil
 }
 
 func (o *Order) visited(id entryID) *visit {
@@ -63,8 +58,7 @@ func (o *Order) visitOf(id entryID) *visit {
 func (o *Order) forgetVisits() {
 	o.visits = o.visits[:0]
 	s := o.searcher
-	s.suspects, s.weighings, s.lists = s.suspects[:0], s.weighings[:0], s.lists[:0]
-	s.backing = shortlist{s.backing.named[:0], s.backing.patches[:0]}
+	s.suspects, s.weighings, s.spots = s.suspects[:0], s.weighings[:0], s.spots[:0]
 }
 
 // findSuspects searches for the blockers of a visit's entry.
@@ -87,30 +81,31 @@ func (s *searcher) findSuspects(v *visit) {
 		}
 		s.suspects = s.suspects[:start+len(found)]
 	}
-	if o.valve.floor > 0 {
-		s.listBlockers(v)
-	} else {
-		s.setTarget(v.id)
-	}
+	s.aimAtVisit(v)
 	// The last member of a run trails its blockers by more than the head does.
 	slack := Stamp(o.entries[v.id].length - 1)
+	sure := v.shortlist.state == listed && (slack == 0 || o.valve.floor == 0)
+	if v.sure = -1; sure {
+		v.sure = o.valve.floor
+	}
 	found := func(from entryID) {
 		switch key := o.entries[from].key; {
 		case key > o.watermark:
-			if s.highest == Missing && s.aboveFloor(from, slack) {
+			if s.highest == Missing && (sure || s.aboveFloor(from, slack)) {
 				v.unready, v.witness = true, from
 				s.skipKeysAbove(o.watermark)
 			}
 		case key < v.cutoff && from != v.id:
-			if len(s.suspects)-start < lookahead {
-				simd.Prefetch(o.stamps(from))
-			}
 			if s.suspects = append(s.suspects, keyed{key, from}); len(s.suspects)-start > 2*int(v.limit) {
 				trim()
 			}
 		}
 	}
-	s.searchAboveFloor(slack, found)
+	if sure {
+		s.eachHeeded(found)
+	} else {
+		s.searchAboveFloor(slack, found)
+	}
 	if len(s.suspects)-start > 1 {
 		trim()
 	}

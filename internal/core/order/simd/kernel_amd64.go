@@ -23,36 +23,24 @@ func (k Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query [
 	return scanPortable(hits, tiles, which, query, most)
 }
 
-// ScanLeaves is Scan for leaf tiles, with the query narrowed by each lane's origin. The query and
-// the origins are padded like rows, and the query's padding must narrow to the highest value.
-func (k Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
-	length := Padded(len(query))
-	_, _, _ = leaves[bits.Len16(which)*(len(query)+1)*Columns-1], query[:length], origins[length-1]
-	switch {
-	case k == Portable || length > 128:
-		return scanLeavesPortable(hits, leaves, which, query, origins, most)
-	case k == AVX2:
-		return scanLeavesAVX2(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
-	}
-	return scanLeavesAVX512(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
-}
-
-// Minima sets each lane's lowest code among the live columns of a tile, or the highest value if there are none.
-func (k Kernel) Minima(minima, tile []int32, live uint16) {
-	if _ = tile[len(minima)*Columns-1]; k == Portable {
-		minimaPortable(minima, tile, live)
+// Minima writes each lane's lowest code in a tile to a column of another, whose lanes are Columns apart.
+func (k Kernel) Minima(column, tile []int32) {
+	if _ = column[len(tile)-Columns]; k == Portable {
+		minimaPortable(column, tile)
 		return
 	}
-	minimaAVX2(&minima[0], &tile[0], len(minima), live)
+	minimaAVX2(&column[0], &tile[0], len(tile)/Columns)
 }
 
-// LeafMinima is Minima for a leaf, and takes room for an even number of lanes.
-func (k Kernel) LeafMinima(minima, leaf []int16, live uint16) {
-	if _ = leaf[len(minima)*Columns-1]; k == Portable {
-		leafMinimaPortable(minima, leaf, live)
-		return
+func (k Kernel) exchange(rows [][Columns]int32, network []exchange) {
+	switch k {
+	case AVX512:
+		exchangeAVX512(&rows[0], &network[0], len(network))
+	case AVX2:
+		exchangeAVX2(&rows[0], &network[0], len(network))
+	default:
+		exchangePortable(rows, network)
 	}
-	leafMinimaAVX2(&minima[0], &leaf[0], len(minima)/2, live)
 }
 
 // Sift picks a grade for each of 4f+1 lanes, in one sheet for each of live. It sets in passed the
@@ -124,8 +112,13 @@ func TouchAll[T any](items []T) {
 // TouchNumbered prefetches one element of table for each item. The element's
 // index is the 32-bit value at offset in the item, and may be out of range.
 func TouchNumbered[T, I any](table []T, items []I, offset uintptr) {
+	TouchStrided(table, 1, items, offset)
+}
+
+// TouchStrided is TouchNumbered with each index multiplied by stride.
+func TouchStrided[T, I any](table []T, stride int, items []I, offset uintptr) {
 	if len(items) > 0 {
-		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
+		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), uintptr(stride)*unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
 	}
 }
 
@@ -163,16 +156,13 @@ func scanAVX512(hits *[Columns]uint16, tiles *int32, which uint16, query *int32,
 func scanAVX2(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
 
 //go:noescape
-func scanLeavesAVX512(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+func minimaAVX2(column, tile *int32, lanes int)
 
 //go:noescape
-func scanLeavesAVX2(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+func exchangeAVX512(rows *[Columns]int32, network *exchange, count int)
 
 //go:noescape
-func minimaAVX2(minima, tile *int32, rows int, live uint16)
-
-//go:noescape
-func leafMinimaAVX2(minima, leaf *int16, rows int, live uint16)
+func exchangeAVX2(rows *[Columns]int32, network *exchange, count int)
 
 //go:noescape
 func siftAVX512(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64

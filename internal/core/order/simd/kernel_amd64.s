@@ -122,121 +122,6 @@ lanes:
 	MOVW R11, ret+48(FP)
 	RET
 
-// Narrows the query into the frame, with the origins in BX, and then points R8, R9 and R10 at the
-// narrow query and the size of a leaf. The shift is LeafShift.
-#define NARROW_QUERY \
-	MOVQ         SP, AX       \
-narrow:                           \
-	VMOVDQU      (R8), Y0     \
-	VPSRAD       $10, Y0, Y0  \
-	VPSUBD       (BX), Y0, Y0 \
-	VEXTRACTI128 $1, Y0, X1   \
-	VPACKSSDW    X1, X0, X0   \
-	VMOVDQU      X0, (AX)     \
-	ADDQ         $16, AX      \
-	ADDQ         $32, BX      \
-	ADDQ         $32, R8      \
-	CMPQ         R8, R9       \
-	JB           narrow       \
-	SHRQ         $5, R10      \
-	MOVQ         SP, R8       \
-	LEAQ         2(R8)(R10*1), R9 \
-	LEAQ         2(R10), R10  \
-	SHLQ         $4, R10
-
-#define PAIR512(pair, mask, count) \
-	VPBROADCASTD (4*pair)(BX), Z6            \
-	VPCMPW       $1, (64*pair)(AX), Z6, mask \
-	VPADDW       Z4, count, mask, count
-
-// func scanLeavesAVX512(hits *[16]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
-TEXT ·scanLeavesAVX512(SB), NOSPLIT, $256-58
-	SCAN_START
-	MOVQ         origins+48(FP), BX
-	NARROW_QUERY
-	MOVQ         most+40(FP), AX
-	VPBROADCASTD AX, Z5
-	VPTERNLOGD   $0xff, Z4, Z4, Z4
-
-tile:
-	SCAN_TILE
-	VPXORD Z0, Z0, Z0
-	VPXORD Z1, Z1, Z1
-	PAIR512(0, K1, Z0)
-	ADDQ   $64, AX
-	ADDQ   $4, BX
-
-pairs:
-	PAIR512(0, K1, Z1)
-	PAIR512(1, K2, Z0)
-	ADDQ $128, AX
-	ADDQ $8, BX
-	CMPQ BX, R9
-	JB   pairs
-
-	// Each half of a column has counted down; multiplying by -1 and adding joins them.
-	VPADDW   Z1, Z0, Z0
-	VPMADDWD Z4, Z0, Z0
-	VPCMPD   $2, Z5, Z0, K1
-	KMOVW    K1, AX
-	SCAN_RECORD
-	JNZ      tile
-
-	VZEROUPPER
-	MOVW R11, ret+56(FP)
-	RET
-
-#define PAIR256(pair) \
-	VPBROADCASTD (4*pair)(BX), Y6     \
-	VMOVDQU      (64*pair)(AX), Y2    \
-	VMOVDQU      (64*pair+32)(AX), Y3 \
-	VPCMPGTW     Y6, Y2, Y2           \
-	VPCMPGTW     Y6, Y3, Y3           \
-	VPADDW       Y2, Y0, Y0           \
-	VPADDW       Y3, Y1, Y1
-
-// func scanLeavesAVX2(hits *[16]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
-TEXT ·scanLeavesAVX2(SB), NOSPLIT, $256-58
-	SCAN_START
-	MOVQ         origins+48(FP), BX
-	NARROW_QUERY
-	MOVQ         most+40(FP), AX
-	VMOVQ        AX, X5
-	VPBROADCASTD X5, Y5
-	VPCMPEQW     Y4, Y4, Y4
-
-tile:
-	SCAN_TILE
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-	PAIR256(0)
-	ADDQ  $64, AX
-	ADDQ  $4, BX
-
-pairs:
-	PAIR256(0)
-	PAIR256(1)
-	ADDQ $128, AX
-	ADDQ $8, BX
-	CMPQ BX, R9
-	JB   pairs
-
-	VPMADDWD  Y4, Y0, Y0
-	VPMADDWD  Y4, Y1, Y1
-	VPCMPGTD  Y5, Y0, Y0
-	VPCMPGTD  Y5, Y1, Y1
-	VMOVMSKPS Y0, AX
-	VMOVMSKPS Y1, BX
-	SHLL      $8, BX
-	ORL       BX, AX
-	XORL      $0xffff, AX
-	SCAN_RECORD
-	JNZ       tile
-
-	VZEROUPPER
-	MOVW R11, ret+56(FP)
-	RET
-
 // The n-th lowest is the greatest value with at most n values below it. Padding is a candidate but
 // is never counted, so it cannot pass unless it is at most the answer.
 
@@ -445,7 +330,7 @@ TEXT ·offsetsAVX512(SB), NOSPLIT, $0-33
 	VPTERNLOGD   $0xff, Z4, Z4, Z4
 	VPSRLQ       $33, Z4, Z3       // the highest code
 	VPSRLQ       $63, Z4, Z4
-	VPSLLQ       $30, Z4, Z6       // OffsetRange
+	VPSLLQ       $29, Z4, Z6       // OffsetRange
 	VPSLLQ       $62, Z4, Z4       // Missing
 	VPXORD       Z2, Z2, Z2
 
@@ -463,6 +348,7 @@ group:
 	SUBQ      $8, CX
 	JG        group
 
+	VPSRLQ   $1, Z3, Z3
 	VPCMPUQ  $6, Z3, Z2, K1
 	KORTESTW K1, K1
 	SETNE    ret+32(FP)

@@ -11,9 +11,9 @@ func (Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []i
 	return scanPortable(hits, tiles, which, query, most)
 }
 
-func (Kernel) Minima(minima, tile []int32, live uint16) { minimaPortable(minima, tile, live) }
+func (Kernel) Minima(column, tile []int32) { minimaPortable(column, tile) }
 
-func (Kernel) LeafMinima(minima, leaf []int16, live uint16) { leafMinimaPortable(minima, leaf, live) }
+func (Kernel) exchange(rows [][Columns]int32, network []exchange) { exchangePortable(rows, network) }
 
 func (Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
 	return siftPortable(passed, rows, picks, live, most)
@@ -39,6 +39,4 @@ func TouchNumbered[T, I any]([]T, []I, uintptr) {}
 
 func TouchPointed[I any]([]I, uintptr, uintptr) {}
 
-func (Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
-	return scanLeavesPortable(hits, leaves, which, query, origins, most)
-}
+func TouchStrided[T, I any]([]T, int, []I, uintptr) {}

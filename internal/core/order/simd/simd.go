@@ -38,20 +38,8 @@ const (
 	// Missing is the stamp of a lane that has none, and a row's padding.
 	Missing = 1 << 62
 	// OffsetRange bounds what Offsets gives exactly, on either side of the base.
-	OffsetRange = 1 << 30
+	OffsetRange = 1 << 29
 )
-
-// LeafShift is the number of low bits that a code loses in a leaf.
-const LeafShift = 10
-
-// LeafCell is where a lane's column is in a leaf tile. Lanes are interleaved in pairs, so a leaf of
-// 4f+1 lanes has LeafCell(4f+2, 0) cells.
-func LeafCell(lane, column int) int { return lane&^1*Columns + 2*column + lane&1 }
-
-// Narrow maps a code to a leaf's 16 bits, and never reverses two. An origin has LeafShift bits less.
-func Narrow(code, origin int32) int16 {
-	return int16(max(math.MinInt16, min(math.MaxInt16, code>>LeafShift-origin)))
-}
 
 // A sheet is a run of rows of Bits: Grades of them for lane 0, then for lane 1, and so on.
 const (
@@ -87,29 +75,6 @@ func siftPortable(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []B
 	return words
 }
 
-func scanLeavesPortable(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) (found uint16) {
-	var buffer [128]int32
-	narrow := buffer[:len(query)+1]
-	for lane, code := range query[:len(narrow)] {
-		narrow[lane] = int32(Narrow(code, origins[lane]))
-	}
-	for ; which != 0; which &= which - 1 {
-		i := bits.TrailingZeros16(which)
-		leaf := leaves[i*len(narrow)*Columns:]
-		var counts [Columns]int32 // each counts down
-		for lane := 0; lane+1 < len(narrow); lane += 2 {
-			cells, even, odd := (*[2 * Columns]int16)(leaf[lane*Columns:]), narrow[lane], narrow[lane+1]
-			for column := range Columns {
-				counts[column] += (even-int32(cells[2*column]))>>31 + (odd-int32(cells[2*column+1]))>>31
-			}
-		}
-		if hits[i] = within(&counts, most); hits[i] != 0 {
-			found |= 1 << i
-		}
-	}
-	return found
-}
-
 func within(counts *[Columns]int32, most int) (columns uint16) {
 	for column, count := range counts {
 		if -int(count) <= most {
@@ -136,23 +101,9 @@ func scanPortable(hits *[Columns]uint16, tiles []int32, which uint16, query []in
 	return found
 }
 
-func minimaPortable(minima, tile []int32, live uint16) {
-	for lane := range minima {
-		least := int32(math.MaxInt32)
-		for left := live; left != 0; left &= left - 1 {
-			least = min(least, tile[lane*Columns+bits.TrailingZeros16(left)])
-		}
-		minima[lane] = least
-	}
-}
-
-func leafMinimaPortable(minima, leaf []int16, live uint16) {
-	for lane := range minima {
-		least := int16(math.MaxInt16)
-		for left := live; left != 0; left &= left - 1 {
-			least = min(least, leaf[LeafCell(lane, bits.TrailingZeros16(left))])
-		}
-		minima[lane] = least
+func minimaPortable(column, tile []int32) {
+	for cell := 0; cell < len(tile); cell += Columns {
+		column[cell] = slices.Min(tile[cell : cell+Columns])
 	}
 }
 

@@ -62,44 +62,33 @@ func TestScan(t *testing.T) {
 	})
 }
 
-func TestScanLeavesAgreesWithScan(t *testing.T) {
+func TestMinima(t *testing.T) {
 	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
-		query, origins := slices.Repeat([]int32{math.MaxInt32}, Padded(lanes))[:lanes], make([]int32, Padded(lanes))
-		narrowed := make([]int32, lanes)
-		for lane, code := range randomCodes(r, lanes) {
-			query[lane], origins[lane] = code, code>>LeafShift+r.Int32N(100_000)-50_000
-			narrowed[lane] = int32(Narrow(code, origins[lane]))
+		tile, got := make([]int32, lanes*Columns), randomCodes(r, lanes*Columns)
+		want, column := slices.Clone(got), r.IntN(Columns)
+		for i := range tile {
+			tile[i] = int32(r.Uint32())
 		}
-		leaves, tiles := slices.Repeat([]int16{math.MaxInt16}, Columns*LeafCell(lanes+1, 0)), randomCodes(r, Columns*Columns*lanes)
-		for i := range tiles {
-			tile, lane, column := i/Columns/lanes, i/Columns%lanes, i%Columns
-			tiles[i] = int32(int16([...]int32{tiles[i], tiles[i] >> 16, narrowed[lane], narrowed[lane] + 1}[r.IntN(4)]))
-			leaves[tile*LeafCell(lanes+1, 0)+LeafCell(lane, column)] = int16(tiles[i])
+		for lane := range lanes {
+			want[lane*Columns+column] = slices.Min(tile[lane*Columns:][:Columns])
 		}
-		which, most := uint16(1+r.IntN(1<<Columns-1)), r.IntN(lanes/2+1)
-		var hits, wantHits [Columns]uint16
-		want := Portable.Scan(&wantHits, tiles, which, narrowed, most)
-		if got := k.ScanLeaves(&hits, leaves, which, query, origins, most); got != want || hits != wantHits {
-			t.Fatalf("%d lanes: got %x %x, want %x %x", lanes, got, hits, want, wantHits)
+		if k.Minima(got[column:], tile); !slices.Equal(got, want) {
+			t.Fatalf("column %d: got %v, want %v", column, got, want)
 		}
 	})
 }
 
-func TestMinima(t *testing.T) {
+func TestSelector(t *testing.T) {
 	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
-		tile, leaf := randomCodes(r, (lanes+1)*Columns), make([]int16, (lanes+1)*Columns)
-		live := uint16(r.Uint32()) >> r.IntN(Columns+1) << r.IntN(Columns/2)
-		want, wantLeaf := slices.Repeat([]int32{math.MaxInt32}, lanes+1), slices.Repeat([]int16{math.MaxInt16}, lanes+1)
-		for i, code := range tile {
-			lane, column := i/Columns, i%Columns
-			if leaf[LeafCell(lane, column)] = int16(code >> 16); live>>column&1 != 0 {
-				want[lane], wantLeaf[lane] = min(want[lane], code), min(wantLeaf[lane], int16(code>>16))
+		tile, rank := randomCodes(r, lanes*Columns), r.IntN(lanes)
+		for column, got := range NewSelector(lanes, rank).Of(k, tile) {
+			var codes []int32
+			for lane := range lanes {
+				codes = append(codes, tile[lane*Columns+column])
 			}
-		}
-		got, gotLeaf := make([]int32, lanes), make([]int16, lanes+1)
-		k.Minima(got, tile, live)
-		if k.LeafMinima(gotLeaf, leaf, live); !slices.Equal(got, want[:lanes]) || !slices.Equal(gotLeaf, wantLeaf) {
-			t.Fatalf("columns %x: got %v and %v, want %v and %v", live, got, gotLeaf, want[:lanes], wantLeaf)
+			if slices.Sort(codes); got != codes[rank] {
+				t.Fatalf("rank %d of %v is not %d", rank, codes, got)
+			}
 		}
 	})
 }
@@ -162,18 +151,13 @@ func TestLeadsAndNth(t *testing.T) {
 func BenchmarkScan(b *testing.B) {
 	const groups, lanes = 16, 21
 	r := rand.New(rand.NewPCG(1, 2))
-	tiles, leaves := randomCodes(r, groups*Columns*Columns*lanes), make([]int16, groups*Columns*LeafCell(lanes+1, 0))
+	tiles := randomCodes(r, groups*Columns*Columns*lanes)
 	query := randomCodes(r, Padded(lanes))
 	var hits [Columns]uint16
 	for k := range Best() + 1 {
-		b.Run(k.String()+"/inner", func(b *testing.B) {
+		b.Run(k.String(), func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				k.Scan(&hits, tiles[i%groups*len(tiles)/groups:], 0xffff, query[:lanes], 5)
-			}
-		})
-		b.Run(k.String()+"/leaves", func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				k.ScanLeaves(&hits, leaves[i%groups*len(leaves)/groups:], 0xffff, query[:lanes], query, 5)
 			}
 		})
 	}

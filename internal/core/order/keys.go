@@ -1,0 +1,122 @@
+package order
+
+import (
+	"math/bits"
+
+	"tidewater/internal/core/order/simd"
+)
+
+// Keys are found for a whole leaf at once, and only when the watermark may have reached one.
+// So an entry that is not ready seldom knows its key.
+
+// leafKeys returns the codes of a leaf's keys, until the next call.
+func (o *Order) leafKeys(leaf int) *[fan]int32 {
+	return o.median.Of(o.kernel, o.index.tile(0, leaf))
+}
+
+// keyAt returns the key of a column, given its code.
+func (o *Order) keyAt(column int, code int32) Stamp {
+	switch {
+	case isNear(code):
+		return o.index.base + Stamp(code)
+	case code == missingCode:
+		return Missing
+	}
+	return o.kernel.Nth(o.stamps(o.index.entries[column]), 2*o.f)
+}
+
+// refreshKeys queues what is now ready, and what has a lower key than it was queued under.
+func (o *Order) refreshKeys() {
+	x, q := &o.index, &o.roots
+	reached := x.code(o.watermark)
+	woken := o.woken[:0]
+	for leaf, wake := range x.wake {
+		if wake <= reached {
+			woken = append(woken, int32(leaf))
+		}
+	}
+	for i, leaf := range woken {
+		simd.TouchAll(x.tile(0, int(woken[min(i+1, len(woken)-1)])))
+		o.wakeLeaf(int(leaf), reached)
+	}
+	o.woken = woken
+	kept := q.fresh[:0]
+	for i, r := range q.fresh {
+		if i%lookahead == 0 {
+			o.warmKeyed(q.fresh[min(i+2*lookahead, len(q.fresh)):min(i+3*lookahead, len(q.fresh))])
+		}
+		if e := &o.entries[r.id]; e.key != r.key || e.unready {
+			e.key, e.unready, e.risen = r.key, false, false
+			kept = append(kept, r)
+		}
+	}
+	q.fresh = kept
+	q.merge()
+}
+
+// wakeLeaf adds to the fresh roots those of a leaf's ready entries that may not be filed under their keys.
+func (o *Order) wakeLeaf(leaf int, reached int32) {
+	x := &o.index
+	keys, filed := o.leafKeys(leaf), (*[fan]int32)(x.filed[leaf*fan:])
+	wake, changed := int32(missingCode), uint(0)
+	for i, key := range keys {
+		ready := oneIf(key <= reached)
+		changed |= uint(ready&oneIf(key != filed[i])) << i
+		wake = min(wake, max(key, int32(ready)*missingCode|int32(ready-1)<<31))
+	}
+	for ; changed != 0; changed &= changed - 1 {
+		i := bits.TrailingZeros(changed) % fan
+		key := o.keyAt(leaf*fan+i, keys[i])
+		if key > o.watermark {
+			wake = min(wake, keys[i])
+			continue
+		}
+		if isNear(keys[i]) {
+			filed[i] = keys[i]
+		}
+		o.roots.fresh = append(o.roots.fresh, keyed{key, x.entries[leaf*fan+i]})
+	}
+	x.wake[leaf] = wake
+}
+
+// rise takes an entry whose head has been output, and moves its stamps on to the next head's.
+func (o *Order) rise(id entryID, by int) {
+	e, x := &o.entries[id], &o.index
+	cells := x.column(0, int(e.column))
+	if e.row != nowhere {
+		shift(o.row(e.row), Stamp(by))
+	}
+	for lane := range o.n {
+		if cell := &cells[lane*fan]; e.far {
+			*cell = x.code(o.row(e.row)[lane])
+		} else if *cell != missingCode {
+			*cell += int32(by)
+		}
+	}
+	e.key += Stamp(by)
+	x.filed[e.column] = missingCode
+	if e.risen = e.key <= o.watermark; !e.risen {
+		e.unready, x.wake[e.column>>4] = true, min(x.wake[e.column>>4], x.code(e.key))
+	}
+}
+
+// lowestKey returns the lowest key of all that is pending, or Missing.
+func (o *Order) lowestKey() Stamp {
+	lowest, x := o.root.key, &o.index
+	if lowest != Missing {
+		return lowest
+	}
+	bound := int32(missingCode - 1)
+	for leaf, wake := range x.wake {
+		if wake > bound {
+			continue
+		}
+		x.wake[leaf] = missingCode
+		for i, code := range o.leafKeys(leaf) {
+			if x.wake[leaf] = min(x.wake[leaf], code); code <= bound {
+				lowest, bound = min(lowest, o.keyAt(leaf*fan+i, code)), code
+			}
+		}
+	}
+	return lowest
+}
