@@ -87,7 +87,8 @@ func (ex *execution) storeFinal(block *consensus.Block, certificate *protocol.Ce
 		lingering = last.lingering()
 	}
 	horizon, crossover := ex.chain.horizon, ex.chain.crossover
-	ex.store(func() {
+	// The page has waited for this operator's vote to be durable. Another sync would only be in the next vote's way.
+	ex.storeAfter(0, func() {
 		if ex.recorder.Final(block, certificate); lingering != nil {
 			ex.lingering.Store(lingering)
 		}

@@ -177,11 +177,13 @@ func TestAProofOfNeverComesInThreeSecondsOnSaturatedProcessors(t *testing.T) {
 			}
 		})
 	}
-	if wait := starved(50 * ms); wait > neverWithin {
-		t.Fatalf("with short pauses, a proof took %v", wait)
+	for _, pause := range []time.Duration{50 * ms, 300 * ms} {
+		if wait := starved(pause); wait > neverWithin {
+			t.Fatalf("with pauses of %v, a proof took %v", pause, wait)
+		}
 	}
 	var seen error
-	if wait := starved(400 * ms); wait > neverWithin {
+	if wait := starved(600 * ms); wait > neverWithin {
 		seen = fmt.Errorf("a proof took %v", wait)
 	}
 	knownbug.Always(t, seen)
