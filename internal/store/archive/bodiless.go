@@ -97,11 +97,19 @@ func (a *Archive) readUnits(p *Page, low, high int, room *[]byte, visit func(num
 	}
 	*room = slices.Grow((*room)[:0], size)
 	rest := (*room)[:size]
+	var spans [64]wal.Span // that stay in the cache
 	for i, u := range units {
+		if i%len(spans) == 0 {
+			next := units[i:min(i+len(spans), len(units))]
+			for k, u := range next {
+				spans[k] = wal.Span{From: u.loc, To: u.loc + wal.Loc(u.length)}
+			}
+			if err := a.log.Gather(rest, spans[:len(next)]); err != nil {
+				return err
+			}
+		}
 		body := rest[:u.length:u.length]
-		if err := a.log.ReadAt(body, u.loc); err != nil {
-			return err
-		} else if checksumOf(body) != u.checksum {
+		if checksumOf(body) != u.checksum {
 			return damagef("the body at log address %d has a wrong checksum", u.loc)
 		}
 		visit(first+i, body)

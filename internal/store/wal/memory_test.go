@@ -122,3 +122,32 @@ func inMemory(l *Log, loc Loc) bool {
 	onDisk, err := l.readMemory(make([]byte, 1), loc)
 	return onDisk == 0 && err == nil
 }
+
+func TestGatherFindsSpansOnDiskInMemoryAndUnsynced(t *testing.T) {
+	l, err := Open(disk.NewMemory(1), "log", Options{FileBytes: 4 << 10, MemoryBytes: 64 << 10})
+	check(t, err)
+	random := rand.New(rand.NewPCG(1, 2))
+	var records []Record
+	for i := range 600 {
+		if records = append(records, add(l, random, 400)); i < 580 {
+			mustSync(t, l)
+		}
+	}
+	for range 100 {
+		var spans []Span
+		var want []byte
+		for low, count := random.IntN(len(records)), random.IntN(100); len(spans) < count; {
+			r := records[low+random.IntN(len(records)-low)]
+			spans, want = append(spans, Span{r.Loc, r.Loc + Loc(len(r.Data))}), append(want, r.Data...)
+		}
+		got := make([]byte, len(want))
+		if check(t, l.Gather(got, spans)); !bytes.Equal(got, want) {
+			t.Fatalf("the spans %v have other bytes", spans)
+		}
+	}
+	for _, c := range l.memory.chunks {
+		if c.readers.Load() != 0 {
+			t.Fatal("a chunk is never used again")
+		}
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"tidewater/internal/ahead"
+	"tidewater/internal/core/order/simd"
 )
 
 // ReadAt fills p with the bytes at loc, synced or not. They must lie in one
@@ -32,6 +34,45 @@ func (l *Log) ReadAt(p []byte, loc Loc) error {
 		l.failedRead.Store(&failedRead{loc, onDisk})
 	}
 	return err
+}
+
+// Gather fills room with some spans, one after another, each as ReadAt would. It is far quicker for many short ones in memory.
+func (l *Log) Gather(room []byte, spans []Span) error {
+	const together = 32 // whose cache misses overlap
+	var few [together]piece
+	for part := range slices.Chunk(spans, together) {
+		pieces := l.lendWhole(few[:0], part)
+		for _, piece := range pieces {
+			simd.TouchAll(piece.data[:min(len(piece.data), 1<<10)]) // the processor fetches the rest of a long one by itself
+		}
+		for _, piece := range pieces {
+			room = room[copy(room, piece.data):]
+			piece.readers.Add(-1)
+		}
+		for _, s := range part[len(pieces):] {
+			if err := l.ReadAt(room[:s.To-s.From], s.From); err != nil {
+				return err
+			}
+			room = room[s.To-s.From:]
+		}
+	}
+	return nil
+}
+
+// lendWhole appends a piece for each span, up to the first that is not ready in one chunk. It counts the caller as their reader.
+func (l *Log) lendWhole(pieces []piece, spans []Span) []piece {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, s := range spans {
+		if s.From < l.files[0] || s.To > l.synced {
+			break
+		}
+		if pieces = l.memory.appendPieces(pieces, s.From, s.To); len(pieces) != i+1 || len(pieces[i].data) != int(s.To-s.From) {
+			return pieces[:i]
+		}
+		pieces[i].readers.Add(1)
+	}
+	return pieces
 }
 
 // failedRead is a read that told nothing about the bytes.
