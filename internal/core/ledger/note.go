@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"tidewater/internal/core/order"
@@ -19,7 +20,8 @@ import (
 // Each of these stays true until the notes are dropped. Notes never affect a result.
 
 const (
-	// A note's names holds, from the top, where its names start, their number less one, and whole.
+	// The after of a note of several transactions holds, from the top, where its names start, their
+	// number less one, and whole. That takes 32 bits, and any name takes more.
 	whole     = 1
 	countBits = 10
 	maxNames  = 1 << (31 - countBits)
@@ -29,22 +31,22 @@ const (
 	noName = order.NoName
 
 	// The ring of notes doubles, up to 64 MiB, until it lasts for eraBlocks.
-	leastNoteBits = 9
-	maxNotes      = 1 << 21
-	eraBlocks     = 64
+	leastNotes = 1 << 9
+	maxNotes   = 1 << 21
+	eraBlocks  = 64
 	// nameBlocks keeps the names few on a quiet network.
 	nameBlocks = 256
-	// tagBlocks is far fewer than it takes for tags to repeat.
-	tagBlocks = 1 << 16
 )
 
 // note is what the ledger remembers of a run. The zero value remembers nothing.
 type note struct {
 	earliest     protocol.Stamp
 	first, after order.Name
-	names        uint32
-	tag          uint32 // of the run's number
+	number       uint64 // of the run, and not zero
 }
+
+// isSeveral reports whether the note is of more than one transaction.
+func (n *note) isSeveral() bool { return n.after-1 < math.MaxUint32 }
 
 // notes is a ring of them by the run's number, and has the names of runs of several transactions.
 type notes struct {
@@ -53,12 +55,9 @@ type notes struct {
 	names []order.Name
 }
 
-// tagOf has the bits of a number that its place in the ring may lack. It is never zero.
-func tagOf(run uint64) uint32 { return uint32(run>>leastNoteBits) | 1<<31 }
-
 // noteOf returns the note of the run with a number, or nil.
 func (n *notes) noteOf(run uint64) *note {
-	if note := &n.ring[run&uint64(len(n.ring)-1)]; note.tag == tagOf(run) {
+	if note := &n.ring[run&uint64(len(n.ring)-1)]; note.number == run && run != 0 {
 		return note
 	}
 	return nil
@@ -66,7 +65,7 @@ func (n *notes) noteOf(run uint64) *note {
 
 func (n *notes) dropNotes() {
 	if n.ring == nil {
-		n.ring = make([]note, 1<<leastNoteBits)
+		n.ring = make([]note, leastNotes)
 	}
 	clear(n.ring)
 	n.names = n.names[:0]
@@ -74,11 +73,11 @@ func (n *notes) dropNotes() {
 
 // tendNotes makes room between blocks, so that a block seldom runs out.
 func (n *notes) tendNotes(height uint64) {
-	if len(n.names) > maxNames/2 || len(n.names) > 0 && height%nameBlocks == 0 || height%tagBlocks == 0 {
+	if len(n.names) > maxNames/2 || len(n.names) > 0 && height%nameBlocks == 0 {
 		n.dropNotes()
 	}
 	if n.wear > len(n.ring) && len(n.ring) < maxNotes {
-		// Each note is then also where no number with its tag can look.
+		// Each note is then also where its number never leads.
 		n.ring = slices.Concat(n.ring, n.ring)
 	}
 	if height%eraBlocks == 0 {
@@ -86,21 +85,21 @@ func (n *notes) tendNotes(height uint64) {
 	}
 }
 
-func countOf(note *note) int { return int(note.names>>1&(1<<countBits-1)) + 1 }
+// countOf takes the note of several transactions, and so does namesOf.
+func countOf(note *note) int { return int(note.after>>1&(1<<countBits-1)) + 1 }
 
-// namesOf takes the note of several transactions.
 func (n *notes) namesOf(note *note) []order.Name {
-	return n.names[note.names>>(1+countBits):][:countOf(note)]
+	return n.names[note.after>>(1+countBits):][:countOf(note)]
 }
 
 // takeNote notes a run, given the name of each of its transactions, if there is room.
 func (o *Orderer) takeNote(number uint64, txs []*pool.Tx, names []order.Name, after order.Name) {
 	into, from, count := &o.ring[number&uint64(len(o.ring)-1)], len(o.names), len(names)
-	if into.tag == tagOf(number) || count == 0 || count > 1<<countBits || from+count > maxNames {
+	if into.number == number || count == 0 || count > 1<<countBits || from+count > maxNames {
 		return
 	}
 	o.wear++
-	*into = note{tag: tagOf(number), names: whole, after: after}
+	*into = note{number: number, after: after}
 	for i, name := range slices.Backward(names) {
 		if name != noName {
 			into.first = name
@@ -108,7 +107,7 @@ func (o *Orderer) takeNote(number uint64, txs []*pool.Tx, names []order.Name, af
 		}
 	}
 	if count > 1 {
-		into.names, o.names = uint32(from<<countBits|(count-1))<<1, append(o.names, names...)
+		into.after, o.names = order.Name(from<<countBits|(count-1))<<1, append(o.names, names...)
 		o.sample(into)
 	}
 }

@@ -115,7 +115,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 		case len(strange) > 0 && strange[0] == i:
 			strange, sights = strange[1:], o.admitRun(lane, entry, sights, out)
 		case note != nil && note.first == noName:
-		case note == nil || countOf(note) == 1 || entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
+		case note == nil || !note.isSeveral() || entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
 			o.admitRun(lane, entry, nil, out)
 		default:
 			o.listEach(lane, entry.Stamp, note)
@@ -123,9 +123,9 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	}
 	o.skipEarly(lane, out)
 	for _, i := range o.strange {
-		if note := o.noteOf(entries[i].Number); note != nil && countOf(note) > 1 {
+		if note := o.noteOf(entries[i].Number); note != nil && note.isSeveral() {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
-				note.names |= whole
+				note.after |= whole
 			}
 		}
 	}
@@ -144,13 +144,13 @@ func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) in
 	work := 0
 	for i := o.drawSingles(entries, 0, frontier); i < len(entries); i = o.drawSingles(entries, i+1, frontier) {
 		l, note := &o.listings[i], o.noteOf(entries[i].Number)
-		switch l.Count = 0; {
+		switch l.Count, l.After = 0, noName; {
 		case note == nil:
 			l.Name, l.After, o.strange = noName, noName, append(o.strange, i)
 			entries[i].Run.WarmName()
 			entries[i].Run.Warm()
 		case l.At <= frontier || l.At < note.earliest || note.first == noName:
-		case note.names&whole != 0:
+		case note.after&whole != 0:
 			l.Count, o.several = int32(countOf(note)), append(o.several, i)
 		default:
 			o.several = append(o.several, i)
@@ -176,7 +176,7 @@ func (o *Orderer) drawSingles(entries []lane.Entry, i int, frontier protocol.Sta
 		entry, l := &entries[i], &o.listings[uint8(i)]
 		at, note := entry.Stamp, &ring[o.places[uint8(i)]]
 		l.At, l.Name, l.After, l.Count = at, note.first, note.after, 1
-		if note.tag != tagOf(entry.Number) || note.names != whole || at <= frontier || at < note.earliest || note.first == noName {
+		if note.number != entry.Number || note.isSeveral() || at <= frontier || at < note.earliest || note.first == noName {
 			break
 		}
 	}
@@ -271,7 +271,7 @@ func (o *Orderer) admitRun(lane int, entry *lane.Entry, sights []sight, out *Ord
 
 // listEach reports the transactions of a noted run that is not one chain, or is so no longer.
 func (o *Orderer) listEach(lane int, at protocol.Stamp, note *note) {
-	note.names &^= whole
+	note.after &^= whole
 	singles := o.singles[:0]
 	for i, name := range o.namesOf(note) {
 		if name != noName && o.rule.Holds(name) {
