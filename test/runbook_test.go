@@ -169,7 +169,7 @@ func (n *network) reportOf(t *testing.T, position uint64) (height uint64, header
 	_, reports := n.get(0, "/v1/reports")
 	err := history.Read(strings.NewReader(reports), n.Genesis, func(b history.Block) error {
 		for _, segment := range slices.Concat(b.Segments...) {
-			for _, entry := range segment.Entries {
+			for _, entry := range segment.Entries.All() {
 				if slices.ContainsFunc(entry.Run.Txs, func(tx *pool.Tx) bool { return tx.Ref == ref }) {
 					height, header = b.Block.Height, segment.Append(nil)
 					return errEnough

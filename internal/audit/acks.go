@@ -34,7 +34,7 @@ func (h headers) note(seat int, s *lane.Segment) {
 	if len(kept) > 0 && s.Frontier < kept[len(kept)-1].frontier {
 		return // a frontier never falls, whatever a liar signs
 	}
-	h[seat] = append(kept[max(len(kept)+1-maxHeaders, 0):], header{s.Height, s.Frontier, s.Acks, len(s.Entries) > 0})
+	h[seat] = append(kept[max(len(kept)+1-maxHeaders, 0):], header{s.Height, s.Frontier, s.Acks, s.Entries.Len() > 0})
 }
 
 // since returns a lane's headers from the one that covers a stamp.

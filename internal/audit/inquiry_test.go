@@ -180,7 +180,7 @@ func (g *globe) inquire() Cycles {
 		for seat, at := range s.stamps {
 			if at != order.Missing {
 				segment := &lanes[seat][(at-start-1)/globeTick]
-				segment.Entries = append(segment.Entries, lane.Entry{Stamp: at, Run: run})
+				segment.Entries = lane.EntriesOf(append(segment.Entries.List(), lane.Entry{Stamp: at, Run: run}))
 			}
 		}
 		s.median = key(slices.Clone(s.stamps))

@@ -34,8 +34,8 @@ func reportsOf(lanes [][]*lane.Segment, skipped []ledger.Skip) iter.Seq[laneRepo
 		}
 		for i, segments := range lanes {
 			for _, segment := range segments {
-				for at, entry := range segment.Entries {
-					lane.WarmAhead(segment.Entries, at)
+				for at, entry := range segment.Entries.All() {
+					segment.Entries.WarmAhead(at)
 					for j := range entry.Run.Len() {
 						r := laneReport{lane: i, run: entry.Run, index: j, stamp: entry.Stamp + protocol.Stamp(j)}
 						if skipping.Has(i) {

@@ -114,22 +114,13 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 	if !triage.Stands(c.pool, c.recorder.Floor()) {
 		s.Triage = nil
 	}
-	s.WarmUnusual()
-	for _, e := range s.Unusual() {
-		if run := c.pool.Revive(e.Run); run != e.Run {
-			e.Run = run
-		}
-		if s.ByID && e.Run.Bare { // the own lane may list a run that an earlier release left bare
-			c.pool.Identify(e.Run)
-		}
-		c.counts.Loaded++
-	}
+	c.counts.Loaded += uint64(s.Revive(c.pool))
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
-	s.Triage, c.grown = nil, true
+	c.grown = true
 	c.forecast.earn(s.Txs, c.Genesis.N())
 	c.forecast.earnBytes(s, c.Genesis.N())
-	return triage.Unsated(s.Entries)
+	return triage.Unsated(&s.Entries)
 }
 
 func (c *common) out(lane int) bool { return c.standing.Grade(lane) == standing.Out }

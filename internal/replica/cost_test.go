@@ -24,9 +24,11 @@ func madeUp(nth int) *pool.Run {
 // underHeader packs runs under a good header of lane 1 that signs none of them.
 func (b *bench) underHeader(runs []*pool.Run, form func(int) pool.Form) []byte {
 	s := &lane.Segment{Header: lane.NewWriter(b.Genesis, 1, keyOf(1)).Seal(protocol.Second, make([]uint64, b.Genesis.N())).Header}
+	entries := make([]lane.Entry, len(runs))
 	for i, run := range runs {
-		s.Entries = append(s.Entries, lane.Entry{Stamp: protocol.Stamp(1 + i*pool.MaxRun), Run: run})
+		entries[i] = lane.Entry{Stamp: protocol.Stamp(1 + i*pool.MaxRun), Run: run}
 	}
+	s.Entries = lane.EntriesOf(entries)
 	return s.Pack([]byte{TagSegment}, form)
 }
 

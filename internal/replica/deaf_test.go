@@ -189,7 +189,7 @@ func (d *deaf) measure(b *testing.B, behind time.Duration) {
 	}
 	stored := 0
 	for s := range d.lanes.All() {
-		stored += len(s.Entries)
+		stored += s.Entries.Len()
 	}
 	for unit, total := range map[string]int{"voter-us": int(d.voter.Microseconds()), "stages-us": int(d.stages.Microseconds()),
 		"answers": d.answers, "stored": stored} {

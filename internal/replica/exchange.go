@@ -45,10 +45,10 @@ func (xc *exchange) connected(operator int) {
 
 func (xc *exchange) broadcast(s *lane.Segment) {
 	pack := func(least pool.Form) []byte {
-		b := append(make([]byte, 0, 320+10*len(s.Entries)), TagSegment)
+		b := append(make([]byte, 0, 320+10*s.Entries.Len()), TagSegment)
 		room := maxParcel
 		return s.Pack(b, func(i int) pool.Form {
-			run := s.Entries[i].Run
+			run := s.Entries.Run(i)
 			if run.Form == pool.Bodies {
 				if room -= run.BodyBytes(); room < 0 {
 					return pool.Stubs

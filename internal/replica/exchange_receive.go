@@ -93,7 +93,7 @@ func (xc *exchange) accept(from int, w *waiting) {
 		xc.accuse(fork)
 	}
 	unusual := xc.keep(s, false)
-	xc.listing.chargeEntries(&s.Header, len(s.Entries), s.Txs)
+	xc.listing.chargeEntries(&s.Header, s.Entries.Len(), s.Txs)
 	if s.Txs > 0 {
 		xc.lastWork = xc.now.Since
 	}

@@ -77,7 +77,7 @@ func (xc *exchange) serveSegments(q lane.Request) {
 		if segments++; segments > maxServedSegments || txs > maxServedTxs || len(a.unread) >= maxUnread {
 			return
 		}
-		form, cost := pool.Named, len(s.Entries)
+		form, cost := pool.Named, s.Entries.Len()
 		if txs += s.Txs; txs <= maxSpelledTxs {
 			form, cost = s.Spelling(), s.Txs*pool.StubSize/len(protocol.Ref{})
 		}

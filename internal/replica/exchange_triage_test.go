@@ -56,7 +56,7 @@ func TestASegmentNamesNoRecordThatWasGivenUpAfterItsLinkLooked(t *testing.T) {
 	floor := c.Log.End()
 	c.recorder.Raise(floor)
 	arrive()
-	if s := c.lanes.From(1, c.lanes.Latest(1).Height)[0]; len(s.Entries) != 1 || s.Oldest < floor {
+	if s := c.lanes.From(1, c.lanes.Latest(1).Height)[0]; s.Entries.Len() != 1 || s.Oldest < floor {
 		t.Errorf("a restart would have to read from %d, below the floor of %d", s.Oldest, floor)
 	}
 }

@@ -255,7 +255,7 @@ func TestFalseCopiesDoNotKeepSegmentsFromBeingFetched(t *testing.T) {
 		writer := lane.NewWriter(b.Genesis, author, keyOf(author))
 		writer.List(pool.Draft(b.frame), 1)
 		s := writer.Seal(0, make([]uint64, len(cut)))
-		cut[author], s.Entries[0].Run = consensus.Tip{Height: s.Height, Hash: s.Hash}, singles(1)[0]
+		cut[author], s.Entries = consensus.Tip{Height: s.Height, Hash: s.Hash}, lane.EntriesOf([]lane.Entry{{Stamp: s.Entries.At(0).Stamp, Run: singles(1)[0]}})
 		copies = append(copies, s.Pack([]byte{TagSegment}, func(int) pool.Form { return pool.Short }))
 	}
 	for b.counts.Requested == 0 {

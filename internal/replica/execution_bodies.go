@@ -66,7 +66,7 @@ func (ex *execution) frameOf(tx *pool.Tx) *pool.Run {
 		segments, _ := ex.lanes.Between(c.parentOf(f.read).Cut, block.Cut, consensus.Leader(ex.Genesis, block.View))
 		for lister, path := range segments {
 			for _, s := range path {
-				for _, e := range s.Entries {
+				for _, e := range s.Entries.All() {
 					f.note(e.Run, lister, ex.Genesis.F())
 				}
 			}

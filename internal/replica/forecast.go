@@ -59,10 +59,10 @@ func (f *forecast) earnBytes(s *lane.Segment, n int) {
 	if f.behind.Load() { // the own lane lists nothing
 		listers = max(listers-1, 1)
 	}
-	if room := maxForecastCredit - f.refusedCredit.Load(); room > 0 && len(s.Entries) > 0 {
-		sample, mean := loggedBytes(s.Entries[s.Height%uint64(len(s.Entries))].Run), &f.entryBytes[s.Lane]
+	if room := maxForecastCredit - f.refusedCredit.Load(); room > 0 && s.Entries.Len() > 0 {
+		sample, mean := loggedBytes(s.Entries.Run(int(s.Height%uint64(s.Entries.Len())))), &f.entryBytes[s.Lane]
 		*mean = (cmp.Or(*mean, sample)*(meanSamples-1) + sample) / meanSamples
-		f.refusedCredit.Add(min((f.usualEntry(n)*int64(len(s.Entries))+listers-1)/listers, room))
+		f.refusedCredit.Add(min((f.usualEntry(n)*int64(s.Entries.Len())+listers-1)/listers, room))
 	}
 }
 

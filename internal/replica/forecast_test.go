@@ -61,7 +61,7 @@ func TestWhatIsFetchedInBulkIsRoutineAndOutlivesARestart(t *testing.T) {
 		t.Errorf("%d runs were loaded", loads)
 	}
 	c.sync()
-	if c.restart(false); c.pool.Tx(items[99].Ref).Body == nil || len(c.lanes.From(2, c.lanes.Latest(2).Height)[0].Entries) != 100 {
+	if c.restart(false); c.pool.Tx(items[99].Ref).Body == nil || c.lanes.From(2, c.lanes.Latest(2).Height)[0].Entries.Len() != 100 {
 		t.Error("the log lacks a body or a segment")
 	}
 }
@@ -116,8 +116,9 @@ func TestALiarCannotChooseWhatItsEntriesEarn(t *testing.T) {
 	c, items := forecasting(t, 1)
 	small, large := pool.Draft(items[0]), pool.Draft(c.bundle("", protocol.ID{}, 10*time.Second, 500))
 	earned := func(author int, sampled *pool.Run) int64 {
-		s := &lane.Segment{Header: lane.Header{Lane: author}, Entries: slices.Repeat([]lane.Entry{{Run: small}}, 100)}
-		s.Entries[0].Run = sampled
+		entries := slices.Repeat([]lane.Entry{{Run: small}}, 100)
+		entries[0].Run = sampled
+		s := &lane.Segment{Header: lane.Header{Lane: author}, Entries: lane.EntriesOf(entries)}
 		c.forecast.refusedCredit.Store(0)
 		c.forecast.earnBytes(s, c.Genesis.N())
 		return c.forecast.refusedCredit.Load()

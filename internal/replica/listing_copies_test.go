@@ -67,7 +67,7 @@ func TestASweepListsNoForgeryOfAnIDThatManyList(t *testing.T) {
 	in := ledger.Input{Block: &consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash(), Cut: make([]consensus.Tip, 9)}, Segments: make([][]*lane.Segment, 9)}
 	for lister, item := range map[int]pool.Item{1: forgeryOf(b.frame, 0), 2: forgeryOf(b.frame, 0), 3: b.frame} {
 		entries := []lane.Entry{{Stamp: 1, Run: b.pool.Adopt(pool.Draft(item))}}
-		in.Segments[lister] = []*lane.Segment{{Header: lane.Header{ByID: true, Frontier: 1}, Entries: entries}}
+		in.Segments[lister] = []*lane.Segment{{Header: lane.Header{ByID: true, Frontier: 1}, Entries: lane.EntriesOf(entries)}}
 	}
 	b.execution.chain.orderer.Order(in)
 	frozen := b.execution.chain.orderer.Freeze()

@@ -34,8 +34,8 @@ func TestWhatTheLedgerSkippedIsListedAgain(t *testing.T) {
 		other := signedItem(t, b.Genesis, 2)
 		b.read(Frame{Items: []pool.Item{b.frame}})
 		b.read(Frame{Items: []pool.Item{b.frame, other}})
-		own := &lane.Segment{Entries: b.listing.own.writer.Restart()}
-		b.listing.forgetSkipped([]ledger.Skip{{Lane: b.Self, Tx: own.Entries[0].Run.Txs[0]}}, []*lane.Segment{own})
+		own := &lane.Segment{Entries: lane.EntriesOf(b.listing.own.writer.Restart())}
+		b.listing.forgetSkipped([]ledger.Skip{{Lane: b.Self, Tx: own.Entries.Run(0).Txs[0]}}, []*lane.Segment{own})
 		again(b, other)
 		if listed := b.listed(); !slices.Equal(listed, []protocol.Ref{b.frame.Ref}) {
 			t.Errorf("%s: %d are listed", name, len(listed))

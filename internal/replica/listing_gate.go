@@ -200,7 +200,7 @@ func (ls *listing) trustOwnLane() {
 // distrustOwnLane shuts the gate behind every bundle in the own lane, since another history of it may be the one that counts.
 func (ls *listing) distrustOwnLane() {
 	for _, s := range ls.lanes.Own() {
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			if e.Run.IsBundle() {
 				markListed(e.Run, false)
 			}

@@ -22,7 +22,7 @@ func TestAForgeryIsNotTakenForALostBody(t *testing.T) {
 		in := ledger.Input{Block: &consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash(), Cut: make([]consensus.Tip, 9)}, Segments: make([][]*lane.Segment, 9)}
 		for lister, item := range map[int]pool.Item{b.Self: own, 1: forged} {
 			entries := []lane.Entry{{Stamp: 1, Run: b.pool.Adopt(pool.Draft(item))}}
-			in.Segments[lister] = []*lane.Segment{{Header: lane.Header{ByID: true, Frontier: 1}, Entries: entries}}
+			in.Segments[lister] = []*lane.Segment{{Header: lane.Header{ByID: true, Frontier: 1}, Entries: lane.EntriesOf(entries)}}
 		}
 		b.execution.chain.orderer.Order(in)
 		for range 2 { // checkpoints

@@ -31,7 +31,7 @@ func (ls *listing) stranded() bool {
 func (ls *listing) restartLane(omit func(protocol.ID) bool) {
 	open, _ := ls.lanes.Open()
 	for _, s := range open { // those of chains that were replaced before are not listed again
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			markListed(e.Run, false)
 		}
 	}
@@ -120,7 +120,7 @@ func (ls *listing) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
 		return
 	}
 	for _, s := range own {
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			e.Run.SetListed(!slices.ContainsFunc(e.Run.Txs, unlisted))
 		}
 	}

@@ -50,7 +50,7 @@ func (b *bench) lastChain() (stamps map[protocol.Ref]protocol.Stamp, txs int) {
 		if s.Restarts() {
 			stamps, txs = map[protocol.Ref]protocol.Stamp{}, 0
 		}
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			for i, tx := range e.Run.Txs {
 				stamps[tx.Ref], txs = e.Stamp+protocol.Stamp(i), txs+1
 			}
@@ -117,7 +117,7 @@ func TestARestartedLaneListsASecondSignatureAgainOnlyWhileReferencesCount(t *tes
 		in := ledger.Input{Block: &consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash()}}
 		for author := range b.Genesis.N() {
 			header := lane.Header{ByID: byID, Lane: author, Frontier: protocol.Second}
-			in.Segments = append(in.Segments, []*lane.Segment{{Header: header, Entries: []lane.Entry{{Stamp: 1, Run: first}}}})
+			in.Segments = append(in.Segments, []*lane.Segment{{Header: header, Entries: lane.EntriesOf([]lane.Entry{{Stamp: 1, Run: first}})}})
 			in.Block.Cut = append(in.Block.Cut, consensus.Tip{Frontier: header.Frontier})
 		}
 		if b.execution.chain.result = b.execution.sealer.Load().Seal(b.execution.chain.orderer.Order(in)).Result; b.execution.chain.result.Size != 1 {

@@ -20,7 +20,7 @@ const maxPrechecked = 1 << 16
 // replayOwn takes an own segment from the log.
 func (ls *listing) replayOwn(s *lane.Segment) {
 	ls.noteSigned(&s.Header)
-	for _, e := range s.Entries {
+	for _, e := range s.Entries.All() {
 		if e.Run.IsBundle() { // see trustOwnLane
 			ls.gate.enabled = true
 		} else {
@@ -49,19 +49,17 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 		}
 		return open
 	}
-	var open []lane.Entry
 	// Segments of one time list the same runs, which are then in the cache.
 	for _, s := range slices.SortedStableFunc(ls.lanes.All(), func(a, b *lane.Segment) int { return cmp.Compare(a.Frontier, b.Frontier) }) {
 		// Of what the checkpoint's cut took, all that is not pending is done with.
 		beyond := s.Height > base.Cut[s.Lane].Height
-		open = slices.DeleteFunc(append(open[:0], s.Entries...), func(e lane.Entry) bool {
-			return s.Lane == ls.Self || !beyond && !stillOpen(e) || e.Run.Listed()
-		})
-		if len(open) == len(s.Entries) {
-			ls.noteEntries(s.Lane, s.Entries)
-		} else {
-			ls.noteEntries(s.Lane, slices.Clone(open))
+		var open []lane.Entry
+		for _, e := range s.Entries.All() {
+			if s.Lane != ls.Self && (beyond || stillOpen(e)) && !e.Run.Listed() {
+				open = append(open, e)
+			}
 		}
+		ls.noteEntries(s.Lane, open)
 	}
 	ls.precheck(own)
 }
@@ -71,7 +69,7 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 func (ls *listing) precheck(own []*lane.Segment) {
 	var unchecked []*pool.Tx
 	for _, s := range own {
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			for _, tx := range e.Run.Txs {
 				if tx.Body != nil && tx.Check.Verdict() == pool.Unknown && len(unchecked) < maxPrechecked {
 					unchecked = append(unchecked, tx)

@@ -55,7 +55,7 @@ func (ls *listing) acks() []uint64 {
 
 func (ls *listing) publishSegment(s *lane.Segment) {
 	ls.keep(s, true)
-	ls.chargeEntries(&s.Header, len(s.Entries), s.Txs)
+	ls.chargeEntries(&s.Header, s.Entries.Len(), s.Txs)
 	height := s.Height
 	if after := ls.own.strandedAt; after > 0 {
 		ls.rival.skip(after, height)

@@ -136,7 +136,7 @@ func (l *laneReader) block(b history.Block) error {
 	for i, segments := range b.Segments {
 		frontier := l.parent.Cut[i].Frontier
 		for _, s := range segments {
-			for _, entry := range s.Entries {
+			for _, entry := range s.Entries.All() {
 				l.stamp(i, entry, frontier)
 			}
 			frontier = max(frontier, s.Frontier)

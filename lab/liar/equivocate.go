@@ -73,12 +73,12 @@ func (t *twins) parent(hash protocol.Hash) protocol.Hash {
 func (t *twins) fork(s *lane.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	header, entries := s.Header, slices.Clone(s.Entries)
+	header, entries := s.Header, s.Entries.List()
 	header.Parent = t.parent(s.Parent)
 	header.Acks = append([]uint64{s.Acks[0] ^ 1}, s.Acks[1:]...) // so that an empty one differs too
 	slices.Reverse(entries)
 	for i, used := 0, 0; i < len(entries); i++ {
-		entries[i].Stamp = s.Entries[0].Stamp + protocol.Stamp(used)
+		entries[i].Stamp = s.Entries.At(0).Stamp + protocol.Stamp(used)
 		used += len(entries[i].Run.Txs)
 	}
 	_, key := t.Scene.Signer(t.Self, lane.TermOf(header.Height))

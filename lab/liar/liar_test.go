@@ -66,7 +66,7 @@ func TestWhatEachLiarReports(t *testing.T) {
 				a.List(w, pool.NewRun([]*pool.Tx{tx}), start+protocol.Stamp(i)*10*protocol.Millisecond)
 			}
 			var got []string
-			for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries {
+			for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries.List() {
 				got = append(got, name[entry.Run.Txs[0]])
 			}
 			if !slices.Equal(got, test.want) {
@@ -99,7 +99,7 @@ func TestALiarListsAndForwardsSuccessorsFirst(t *testing.T) {
 		f.see(run)
 	}
 	listed, early := map[protocol.ID]bool{{}: true}, 0
-	for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries {
+	for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries.List() {
 		tx := entry.Run.Txs[0]
 		if after, _ := tx.After(); !listed[after] {
 			early++
@@ -193,7 +193,7 @@ func TestALiarReportsATakerBeforeItsDecoyOnlyIfItHasSeenAVictimSince(t *testing.
 	}
 	var got []string
 	seal := func(now protocol.Stamp) {
-		for _, entry := range a.Seal(w, now, make([]uint64, l.g.N())).Entries {
+		for _, entry := range a.Seal(w, now, make([]uint64, l.g.N())).Entries.List() {
 			got = append(got, name[entry.Run.Txs[0].Ref])
 		}
 	}

@@ -160,7 +160,7 @@ func lanesFor(ctx context.Context, s *scene.Scene, b, a protocol.Tx) (lanes []in
 	// A failed read gives too few lanes, and is tried again.
 	_ = history.Read(response.Body, s.Genesis, func(block history.Block) error {
 		for _, segment := range slices.Concat(block.Segments...) {
-			for _, entry := range segment.Entries {
+			for _, entry := range segment.Entries.All() {
 				if ref := entry.Run.Txs[0].Ref; !decided[segment.Lane] && (ref == first || ref == second) {
 					if decided[segment.Lane] = true; ref == first {
 						lanes = append(lanes, segment.Lane)

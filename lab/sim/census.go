@@ -80,7 +80,7 @@ func (j *judge) untaken(stored []*lane.Segment) int {
 		if j.machines[s.Lane].liar == nil || s.Height <= j.blocks[j.head.Block].Cut[s.Lane].Height {
 			continue
 		}
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			for _, tx := range e.Run.Txs {
 				if known := j.txs[tx.Ref]; known == nil || !j.mayStayPending(known.ID) {
 					units[tx] = true

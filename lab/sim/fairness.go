@@ -153,7 +153,7 @@ func (j *judge) readReports() (final []stamps, whole bool) {
 	for ; blocks[height].Block != nil; height++ {
 		for l, segments := range blocks[height].Segments {
 			for _, s := range segments {
-				for _, e := range s.Entries {
+				for _, e := range s.Entries.All() {
 					for i, tx := range e.Run.Txs {
 						at := e.Stamp + protocol.Stamp(i)
 						if _, listed := final[l][tx.ID]; !listed && s.ByID && at > frontiers[l] && tx.Expiry() <= at+j.genesis.Params.MaxExpiry && j.inTurn(tx, l, final[l], height) {

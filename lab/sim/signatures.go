@@ -128,7 +128,7 @@ func (j *judge) segment(p *lane.Packed) {
 		j.violate(RuleContent, "lane %d: %v", p.Lane, err)
 	}
 	j.segments[p.Hash], j.reach.frontiers[p.Lane] = segment, p.Frontier
-	for _, e := range segment.Entries {
+	for _, e := range segment.Entries.All() {
 		for i, tx := range e.Run.Txs {
 			j.listed(tx.ID)
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {

@@ -44,7 +44,7 @@ func (j *judge) timesTaken(r report, block *consensus.Block) (times int) {
 			tip = parent.Cut[r.lane].Hash
 		}
 		for s := j.segments[block.Cut[r.lane].Hash]; s != nil && s.Hash != tip; s = j.segments[s.Parent] {
-			for _, e := range s.Entries {
+			for _, e := range s.Entries.All() {
 				for _, tx := range e.Run.Txs {
 					if tx.ID == r.id {
 						times++

@@ -223,7 +223,7 @@ func (r *reportReader) segment(s *lane.Segment) {
 	if len(r.tracked) > 100_000 {
 		clear(r.tracked)
 	}
-	for _, e := range s.Entries {
+	for _, e := range s.Entries.All() {
 		refs, known := r.tracked[e.Run]
 		if !known {
 			for i, tx := range e.Run.Txs {

@@ -30,7 +30,7 @@ func TestSegmentsAndCutsCountCalls(t *testing.T) {
 			p.Guess(w.pool, nil)
 			return p.Unpack(w.pool.Adopt)
 		}
-		if got, err := unpack(full); err != nil || got.Hash != full.Hash || got.Calls != full.Calls || got.Entries[0].Number != entries[0].Run.Number() {
+		if got, err := unpack(full); err != nil || got.Hash != full.Hash || got.Calls != full.Calls || got.Entries.At(0).Number != entries[0].Run.Number() {
 			t.Errorf("form %d of the full segment gave %v", form, err)
 		}
 		if _, err := unpack(overfull); err == nil {
@@ -80,7 +80,7 @@ func TestPeersStoreARestartThatKeepsOldStamps(t *testing.T) {
 	var chain []*Segment
 	for author.Unsealed() > 0 {
 		s := author.Seal(w.now.Clock, acks)
-		if chain = append(chain, s); s.Entries[0].Stamp > start+protocol.Second || !w.lanes.Wanted(&s.Header, s.Hash) {
+		if chain = append(chain, s); s.Entries.At(0).Stamp > start+protocol.Second || !w.lanes.Wanted(&s.Header, s.Hash) {
 			t.Errorf("segment %d has moved its stamps, or is not stored", len(chain))
 		}
 	}

@@ -115,7 +115,7 @@ func TestASegmentSurvivesEveryForm(t *testing.T) {
 		if p.Guess(w.pool, nil); r.Finish() != nil || !p.Verify(w.g) || !p.Confirmed() {
 			t.Fatalf("form %d: %v", form, r.Finish())
 		}
-		if got, err := p.Unpack(w.pool.Adopt); err != nil || got.Hash != s.Hash || !slices.Equal(got.Entries, s.Entries) {
+		if got, err := p.Unpack(w.pool.Adopt); err != nil || got.Hash != s.Hash || !slices.Equal(got.Entries.List(), s.Entries.List()) {
 			t.Fatalf("form %d changed the segment: %v", form, err)
 		}
 	}
@@ -142,7 +142,7 @@ func TestStampsRiseStrictlyAcrossFullSegments(t *testing.T) {
 	var last protocol.Stamp
 	for txs := 0; txs < 40_000; {
 		s := w.writers[0].Seal(start, nothing)
-		for _, e := range s.Entries {
+		for _, e := range s.Entries.All() {
 			if e.Stamp <= last {
 				t.Fatalf("stamp %d follows %d", e.Stamp, last)
 			}
@@ -422,12 +422,12 @@ func FuzzReadPacked(f *testing.F) {
 			return
 		}
 		next := protocol.Stamp(0)
-		for i, e := range p.entries {
+		for i, e := range p.reports {
 			if e.Stamp < next || e.Stamp > p.Frontier {
 				t.Fatalf("stamp %d passed, after %d and with frontier %d", e.Stamp, next, p.Frontier)
 			}
-			if next = e.Stamp + protocol.Stamp(p.keys[i].Count()); e.Run != nil {
-				next += protocol.Stamp(len(e.Run.Txs))
+			if next = e.Stamp + protocol.Stamp(p.keys[i].Count()); p.runs[i] != nil {
+				next += protocol.Stamp(len(p.runs[i].Txs))
 			}
 		}
 	})

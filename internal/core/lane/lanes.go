@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -186,31 +187,43 @@ func (l *Lanes) Abandon() {
 	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
 }
 
-// rent keeps a segment's runs in the pool. Its Triage must stand.
+// rent keeps a segment's runs in the pool, and leaves it only their seats.
 func (l *Lanes) rent(s *Segment) {
-	first := noGeneration
-	if s.Triage != nil {
-		first = s.Triage.Generation
+	first, last, es := noSeat, pool.Seat(0), &s.Entries
+	if s.Triage.Stands(l.pool, 0) {
+		first, last = s.Triage.first, s.Triage.last
+	} else {
+		s.Triage = nil
 	}
-	for _, e := range s.Unusual() {
-		first = min(first, l.pool.Keep(e.Run))
+	reports := es.reports
+	if es.runs == nil { // it has had seats before, which others may be reading
+		reports = slices.Clone(reports)
 	}
-	s.rental = l.pool.Rent(first, len(s.Entries))
+	for i, run := range s.Unusual() {
+		seat := l.pool.Keep(run)
+		first, last, reports[i].Number = min(first, seat), max(last, seat), uint64(seat)
+	}
+	s.room.free()
+	s.Entries, s.Triage, s.room = Entries{reports: reports, rental: l.pool.Rent(first, last, len(reports))}, nil, nil
 }
 
-func (l *Lanes) release(s *Segment) {
-	l.pool.End(s.rental)
-	s.rental = pool.Rental{}
-}
+func (l *Lanes) release(s *Segment) { l.pool.End(s.Entries.rental) }
 
-// renewRentals gives long-lived segments new rentals, so that they do not keep
-// whole old generations of runs in memory.
+// renewRentals replaces long-lived segments by copies with new rentals, so
+// that they do not keep whole old generations of runs in memory.
 func (l *Lanes) renewRentals() {
-	for s := range l.All() {
-		if old := s.rental; l.pool.Wasteful(old) {
-			s.Triage = nil
-			l.rent(s)
-			l.pool.End(old)
+	for lane := range l.chains {
+		c := &l.chains[lane]
+		for i, old := range c.segments {
+			if !l.pool.Wasteful(old.Entries.rental) {
+				continue
+			}
+			c.segments[i] = new(*old)
+			l.rent(c.segments[i])
+			l.release(old)
+			if at := slices.Index(c.restarts, old); at >= 0 {
+				c.restarts[at] = c.segments[i]
+			}
 		}
 	}
 }

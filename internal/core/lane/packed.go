@@ -24,11 +24,12 @@ type Packed struct {
 	Hash protocol.Hash
 	Txs  int // how many units it lists
 
-	entries []Entry    // with the runs found so far, or drafted
-	keys    []pool.Key // of each entry, but zero if it was drafted as it was read
-	drafts  []int      // the entries whose runs are drafts
-	named   []named    // the entries that have whole names, in order
-	namedAt []uint16   // each entry's place in named, from 1, or nil if none has
+	reports []Report
+	runs    []*pool.Run // of each entry, as far as they are found or drafted
+	keys    []pool.Key  // of each entry, but zero if it was drafted as it was read
+	drafts  []int       // the entries whose runs are drafts
+	named   []named     // the entries that have whole names, in order
+	namedAt []uint16    // each entry's place in named, from 1, or nil if none has
 	shorts  int
 	missing []int // the entries that lack a run, once looked
 	looked  bool
@@ -36,6 +37,7 @@ type Packed struct {
 	bytes   int
 	calls   int // once confirmed
 	triage  *Triage
+	room    *room // has runs and keys, unless it is nil
 	// The signed hash has confirmed the runs found, or has refuted them.
 	confirmed, refuted bool
 }
@@ -46,19 +48,11 @@ type named struct {
 	stubs  []byte // of the message, if it spells them out, until the first look
 }
 
-// WarmAhead starts to load a run that a pass over entries will soon reach.
-func WarmAhead(entries []Entry, at int) {
-	if at += 16; at < len(entries) {
-		entries[at].Run.WarmName()
-		entries[at].Run.Warm()
-	}
-}
-
 // Pack appends s to b, mentioning each run in the form that the caller picks.
 func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
-	b = binary.AppendUvarint(s.Append(b), uint64(len(s.Entries)))
+	b = binary.AppendUvarint(s.Append(b), uint64(s.Entries.Len()))
 	var next protocol.Stamp
-	for i, e := range s.Entries {
+	for i, e := range s.Entries.All() {
 		// The low bit marks the cheapest case: one transaction, by its short name.
 		gap := uint64(e.Stamp-next) << 1
 		if f := form(i); f == pool.Short && e.Run.Len() == 1 {
@@ -75,16 +69,25 @@ func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 // the frontier. It does not check the signature.
 func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 	p := new(Packed)
-	p.Read(r, g)
+	p.read(r, g, true)
 	return p
 }
 
 // Read is ReadPacked in the room of an earlier Packed, whose Segment is not harmed.
-func (p *Packed) Read(r *protocol.Reader, g *protocol.Genesis) {
+func (p *Packed) Read(r *protocol.Reader, g *protocol.Genesis) { p.read(r, g, false) }
+
+func (p *Packed) read(r *protocol.Reader, g *protocol.Genesis, forLanes bool) {
+	keys := p.keys
 	*p = Packed{bytes: r.Len(), named: p.named[:0], missing: p.missing[:0]}
 	p.Header = ReadHeader(r, g)
 	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
-	p.entries, p.keys = make([]Entry, count), make([]pool.Key, count)
+	if p.reports = make([]Report, count); forLanes {
+		p.room = newRoom(count)
+		p.runs, p.keys = p.room.runs, p.room.keys
+	} else {
+		p.runs, p.keys = make([]*pool.Run, count), slices.Grow(keys[:0], count)[:count]
+	}
+	clear(p.keys)
 	p.bytes += 48 * count
 	var next uint64
 	for i := 0; i < count && r.Err() == nil; i++ {
@@ -93,7 +96,7 @@ func (p *Packed) Read(r *protocol.Reader, g *protocol.Genesis) {
 		if gap&1 == 0 {
 			length, form = pool.ReadTag(r)
 		}
-		p.entries[i].Stamp = protocol.Stamp(next + gap>>1)
+		p.reports[i].Stamp = protocol.Stamp(next + gap>>1)
 		next, p.Txs = next+gap>>1+uint64(length), p.Txs+length
 		if next > uint64(p.Frontier)+1 || p.Txs > MaxSegmentTxs {
 			r.Fail(errors.New("a segment lists too much, or stamps above its frontier"))
@@ -112,7 +115,7 @@ func (p *Packed) Read(r *protocol.Reader, g *protocol.Genesis) {
 			if form < p.Spelling() {
 				r.Fail(errors.New("a segment has references without their stubs"))
 			}
-			p.entries[i].Run, p.drafts = pool.ReadAfterTag(r, g, length, form).Draft, append(p.drafts, i)
+			p.runs[i], p.drafts = pool.ReadAfterTag(r, g, length, form).Draft, append(p.drafts, i)
 			p.bytes += (1 + length) * pool.RecordBytes
 		}
 	}
@@ -122,7 +125,7 @@ func (p *Packed) Read(r *protocol.Reader, g *protocol.Genesis) {
 // setName gives an entry its whole name.
 func (p *Packed) setName(entry int, name pool.Name, stubs []byte) {
 	if p.bytes += 2 * int(unsafe.Sizeof(named{})); p.namedAt == nil {
-		p.namedAt, p.bytes = make([]uint16, len(p.entries)), p.bytes+2*len(p.entries)
+		p.namedAt, p.bytes = make([]uint16, len(p.reports)), p.bytes+2*len(p.reports)
 	}
 	p.named, p.keys[entry] = append(p.named, named{name.Digest, entry, stubs}), name.Key
 	p.namedAt[entry] = uint16(len(p.named))
@@ -134,14 +137,14 @@ func (p *Packed) draftSpelled() {
 	for i := range p.named {
 		n := &p.named[i]
 		if n.stubs != nil && !p.found(n.entry) {
-			p.entries[n.entry].Run, p.drafts = pool.DraftOfStubs(n.stubs), append(p.drafts, n.entry)
+			p.runs[n.entry], p.drafts = pool.DraftOfStubs(n.stubs), append(p.drafts, n.entry)
 		}
 		n.stubs = nil
 	}
 }
 
 // Len returns the number of entries.
-func (p *Packed) Len() int { return len(p.entries) }
+func (p *Packed) Len() int { return len(p.reports) }
 
 // Bytes returns about how much memory the segment takes.
 func (p *Packed) Bytes() int { return p.bytes }
@@ -149,7 +152,7 @@ func (p *Packed) Bytes() int { return p.bytes }
 // BodyBytes returns the size of the bodies that it carries.
 func (p *Packed) BodyBytes() (size int) {
 	for _, i := range p.drafts {
-		size += p.entries[i].Run.BodyBytes()
+		size += p.runs[i].BodyBytes()
 	}
 	return size
 }
@@ -182,7 +185,7 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 			}
 		}
 	}
-	if len(p.missing) > 0 && len(p.entries) > fewEntries && await != nil {
+	if len(p.missing) > 0 && len(p.reports) > fewEntries && await != nil {
 		await()
 		p.guessFrom(in, 0)
 	}
@@ -198,12 +201,12 @@ func (p *Packed) offer(in *pool.Pool, entry int, run *pool.Run) bool {
 		run = in.Correct(run, p.name(entry))
 	}
 	if run != nil {
-		p.entries[entry].Run = run
+		p.runs[entry] = run
 	}
 	return p.found(entry)
 }
 
-func (p *Packed) found(entry int) bool { return p.entries[entry].Run != nil }
+func (p *Packed) found(entry int) bool { return p.runs[entry] != nil }
 
 // guessFrom looks for the missing runs from the nth on.
 func (p *Packed) guessFrom(in *pool.Pool, nth int) {
@@ -264,8 +267,8 @@ func (p *Packed) GuessOn(in *pool.Pool) {
 func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 	p.listMissing()
 	p.missing = slices.DeleteFunc(p.missing, func(i int) bool {
-		p.entries[i].Run = p.Usable(find(p.name(i)))
-		return p.entries[i].Run != nil
+		p.runs[i] = p.Usable(find(p.name(i)))
+		return p.runs[i] != nil
 	})
 	return len(p.missing) == 0
 }
@@ -273,7 +276,7 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 func (p *Packed) listMissing() {
 	if !p.looked {
 		p.draftSpelled()
-		for i := range p.entries {
+		for i := range p.runs {
 			if !p.found(i) {
 				p.missing = append(p.missing, i)
 			}
@@ -293,7 +296,7 @@ func (p *Packed) LookupIn(index *pool.Index) bool {
 		}
 		index.FindEach(names[:len(part)], runs[:])
 		for i, entry := range part {
-			p.entries[entry].Run = p.Usable(runs[i])
+			p.runs[entry] = p.Usable(runs[i])
 		}
 	}
 	p.missing = slices.DeleteFunc(p.missing, p.found)
@@ -326,12 +329,12 @@ func (p *Packed) Search(in *pool.Pool) Finding {
 		case step%len(keys) == 1: // most searches end at the first
 			in.Warm(p.keysOf(p.missing[max(len(p.missing)-len(keys), 0):], keys[:]))
 		}
-		if p.entries[last].Run = p.Usable(in.Find(p.name(last))); !p.found(last) {
+		if p.runs[last] = p.Usable(in.Find(p.name(last))); !p.found(last) {
 			return Lacking
 		}
 		p.missing = rest
 	}
-	if len(p.entries) > fewEntries && !p.confirmed && !p.refuted {
+	if len(p.reports) > fewEntries && !p.confirmed && !p.refuted {
 		return Laborious
 	}
 	return Complete
@@ -367,7 +370,7 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 	return func(yield func(*pool.Run) bool) {
 		p.draftSpelled()
 		for _, i := range p.drafts {
-			if !yield(p.entries[i].Run) {
+			if !yield(p.runs[i]) {
 				return
 			}
 		}
@@ -377,10 +380,10 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 // Check reports whether every run is found, the signed hash confirms them, and their calls fit a segment.
 func (p *Packed) Check() bool {
 	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
-		if p.guessed != nil {
-			p.triage = newTriage(len(p.entries), p.guessed.OldestOpen())
+		if p.guessed != nil && p.room != nil {
+			p.triage = newTriage(p.guessed.FirstOpen(), false, p.room.logged)
 		}
-		hash, _, calls := p.sumEntries(p.entries, p.triage)
+		hash, _, calls := p.sumEntries(&Entries{reports: p.reports, runs: p.runs}, p.triage)
 		p.confirmed = hash == p.Entries && calls <= MaxSegmentTxs
 		p.refuted, p.calls = !p.confirmed, calls
 	}
@@ -394,8 +397,12 @@ func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error)
 		return nil, ErrMismatch
 	}
 	for _, i := range p.drafts {
-		p.entries[i].Run = adopt(p.entries[i].Run)
-		p.entries[i].Number = p.entries[i].Run.Number()
+		p.runs[i] = adopt(p.runs[i])
+		p.reports[i].Number = p.runs[i].Number()
 	}
-	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls, Triage: p.triage}, nil
+	s := &Segment{Header: p.Header, Hash: p.Hash, Entries: Entries{reports: p.reports, runs: p.runs}, Txs: p.Txs, Calls: p.calls, Triage: p.triage, room: p.room}
+	if p.room != nil { // which is the segment's now
+		p.runs, p.keys, p.room = nil, nil, nil
+	}
+	return s, nil
 }

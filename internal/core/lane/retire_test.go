@@ -30,7 +30,7 @@ func TestRekeyCarriesOnlyTheChainThatTheWriterIsOn(t *testing.T) {
 	}
 	last := open[len(open)-1]
 	var stamps []protocol.Stamp
-	for _, e := range last.Entries {
+	for _, e := range last.Entries.All() {
 		stamps = append(stamps, e.Stamp)
 	}
 	if !slices.Equal(stamps, []protocol.Stamp{10, 20, 30, 40}) || !last.Restarts() || TermOf(last.Height) != 2 || w.Unsealed() != 0 {

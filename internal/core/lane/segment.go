@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"unsafe"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
@@ -59,19 +58,11 @@ type Header struct {
 	Signature protocol.Signature
 }
 
-// Entry says that Run.Txs[i] arrived at Stamp+i.
-type Entry struct {
-	Stamp protocol.Stamp
-	Run   *pool.Run
-	// Number is that of Run, or of another with its name, so that the ledger need not load it. Making a segment sets it.
-	Number uint64
-}
-
 // Segment is a header with its entries. Nothing in it changes once it is held.
 type Segment struct {
 	Header
 	Hash    protocol.Hash
-	Entries []Entry
+	Entries Entries
 	Txs     int         // how many units the entries list
 	Calls   int         // how many calls those have, which is what the limits count
 	Oldest  logaddr.Loc // where a scan of this node's log must start to rebuild it
@@ -79,7 +70,7 @@ type Segment struct {
 	Triage *Triage
 
 	arrived protocol.Stamp
-	rental  pool.Rental
+	room    *room // until it is stored, if it came by ReadPacked
 }
 
 // Restarts reports whether the segment starts its lane afresh.
@@ -167,8 +158,12 @@ func (h *Header) Verify(g *protocol.Genesis) bool {
 
 // Sign makes a segment of entries, filling in h's Entries and Signature.
 func Sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Entry) *Segment {
-	s := &Segment{Header: h, Entries: entries}
-	s.Header.Entries, s.Txs, s.Calls = h.sumEntries(entries, nil)
+	return sign(g, key, h, entries, nil)
+}
+
+func sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Entry, triage *Triage) *Segment {
+	s := &Segment{Header: h, Entries: unnumbered(entries), Triage: triage}
+	s.Header.Entries, s.Txs, s.Calls = h.sumEntries(&s.Entries, triage)
 	s.Hash = s.Sum()
 	if committee, err := g.At(TermOf(h.Height)); err == nil {
 		g = committee
@@ -181,8 +176,9 @@ func Sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Ent
 var ErrMismatch = errors.New("a segment's entries do not match its header")
 
 // Assemble joins a header to its entries.
-func Assemble(h Header, entries []Entry) (*Segment, error) {
-	hash, txs, calls := h.sumEntries(entries, nil)
+func Assemble(h Header, list []Entry) (*Segment, error) {
+	entries := unnumbered(list)
+	hash, txs, calls := h.sumEntries(&entries, nil)
 	if hash != h.Entries {
 		return nil, ErrMismatch
 	}
@@ -198,25 +194,27 @@ func (h *Header) callsOf(run *pool.Run) int {
 }
 
 // sumEntries also sets each entry's Number and fills a triage, unless that is nil, while the run is in the cache.
-func (h *Header) sumEntries(entries []Entry, triage *Triage) (hash protocol.Hash, txs, calls int) {
+func (h *Header) sumEntries(es *Entries, triage *Triage) (hash protocol.Hash, txs, calls int) {
 	const size, span = 8 + 2 + len(protocol.Hash{}), 32
 	var buffer [span * size]byte
 	digest := sha256.New()
 	digest.Write(append(buffer[:0], "tidewater/entries/1"...))
-	for from := 0; from < len(entries); from += span {
-		to := min(from+span, len(entries))
-		for i := from; i < to; i++ {
-			e, b := &entries[i], (*[size]byte)(buffer[(i-from)*size:])
-			binary.BigEndian.PutUint64(b[:], uint64(e.Stamp))
-			binary.BigEndian.PutUint16(b[8:], uint16(e.Run.Len()))
-			name := e.Run.Digest // or the copy would be a call
-			*(*protocol.Hash)(b[10:]), e.Number = name, e.Run.Number()
-			txs, calls = txs+e.Run.Len(), calls+h.callsOf(e.Run)
-		}
+	reports, runs := es.reports, es.runs
+	pool.WarmNames(runs[:min(span, len(runs))], 0)
+	for from := 0; from < len(runs); from += span {
+		to := min(from+span, len(runs))
 		// The next runs arrive while these are hashed.
-		pool.WarmNames(entries[to:min(to+span, len(entries))], unsafe.Offsetof(Entry{}.Run))
+		pool.WarmNames(runs[to:min(to+span, len(runs))], 0)
+		for i := from; i < to; i++ {
+			report, run, b := &reports[i], runs[i], (*[size]byte)(buffer[(i-from)*size:])
+			binary.BigEndian.PutUint64(b[:], uint64(report.Stamp))
+			binary.BigEndian.PutUint16(b[8:], uint16(run.Len()))
+			name := run.Digest // or the copy would be a call
+			*(*protocol.Hash)(b[10:]), report.Number = name, run.Number()
+			txs, calls = txs+run.Len(), calls+h.callsOf(run)
+		}
 		if triage != nil {
-			triage.take(from, entries[from:to])
+			triage.take(from, reports[from:to], runs[from:to])
 		}
 		digest.Write(buffer[:(to-from)*size])
 	}

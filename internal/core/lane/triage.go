@@ -3,22 +3,22 @@ package lane
 import (
 	"encoding/binary"
 	"iter"
-	"unsafe"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/logaddr"
 	"tidewater/protocol"
 )
 
-// Triage is what a link has learnt of a segment's runs, while it had each in its cache to hash it. Nearly all are
+// Triage is what a link, or the writer, has learnt of a segment's runs, while it had each in its cache to hash it. Nearly all are
 // routine (see pool.Run.Routine), and the pool's goroutine then never loads them. A nil Triage vouches for no entry.
 type Triage struct {
-	// Oldest is the lowest address of a routine run's record, and Generation the oldest that holds one.
-	Oldest     logaddr.Loc
-	Generation pool.Generation
+	// Oldest is the lowest address of a routine run's record.
+	Oldest      logaddr.Loc
+	first, last pool.Seat // of the routine runs
 
-	open    pool.Generation // a run of an older one must be held again
-	unsated []uint16        // the entries that the relay must see
+	open    pool.Seat // a run with an earlier one must be held again
+	bodies  bool      // a routine run's record must have them
+	unsated []uint16  // the entries that the relay must see
 	spans   []span
 	logged  []byte // each span's entries but its first, as the log has them
 }
@@ -40,27 +40,26 @@ func (p place) appendAfter(b []byte, last place) []byte {
 	return binary.AppendVarint(binary.AppendUvarint(b, uint64(p.stamp-last.stamp)), int64(p.loc-last.loc))
 }
 
-const noGeneration = ^pool.Generation(0)
+const noSeat = ^pool.Seat(0)
 
-func newTriage(entries int, open pool.Generation) *Triage {
-	const usualBytes = 6
-	return &Triage{Oldest: ^logaddr.Loc(0), Generation: noGeneration, open: open, logged: make([]byte, 0, usualBytes*entries)}
+func newTriage(open pool.Seat, bodies bool, logged []byte) *Triage {
+	return &Triage{Oldest: ^logaddr.Loc(0), first: noSeat, open: max(open, 1), bodies: bodies, logged: logged}
 }
 
-// take must be given all the entries in turn. from is the number of the first of these.
-func (t *Triage) take(from int, entries []Entry) {
+// take must be given all the entries in turn. from is the number of the first of these. It gives the routine ones their seats.
+func (t *Triage) take(from int, reports []Report, runs []*pool.Run) {
 	logged := t.logged // to store a slice is slow while the collector runs
-	for i := range entries {
-		entry, e := from+i, &entries[i]
-		if !e.Run.Sated() {
+	for i, run := range runs {
+		entry, report := from+i, &reports[i]
+		if !run.Sated() {
 			t.unsated = append(t.unsated, uint16(entry))
 		}
-		loc, generation, routine := e.Run.Routine()
-		if !routine || generation < t.open {
+		loc, seat, routine := run.Routine(t.bodies)
+		if !routine || seat < t.open {
 			continue
 		}
-		t.Oldest, t.Generation = min(t.Oldest, loc), min(t.Generation, generation)
-		at := place{e.Stamp, loc}
+		t.Oldest, t.first, t.last, report.Number = min(t.Oldest, loc), min(t.first, seat), max(t.last, seat), uint64(seat)
+		at := place{report.Stamp, loc}
 		if last := len(t.spans) - 1; last >= 0 && t.spans[last].to == entry {
 			s := &t.spans[last]
 			logged = at.appendAfter(logged, s.last)
@@ -74,27 +73,27 @@ func (t *Triage) take(from int, entries []Entry) {
 
 // Stands reports whether the routine runs are still held, and logged at floor or above.
 func (t *Triage) Stands(p *pool.Pool, floor logaddr.Loc) bool {
-	return t != nil && t.Oldest >= floor && p.Open(t.Generation)
+	return t != nil && t.Oldest >= floor && p.Open(t.first) && p.Open(t.last)
 }
 
-// Unsated returns entries that include all those whose runs were not pool.Run.Sated at the triage. They must not be changed.
-func (t *Triage) Unsated(all []Entry) []Entry {
-	if t == nil || 2*len(t.unsated) > len(all) {
-		return all
+// Unsated returns entries that include all those whose runs were not pool.Run.Sated at the triage.
+func (t *Triage) Unsated(all *Entries) []Entry {
+	if t == nil {
+		return all.List()
 	}
 	entries := make([]Entry, len(t.unsated))
 	for i, entry := range t.unsated {
-		entries[i] = all[entry]
+		entries[i] = all.At(int(entry))
 	}
 	return entries
 }
 
-// Unusual yields the entries that s's Triage does not vouch for.
-func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
-	return func(yield func(int, *Entry) bool) {
+// Unusual yields the entries that s's Triage does not vouch for, with their runs.
+func (s *Segment) Unusual() iter.Seq2[int, *pool.Run] {
+	return func(yield func(int, *pool.Run) bool) {
 		for from, to := range s.gaps {
 			for i := from; i < to; i++ {
-				if !yield(i, &s.Entries[i]) {
+				if !yield(i, s.Entries.Run(i)) {
 					return
 				}
 			}
@@ -102,15 +101,22 @@ func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
 	}
 }
 
-// WarmUnusual starts to load their runs.
-func (s *Segment) WarmUnusual() {
+// Revive replaces the run of each Unusual entry as pool.Pool.Revive does, and returns their number. s must not be stored yet.
+func (s *Segment) Revive(p *pool.Pool) (count int) {
+	runs := s.Entries.runs
 	for from, to := range s.gaps {
-		Warm(s.Entries[from:to])
+		pool.WarmRuns(runs[from:to], 0)
 	}
+	for i, run := range s.Unusual() {
+		if revived := p.Revive(run); revived != run {
+			run, runs[i] = revived, revived
+		}
+		if count++; s.ByID && run.Bare { // the own lane may list a run that an earlier release left bare
+			p.Identify(run)
+		}
+	}
+	return count
 }
-
-// Warm starts to load the runs of some entries.
-func Warm(entries []Entry) { pool.WarmRuns(entries, unsafe.Offsetof(Entry{}.Run)) }
 
 // gaps yields the bounds of the entries round the spans.
 func (s *Segment) gaps(yield func(from, to int) bool) {
@@ -121,7 +127,7 @@ func (s *Segment) gaps(yield func(from, to int) bool) {
 		}
 		next = span.to
 	}
-	yield(next, len(s.Entries))
+	yield(next, s.Entries.Len())
 }
 
 func (t *Triage) routine() []span {
@@ -134,12 +140,12 @@ func (t *Triage) routine() []span {
 // AppendLogged appends s as the log has it: its header and a count, then each entry's stamp and the
 // address of its run's record, as differences. The runs of the Unusual entries must be logged by now.
 func (s *Segment) AppendLogged(b []byte) []byte {
-	b = binary.AppendUvarint(s.Append(b), uint64(len(s.Entries)))
+	b = binary.AppendUvarint(s.Append(b), uint64(s.Entries.Len()))
 	var last place
 	next, start := 0, 0
 	appendUnusual := func(to int) {
-		for _, e := range s.Entries[next:to] {
-			at := place{e.Stamp, e.Run.Loc()}
+		for i := next; i < to; i++ {
+			at := place{s.Entries.reports[i].Stamp, s.Entries.Run(i).Loc()}
 			b, last = at.appendAfter(b, last), at
 		}
 	}
@@ -148,6 +154,6 @@ func (s *Segment) AppendLogged(b []byte) []byte {
 		b = append(span.first.appendAfter(b, last), s.Triage.logged[start:span.end]...)
 		last, next, start = span.last, span.to, span.end
 	}
-	appendUnusual(len(s.Entries))
+	appendUnusual(s.Entries.Len())
 	return b
 }

@@ -50,9 +50,8 @@ func TestATriageNamesWhatIsUnusualAndChangesNothingInTheLog(t *testing.T) {
 		if !slices.Equal(got, want) || s.Triage.Oldest != oldest {
 			t.Fatalf("round %d: %v are unusual and the oldest is %d, want %v and %d", round, got, s.Triage.Oldest, want, oldest)
 		}
-		seen := s.Triage.Unsated(s.Entries)
-		if most := 2*len(unsated) > len(s.Entries); most && len(seen) != len(s.Entries) ||
-			!most && !slices.EqualFunc(seen, unsated, func(e Entry, run *pool.Run) bool { return e.Run == run }) {
+		seen := s.Triage.Unsated(&s.Entries)
+		if !slices.EqualFunc(seen, unsated, func(e Entry, run *pool.Run) bool { return e.Run == run }) {
 			t.Fatalf("round %d: the relay would see %d entries, and not the %d that it must", round, len(seen), len(unsated))
 		}
 		triaged := s.AppendLogged(nil)

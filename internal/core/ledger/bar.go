@@ -70,7 +70,7 @@ func (o *Orderer) enforceBars(segments [][]*lane.Segment, out *Ordered) [][]*lan
 		counted[i] = nil
 		for _, segment := range segments[i] {
 			o.frontiers[i] = max(o.frontiers[i], segment.Frontier)
-			if len(segment.Entries) > 0 {
+			if segment.Entries.Len() > 0 {
 				until := min(segment.Frontier+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp)
 				o.bars = o.bars.raise(len(segments), i, until)
 			}

@@ -67,13 +67,15 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Cut: parent.Cut}}
 		for i := range lanes {
 			segment := &lane.Segment{Header: lane.Header{ByID: true, Frontier: now + tick}}
+			var entries []lane.Entry
 			for j, run := range recent[i/2] {
 				if shape.broken && i == 2 {
 					run = pool.NewRun(slices.Clone(run.Txs))
 					slices.Reverse(run.Txs)
 				}
-				segment.Entries = append(segment.Entries, lane.Entry{Stamp: now + 1 + protocol.Stamp(j*frame)*tick/perBlock, Run: run, Number: run.Number()})
+				entries = append(entries, lane.Entry{Stamp: now + 1 + protocol.Stamp(j*frame)*tick/perBlock, Run: run})
 			}
+			segment.Entries = lane.EntriesOf(entries)
 			in.Segments = append(in.Segments, []*lane.Segment{segment})
 		}
 		parent, now = in.Block, now+tick

@@ -17,9 +17,9 @@ func (o *Orderer) readFirstEdition(segments [][]*lane.Segment, out *Ordered) {
 		return
 	}
 	o.interleave(segments, func(lane int, c *cursor) {
-		entries := c.segments[0].Entries
-		for left := o.config.quantum; left > 0 && c.entry < len(entries); {
-			entry := entries[c.entry]
+		entries := &c.segments[0].Entries
+		for left := o.config.quantum; left > 0 && c.entry < entries.Len(); {
+			entry := entries.At(c.entry)
 			if c.tx == len(entry.Run.Txs) {
 				c.entry, c.tx = c.entry+1, 0
 				continue
@@ -37,7 +37,7 @@ func (o *Orderer) mayReachCap(segments [][]*lane.Segment) bool {
 	for i := range segments {
 		lonely := o.rule.Lonely(i)
 		for _, segment := range segments[i] {
-			for _, entry := range segment.Entries {
+			for _, entry := range segment.Entries.All() {
 				lonely += len(entry.Run.Txs)
 			}
 		}

@@ -79,7 +79,7 @@ func (o *Orderer) skipNameless(all [][]*lane.Segment, out *Ordered) [][]*lane.Se
 	counted := slices.Clone(all)
 	for i, segments := range all {
 		for j, segment := range segments {
-			if !segment.ByID && slices.ContainsFunc(segment.Entries, needsStubs) {
+			if !segment.ByID && slices.ContainsFunc(segment.Entries.List(), needsStubs) {
 				out.skip(i, segment, NoStubs)
 				counted[i] = slices.Clone(counted[i])
 				counted[i][j] = &lane.Segment{Header: segment.Header}

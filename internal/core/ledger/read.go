@@ -25,6 +25,7 @@ const batchWork = 8 * readSpan
 type reading struct {
 	notes
 	places   [readSpan]uint32        // of the batch's notes in the ring
+	unread   lane.Entries            // of the segment in hand, from the batch's first
 	listings [readSpan]order.Listing // one for each of the batch's entries, which holds a place if its note does not stand for it
 	strange  []int                   // the entries that have no note
 	several  []int                   // those whose notes are of several transactions
@@ -44,14 +45,16 @@ type cursor struct {
 }
 
 func (c *cursor) stamp() protocol.Stamp {
-	return c.segments[0].Entries[c.entry].Stamp + protocol.Stamp(c.tx)
+	return c.segments[0].Entries.Reports()[c.entry].Stamp + protocol.Stamp(c.tx)
 }
 
 // read reports a block's entries.
 func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
 	o.interleave(segments, func(lane int, c *cursor) {
-		c.entry += o.readBatch(lane, c.segments[0].Entries[c.entry:], out)
+		o.unread = c.segments[0].Entries.From(c.entry)
+		c.entry += o.readBatch(lane, o.unread.Reports(), out)
 	})
+	o.unread = lane.Entries{}
 }
 
 // interleave lets the lane whose next stamp is lowest read on, until all are read. Lanes at one site
@@ -78,10 +81,10 @@ const finished protocol.Stamp = 1<<63 - 1
 func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 	for len(c.segments) > 0 {
 		switch segment := c.segments[0]; {
-		case c.entry == len(segment.Entries):
+		case c.entry == segment.Entries.Len():
 			o.frontiers[lane] = max(o.frontiers[lane], segment.Frontier)
 			c.segments, c.entry = c.segments[1:], 0
-		case c.tx > 0 && c.tx == len(segment.Entries[c.entry].Run.Txs):
+		case c.tx > 0 && c.tx == len(segment.Entries.Run(c.entry).Txs):
 			c.entry, c.tx = c.entry+1, 0
 		default:
 			return c.stamp()
@@ -91,7 +94,7 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 }
 
 // readBatch reports some of the first entries, and returns how many.
-func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
+func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
 	listings := o.listings[:len(entries)]
 	o.rule.WarmListings(listings)
@@ -111,12 +114,12 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
 		switch entry, note := &entries[i], o.noteOf(entries[i].Number); {
 		case listings[i].Count == 1:
-			o.early = append(o.early, entry.Run)
+			o.early = append(o.early, o.unread.Run(i))
 		case len(strange) > 0 && strange[0] == i:
-			strange, sights = strange[1:], o.admitRun(lane, entry, sights, out)
+			strange, sights = strange[1:], o.admitRun(lane, o.unread.At(i), sights, out)
 		case note != nil && note.first == noName:
 		case note == nil || !note.isSeveral() || entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
-			o.admitRun(lane, entry, nil, out)
+			o.admitRun(lane, o.unread.At(i), nil, out)
 		default:
 			o.listEach(lane, entry.Stamp, note)
 		}
@@ -134,7 +137,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 
 // drawListings makes the entries' listings from their notes, and collects those that need more. It returns
 // the number of entries that make a batch of a size to fit the cache.
-func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) int {
+func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) int {
 	places, mask := o.places[:len(entries)], uint32(len(o.ring)-1)
 	for i := range entries {
 		places[i] = uint32(entries[i].Number) & mask
@@ -147,8 +150,8 @@ func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) in
 		switch l.Count, l.After = 0, noName; {
 		case note == nil:
 			l.Name, l.After, o.strange = noName, noName, append(o.strange, i)
-			entries[i].Run.WarmName()
-			entries[i].Run.Warm()
+			o.unread.Run(i).WarmName()
+			o.unread.Run(i).Warm()
 		case l.At <= frontier || l.At < note.earliest || note.first == noName:
 		case note.after&whole != 0:
 			l.Count, o.several = int32(countOf(note)), append(o.several, i)
@@ -161,7 +164,7 @@ func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) in
 		}
 	}
 	for at, i := range o.strange {
-		if work += len(entries[i].Run.Txs); work >= batchWork {
+		if work += len(o.unread.Run(i).Txs); work >= batchWork {
 			o.strange = o.strange[:at+1]
 			return i + 1
 		}
@@ -171,7 +174,7 @@ func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) in
 
 // drawSingles makes listings from index i on, up to and including the first that is not a timely one
 // of a single pending transaction, and returns its index.
-func (o *Orderer) drawSingles(entries []lane.Entry, i int, frontier protocol.Stamp) int {
+func (o *Orderer) drawSingles(entries []lane.Report, i int, frontier protocol.Stamp) int {
 	for ring := o.ring; i < len(entries); i++ {
 		entry, l := &entries[i], &o.listings[uint8(i)]
 		at, note := entry.Stamp, &ring[o.places[uint8(i)]]
@@ -184,21 +187,21 @@ func (o *Orderer) drawSingles(entries []lane.Entry, i int, frontier protocol.Sta
 }
 
 // warmStrangers loads the transactions of runs that have no note, and all that their searches will meet.
-func (o *Orderer) warmStrangers(entries []lane.Entry) {
+func (o *Orderer) warmStrangers(entries []lane.Report) {
 	count := 0
 	for _, i := range o.strange {
-		txs := entries[i].Run.Txs
+		txs := o.unread.Run(i).Txs
 		if count += len(txs); len(txs) > 1 {
 			simd.TouchAll(txs)
 		}
 	}
 	for _, i := range o.strange {
-		pool.WarmTxs(entries[i].Run.Txs)
+		pool.WarmTxs(o.unread.Run(i).Txs)
 	}
 	o.sights, o.guesses = slices.Grow(o.sights[:0], count)[:count], o.guesses[:0]
 	sights := o.sights
 	for _, i := range o.strange {
-		for _, tx := range entries[i].Run.Txs {
+		for _, tx := range o.unread.Run(i).Txs {
 			warmHeader(tx)
 			l := &sights[0].lookup
 			l.set(o.naming.Of(tx))
@@ -209,7 +212,7 @@ func (o *Orderer) warmStrangers(entries []lane.Entry) {
 	}
 	sights = o.sights
 	for _, i := range o.strange {
-		for _, tx := range entries[i].Run.Txs {
+		for _, tx := range o.unread.Run(i).Txs {
 			if sights[0].setAfter(tx); sights[0].linked {
 				o.pending.warm(sights[0].after.hash)
 			}
@@ -245,7 +248,7 @@ func warmHeader(tx *pool.Tx) {
 
 // admitRun reports a run's transactions one by one. It takes their sights, if any are given, from
 // the front, and returns the rest.
-func (o *Orderer) admitRun(lane int, entry *lane.Entry, sights []sight, out *Ordered) []sight {
+func (o *Orderer) admitRun(lane int, entry lane.Entry, sights []sight, out *Ordered) []sight {
 	names, txs, lasts, after := o.admitted[:0], entry.Run.Txs, entry.Number != 0 && !o.config.plain, noName
 	for i, tx := range txs {
 		var s *sight

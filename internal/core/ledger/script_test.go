@@ -327,13 +327,15 @@ func (n *node) input(s step) Input {
 	in := Input{Block: s.block}
 	for i, listings := range s.listings {
 		segment := &lane.Segment{Header: lane.Header{ByID: s.byID[i], Lane: i, Frontier: s.block.Cut[i].Frontier, Marks: s.marks[i]}}
+		var entries []lane.Entry
 		for from, j := 0, 1; j <= len(listings); j++ {
 			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads || protocol.ID(listings[j-1].ref).InBundle() {
 				run := n.runOf(listings[from:j])
-				segment.Entries = append(segment.Entries, lane.Entry{Stamp: listings[from].at, Run: run, Number: run.Number()})
+				entries = append(entries, lane.Entry{Stamp: listings[from].at, Run: run})
 				from = j
 			}
 		}
+		segment.Entries = lane.EntriesOf(entries)
 		in.Segments = append(in.Segments, []*lane.Segment{segment})
 	}
 	return in

@@ -26,7 +26,7 @@ const (
 )
 
 func (o *Ordered) skip(lister int, segment *lane.Segment, why Reason) {
-	for _, entry := range segment.Entries {
+	for _, entry := range segment.Entries.All() {
 		for _, tx := range entry.Run.Txs {
 			o.Skipped = append(o.Skipped, Skip{lister, tx, why})
 		}

@@ -6,73 +6,94 @@ import (
 	"time"
 )
 
-// Every lane lists every run. To hold and release a run for each of those entries would miss the cache twice in each
-// lane. So a generation holds each run that is listed in its time once, and a segment rents whole generations.
-// journal/generations.md has the reasons.
+// Every lane lists every run. To hold a run for each of those entries would miss the cache in each lane, and to point
+// at it would give the collector n pointers to follow. So a generation holds each run that is listed in its time once,
+// and gives it a seat. A segment has only the seats' numbers, and rents whole generations.
+// journal/generations.md and journal/flat-pool.md have the reasons.
 
 const (
 	// A generation takes runs for generationSpan, or until it has maxGenerationRuns.
 	generationSpan    = 250 * time.Millisecond
 	maxGenerationRuns = 1 << 17
 	// Only the newest openGenerations can be rented, which is long enough for a run to go round the world.
-	// A run of an older one is held again, so that a late entry keeps no other run alive.
+	// A run of an older one gets another seat, so that a late entry keeps no other run alive.
 	openGenerations = 4
-	// Seconds of traffic end at once, and to release them at once would stall votes. So a tick releases
-	// leastReleased, and as much more as would clear the rest in releaseTime.
+	// Seconds of traffic end at once, and in format 1 to release them at once would stall votes. So
+	// a tick releases leastReleased, and as much more as would clear the rest in releaseTime.
 	leastReleased = 1024
 	releaseTime   = 2 * generationSpan
+
+	rowSeats = 256
+	// Each pool's seats start at a multiple of poolSeats, which is above every Run.Number.
+	poolSeats = 1 << 48
 )
 
-// Generation numbers the spans of time in which runs are listed, from 1.
-type Generation uint32
+// Seat numbers the runs that a pool has had listed, in that order, with few gaps. It is never
+// zero, and never means two runs: not in another pool of this process, nor as a Run.Number.
+type Seat uint64
 
-// Rental keeps the runs of one segment findable. The zero value keeps none.
+// A row has the runs of consecutive seats of one generation. Each is written once, before any segment has its seat.
+type row [rowSeats]*Run
+
+// Rental keeps the runs of one segment findable, and gives them by their seats. The zero value keeps none.
 type Rental struct {
-	first, last Generation
+	firstRow    Seat
+	rows        []*row
+	generations []*generation
 	entries     int
 }
 
+// Run returns the run that has one of the rented seats. It is safe from any goroutine, also once the rental has ended.
+func (r *Rental) Run(seat Seat) *Run { return r.rows[seat/rowSeats-r.firstRow][seat%rowSeats] }
+
 type generation struct {
+	first   Seat
 	runs    []place
 	entries int // of the rentals that include it
+	closed  bool
 }
 
 type generations struct {
-	all    map[Generation]*generation
-	newest Generation
-	open   atomic.Uint32 // the oldest Generation that is
-	taking *generation   // the newest
-	began  time.Duration
-	ended  [][]place // that are yet to be released, oldest first
+	open  []*generation // oldest first
+	rows  []*row        // of those
+	next  Seat
+	began time.Duration
+	ended [][]place // that are yet to be released, oldest first
+
+	_         [64]byte
+	firstOpen atomic.Uint64 // a Seat, which links read
+	_         [64]byte
 }
+
+var pools atomic.Uint64
+
+func firstSeat() Seat { return Seat(1+pools.Add(1)%(1<<(64-stateBits)/poolSeats-2)) * poolSeats }
 
 func (p *Pool) beginGeneration() {
 	gs := &p.generations
-	next := new(generation)
-	if gs.all == nil {
-		gs.all = map[Generation]*generation{}
-	} else {
-		next.runs = make([]place, 0, len(gs.taking.runs)*9/8)
+	gs.next, gs.began = (gs.next+rowSeats-1)/rowSeats*rowSeats, p.now
+	next := &generation{first: gs.next}
+	if last := len(gs.open) - 1; last >= 0 {
+		next.runs = make([]place, 0, len(gs.open[last].runs)*9/8)
 	}
-	gs.newest++
-	gs.all[gs.newest], gs.taking, gs.began = next, next, p.now
-	if gs.newest > openGenerations {
-		gs.open.Store(uint32(gs.newest - openGenerations + 1))
-		p.endIfUnrented(gs.newest - openGenerations)
+	if gs.open = append(gs.open, next); len(gs.open) > openGenerations {
+		oldest := gs.open[0]
+		gs.open, oldest.closed = slices.Delete(gs.open, 0, 1), true
+		gs.rows = slices.Delete(gs.rows, 0, int(gs.open[0].first-oldest.first)/rowSeats)
+		p.endIfUnrented(oldest)
 	}
+	gs.firstOpen.Store(uint64(gs.open[0].first))
 }
 
-// Open reports whether a generation can still be rented.
-func (p *Pool) Open(g Generation) bool { return g != 0 && p.generations.newest-g < openGenerations }
+// Open reports whether a seat can still be rented.
+func (p *Pool) Open(seat Seat) bool { return p.FirstOpen() <= seat && seat < p.generations.next }
 
-// OldestOpen returns a generation below which none is open. It is safe from any goroutine.
-func (p *Pool) OldestOpen() Generation { return Generation(p.generations.open.Load()) }
+// FirstOpen returns a seat below which none is open. It is safe from any goroutine.
+func (p *Pool) FirstOpen() Seat { return Seat(p.generations.firstOpen.Load()) }
 
-func (p *Pool) endIfUnrented(number Generation) {
-	gs := &p.generations
-	if g := gs.all[number]; g.entries == 0 && !p.Open(number) {
-		gs.ended = append(gs.ended, g.runs)
-		delete(gs.all, number)
+func (p *Pool) endIfUnrented(g *generation) {
+	if g.entries == 0 && g.closed {
+		p.generations.ended, g.runs = append(p.generations.ended, g.runs), nil
 	}
 }
 
@@ -97,33 +118,38 @@ func (p *Pool) tickGenerations(elapsed time.Duration) {
 	}
 }
 
-// Keep has an open generation hold a run that a lane lists, and returns that generation.
-func (p *Pool) Keep(r *Run) Generation {
+// Keep has an open generation hold a run that a lane lists, and returns its seat there.
+func (p *Pool) Keep(r *Run) Seat {
 	gs, state := &p.generations, r.state.Load()
-	if g := Generation(state >> stateBits); p.Open(g) {
-		return g
+	if seat := Seat(state >> stateBits); p.Open(seat) {
+		return seat
 	}
 	p.Hold(r)
-	gs.taking.runs = append(gs.taking.runs, r.place)
-	store32(&r.state, uint32(gs.newest)<<stateBits|state&(1<<stateBits-1))
-	return gs.newest
+	seat, taking := gs.next, gs.open[len(gs.open)-1]
+	if gs.next++; seat%rowSeats == 0 {
+		gs.rows = append(gs.rows, new(row))
+	}
+	gs.rows[len(gs.rows)-1][seat%rowSeats], taking.runs = r, append(taking.runs, r.place)
+	store64(&r.state, uint64(seat)<<stateBits|state&(1<<stateBits-1))
+	return seat
 }
 
-// Rent keeps the runs of the open generation first, and of all later
-// generations, for a segment with the given number of entries.
-func (p *Pool) Rent(first Generation, entries int) Rental {
+// Rent keeps the runs of the open seats from first to last, for a segment with the given number of entries.
+func (p *Pool) Rent(first, last Seat, entries int) Rental {
 	if entries == 0 {
 		return Rental{}
 	}
 	if !p.Open(first) {
 		panic("pool: a generation is rented after it has closed")
 	}
-	gs := &p.generations
-	rental := Rental{first, gs.newest, entries}
-	for g := first; g <= rental.last; g++ {
-		gs.all[g].entries += entries
+	gs, base := &p.generations, p.FirstOpen()
+	rental := Rental{firstRow: first / rowSeats, rows: slices.Clone(gs.rows[(first-base)/rowSeats : (last-base)/rowSeats+1]), entries: entries}
+	for i, g := range gs.open {
+		if g.first <= last && (i == len(gs.open)-1 || first < gs.open[i+1].first) {
+			rental.generations, g.entries = append(rental.generations, g), g.entries+entries
+		}
 	}
-	if len(gs.taking.runs) >= maxGenerationRuns { // as when the log is read, and no time passes
+	if len(gs.open[len(gs.open)-1].runs) >= maxGenerationRuns { // as when the log is read, and no time passes
 		p.beginGeneration()
 	}
 	return rental
@@ -131,23 +157,16 @@ func (p *Pool) Rent(first Generation, entries int) Rental {
 
 // End ends a rental.
 func (p *Pool) End(rental Rental) {
-	for number := rental.first; rental.entries > 0 && number <= rental.last; number++ {
-		g := p.generations.all[number]
-		if g == nil || g.entries < rental.entries {
+	for _, g := range rental.generations {
+		if g.entries -= rental.entries; g.entries < 0 {
 			panic("pool: a rental is ended twice")
 		}
-		g.entries -= rental.entries
-		p.endIfUnrented(number)
+		p.endIfUnrented(g)
 	}
 }
 
 // Wasteful reports whether a rental keeps a closed generation that has more runs than all its rentals have entries.
 // It then costs less to Keep the segment's own runs under a new rental than to leave the rest in memory.
 func (p *Pool) Wasteful(rental Rental) bool {
-	for number := rental.first; rental.entries > 0 && number <= rental.last && !p.Open(number); number++ {
-		if g := p.generations.all[number]; g.entries < len(g.runs) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(rental.generations, func(g *generation) bool { return g.closed && g.entries < len(g.runs) })
 }

@@ -10,15 +10,16 @@ import (
 // rented is a segment, as far as the pool knows.
 type rented struct {
 	runs   []*Run
+	seats  []Seat
 	rental Rental
 }
 
 func rentalOf(p *Pool, runs ...*Run) rented {
-	first := ^Generation(0)
+	var seats []Seat
 	for _, run := range runs {
-		first = min(first, p.Keep(run))
+		seats = append(seats, p.Keep(run))
 	}
-	return rented{runs, p.Rent(first, len(runs))}
+	return rented{runs, seats, p.Rent(slices.Min(seats), slices.Max(seats), len(runs))}
 }
 
 func passTime(p *Pool, length time.Duration) {
@@ -48,13 +49,16 @@ func TestARentedRunIsFoundInWhateverOrderRentalsEnd(t *testing.T) {
 			if p.Find(l.runs[0].Name()) != l.runs[0] || p.Find(l.runs[1].Name()) != l.runs[1] {
 				t.Fatalf("step %d: a rented run is lost", step)
 			}
+			if l.rental.Run(l.seats[0]) != l.runs[0] || l.rental.Run(l.seats[1]) != l.runs[1] {
+				t.Fatalf("step %d: a seat has another run", step)
+			}
 		}
 	}
 	for _, l := range live {
 		p.End(l.rental)
 	}
-	if passTime(p, 2*openGenerations*generationSpan); p.Len() != 0 || len(p.generations.all) != openGenerations {
-		t.Errorf("%d transactions and %d generations outlive their rentals", p.Len(), len(p.generations.all))
+	if passTime(p, 2*openGenerations*generationSpan); p.Len() != 0 || len(p.generations.rows) > 0 {
+		t.Errorf("%d transactions and %d rows of seats outlive their rentals", p.Len(), len(p.generations.rows))
 	}
 }
 

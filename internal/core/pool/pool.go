@@ -54,6 +54,7 @@ func New() *Pool {
 	p := new(Pool)
 	p.txs.init((*Tx).Name)
 	p.runs.init((*Run).Name)
+	p.generations.next = firstSeat()
 	p.beginGeneration()
 	return p
 }

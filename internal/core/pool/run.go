@@ -15,32 +15,38 @@ import (
 // Its first cache line has all that a link reads for an entry, and the second is for the pool's goroutine.
 type Run struct {
 	Digest protocol.Hash
-	number uint64
-	record atomic.Uint64 // its address in the log, above the bit selfContained
-	state  atomic.Uint32 // the last Generation to hold it, above the bits listed, watched and stubless
-	// count is len(Txs). calls is zero while that depends on stubs that were lacking, and has the bit bundled.
-	count, calls uint16
-	only         [1]*Tx // is Txs, if that has one
-
-	Txs   []*Tx
+	record atomic.Uint64 // its address in the log, above the bits selfContained and withBody
+	state  atomic.Uint64 // its last Seat, above the bits listed, watched and stubless
+	number uint32
+	era    uint16 // the number's high bits
+	// size is len(Txs), or a bundle's calls and the bit bundled. It has the bit unsure if stubs were lacking.
+	size  uint16
 	place place
 	Relay uint8 // how far relaying it has come, in the relay's own flags
 	Form  Form  // how this operator's lane mentions it
 	Bare  bool  // it may have a bare transaction, and its record too
 	// Uncounted is how many of its Listers the relay has heard from ahead of a missing segment.
 	Uncounted uint8
-	oldest    logaddr.Loc
-	Source    *Source // the connection that brought it, if a client did
-	Listers   set.Set // the other lanes that list it, while this operator's does not
+
+	Txs     []*Tx
+	only    [1]*Tx // is Txs, if that has one
+	oldest  logaddr.Loc
+	Source  *Source // the connection that brought it, if a client did
+	Listers set.Set // the other lanes that list it, while this operator's does not
 }
 
 const (
 	selfContained = 1
-	listed        = 1
-	watched       = 2
-	stubless      = 4 // is Bare, for links
-	stateBits     = 3
-	bundled       = 1 << 15
+	withBody      = 2
+	recordBits    = 2
+
+	listed    = 1
+	watched   = 2
+	stubless  = 4 // is Bare, for links
+	stateBits = 3
+
+	bundled = 1 << 15
+	unsure  = 1 << 14
 )
 
 // Source is what an operator has learnt about one client connection: whether
@@ -57,12 +63,14 @@ var lastNumber atomic.Uint64
 func NewRuns(count int) []Run {
 	runs, first := make([]Run, count), lastNumber.Add(uint64(count))-uint64(count)+1
 	for i := range runs {
-		runs[i].number = first + uint64(i)
+		runs[i].setNumber(first + uint64(i))
 	}
 	return runs
 }
 
-func newRun() *Run { return &Run{number: lastNumber.Add(1)} }
+func newRun() *Run { return &NewRuns(1)[0] }
+
+func (r *Run) setNumber(number uint64) { r.number, r.era = uint32(number), uint16(number>>32) }
 
 // NewRun returns a run of txs that belongs to no pool.
 func NewRun(txs []*Tx) *Run { return newRun().fill(txs, digestOf(txs)) }
@@ -75,49 +83,53 @@ func (r *Run) fillSingle(tx *Tx) *Run {
 func (r *Run) setBare(is bool) {
 	if is != r.Bare {
 		r.Bare = is
-		store32(&r.state, r.state.Load()^stubless)
+		store64(&r.state, r.state.Load()^stubless)
 	}
 }
 
 func (r *Run) fill(txs []*Tx, digest protocol.Hash) *Run {
-	r.Txs, r.Digest, r.count = txs, digest, uint16(len(txs))
+	r.Txs, r.Digest, r.size = txs, digest, uint16(len(txs))
 	r.setBare(slices.ContainsFunc(txs, (*Tx).Bare))
 	switch {
 	case r.Bare:
-	case r.IsBundle():
-		r.calls = uint16(txs[0].Calls()) | bundled
-	default:
-		r.calls = r.count
+		r.size |= unsure
+	case len(txs) == 1 && txs[0].IsBundle():
+		r.size = uint16(txs[0].Calls()) | bundled
 	}
 	return r
 }
 
 // Number tells r from every other run of this process, so that a stage can keep its own table of them. Runs that
 // arrive together have close numbers. It never changes, and is zero if this package did not make r.
-func (r *Run) Number() uint64 { return r.number }
+func (r *Run) Number() uint64 { return uint64(r.era)<<32 | uint64(r.number) }
 
 // Len is len(r.Txs), from the first cache line.
 func (r *Run) Len() int {
-	if r.count == 0 { // its maker has set Txs
+	switch {
+	case r.size&bundled != 0:
+		return 1
+	case r.size == 0: // its maker has set Txs
 		return len(r.Txs)
 	}
-	return int(r.count)
+	return int(r.size &^ unsure)
 }
+
+func (r *Run) sized() bool { return r.size != 0 && r.size&unsure == 0 }
 
 // IsBundle reports whether r is a bundle, which is always a run by itself.
 func (r *Run) IsBundle() bool {
-	if r.calls == 0 {
+	if !r.sized() {
 		return len(r.Txs) == 1 && r.Txs[0].IsBundle()
 	}
-	return r.calls&bundled != 0
+	return r.size&bundled != 0
 }
 
 // Calls returns how many positions r's units take.
 func (r *Run) Calls() int {
-	if r.calls == 0 {
+	if !r.sized() {
 		return r.countCalls()
 	}
-	return int(r.calls &^ bundled)
+	return int(r.size &^ bundled)
 }
 
 func (r *Run) countCalls() int {
@@ -141,18 +153,24 @@ func (r *Run) BodyBytes() (size int) {
 }
 
 // Loc returns the address of r's record in the log, or zero until it is logged.
-func (r *Run) Loc() logaddr.Loc { return logaddr.Loc(r.record.Load() >> 1) }
+func (r *Run) Loc() logaddr.Loc { return logaddr.Loc(r.record.Load() >> recordBits) }
 
 // Oldest returns where a scan must start to rebuild r with its bodies, or zero if r must be logged.
 func (r *Run) Oldest() logaddr.Loc { return r.oldest }
 
 // SetRecord sets Loc and Oldest.
 func (r *Run) SetRecord(loc, oldest logaddr.Loc) {
-	record := uint64(loc) << 1
+	record := uint64(loc) << recordBits
 	if r.oldest = oldest; oldest == loc && loc != 0 {
 		record |= selfContained
 	}
 	store64(&r.record, record)
+}
+
+// SetBodyRecord is SetRecord for a record that has all of r's bodies.
+func (r *Run) SetBodyRecord(loc logaddr.Loc) {
+	r.oldest = loc
+	store64(&r.record, uint64(loc)<<recordBits|selfContained|withBody)
 }
 
 // Listed reports whether nothing in r is left for this operator's lane to list.
@@ -161,7 +179,7 @@ func (r *Run) Listed() bool { return r.state.Load()&listed != 0 }
 // SetListed sets what Listed reports.
 func (r *Run) SetListed(is bool) {
 	if is != r.Listed() {
-		store32(&r.state, r.state.Load()^listed)
+		store64(&r.state, r.state.Load()^listed)
 	}
 }
 
@@ -175,13 +193,14 @@ func (r *Run) Watch() { r.state.Or(watched) }
 // Like Routine, it is safe from any goroutine.
 func (r *Run) Sated() bool { return r.state.Load()&(listed|watched) == listed }
 
-// Routine reports whether another lane's entry for r can be stored without the
-// pool's goroutine loading r. That is so if the generation g has held r, and
-// the record at loc is enough to rebuild r.
-func (r *Run) Routine() (loc logaddr.Loc, g Generation, routine bool) {
-	record := r.record.Load()
-	g = Generation(r.state.Load() >> stateBits)
-	return logaddr.Loc(record >> 1), g, g != 0 && record&selfContained != 0
+// Routine reports whether an entry for r can be stored without the pool's goroutine loading r. That is so
+// if its seat is open, and the record at loc is enough to rebuild r, with its bodies if those are needed.
+func (r *Run) Routine(bodies bool) (loc logaddr.Loc, seat Seat, routine bool) {
+	record, state, needed := r.record.Load(), r.state.Load(), uint64(selfContained)
+	if bodies {
+		needed = withBody
+	}
+	return logaddr.Loc(record >> recordBits), Seat(state >> stateBits), record&needed != 0 && state&stubless == 0
 }
 
 func digestOf(txs []*Tx) protocol.Hash {
@@ -218,7 +237,7 @@ func Draft(items ...Item) *Run {
 			run Run
 			tx  Tx
 		})
-		unit.run.number = lastNumber.Add(1)
+		unit.run.setNumber(lastNumber.Add(1))
 		unit.tx.fill(&items[0])
 		return unit.run.fillSingle(&unit.tx)
 	}

@@ -132,7 +132,7 @@ func (p *Pool) ExpectKnown(keys []Key) {
 // Warm starts to load what holding, logging or listing r will need.
 func (r *Run) Warm() {
 	if r != nil { // or the compiler's own check would load the run, and wait for it
-		simd.Touch(&r.place)
+		simd.Touch(&r.Txs)
 	}
 }
 

@@ -76,7 +76,7 @@ func certifiedBlock(g *protocol.Genesis, key func(int) *protocol.PrivateKey, par
 func logBlock(log *wal.Log, b history.Block, joins bool) {
 	recorder := history.NewRecorder(log)
 	if s := b.Segments[0][0]; !joins {
-		s.Entries[0].Run.SetRecord(0, 0)
+		s.Entries.Run(0).SetRecord(0, 0)
 		recorder.Segment(s, false)
 	}
 	if b.Checkpoint != nil {
@@ -696,7 +696,7 @@ func TestARestartKnowsItsReportsWithoutReadingTheWholeLog(t *testing.T) {
 func TestDamageThatIsReportedMakesAHoleOfJustItsBlocks(t *testing.T) {
 	g, blocks := certifiedChain(t, 400, pool.MaxRun)
 	h := newHolder(t, g, 0, blocks)
-	spoilt := blocks[204].Segments[0][0].Entries[0].Run.Loc()
+	spoilt := blocks[204].Segments[0][0].Entries.Run(0).Loc()
 	names, err := h.disk.List("log")
 	check(t, err)
 	for _, name := range slices.Backward(names) {

@@ -62,8 +62,8 @@ func (e *Writer) condense(s *lane.Segment, watermark protocol.Stamp) {
 	var runs []byte
 	var stamp protocol.Stamp
 	var last int64
-	b := binary.AppendUvarint(s.Append(e.buffer[:0]), uint64(len(s.Entries)))
-	for _, entry := range s.Entries {
+	b := binary.AppendUvarint(s.Append(e.buffer[:0]), uint64(s.Entries.Len()))
+	for _, entry := range s.Entries.All() {
 		number, known := c.numbers[entry.Run]
 		if !known {
 			number = int64(len(c.numbers))

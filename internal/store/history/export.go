@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 
-	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -89,8 +88,8 @@ func (e *Writer) Write(b Block) error {
 				continue
 			}
 			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form {
-				lane.WarmAhead(s.Entries, i)
-				return e.form(s.Entries[i].Run, s.Spelling())
+				s.Entries.WarmAhead(i)
+				return e.form(s.Entries.Run(i), s.Spelling())
 			})
 			_ = e.frame(frameSegment, e.buffer)
 		}

@@ -128,8 +128,8 @@ func TestAScanRebuildsSegmentsWithTheirBodies(t *testing.T) {
 	if len(read) != 1 || read[0].Hash != written.Hash {
 		t.Fatalf("read %d segments", len(read))
 	}
-	for i, tx := range read[0].Entries[0].Run.Txs {
-		want, stored := written.Entries[0].Run.Txs[i], make([]byte, len(tx.Body))
+	for i, tx := range read[0].Entries.Run(0).Txs {
+		want, stored := written.Entries.Run(0).Txs[i], make([]byte, len(tx.Body))
 		if s.must(s.log.ReadAt(stored, tx.Loc)); !bytes.Equal(tx.Body, want.Body) || !bytes.Equal(stored, want.Body) || tx.Loc != want.Loc {
 			t.Errorf("body %d is not where the recorder said", i)
 		}
@@ -163,7 +163,7 @@ func TestARunThatWasLoggedBareIsExportedWithItsStubs(t *testing.T) {
 	s.sync()
 	var ids []protocol.ID
 	s.must(Read(bytes.NewReader(s.export(0, 1, 2)), s.g, func(b Block) error {
-		ids = append(ids, b.Segments[0][0].Entries[0].Run.Txs[1].ID)
+		ids = append(ids, b.Segments[0][0].Entries.Run(0).Txs[1].ID)
 		return nil
 	}))
 	if !slices.Equal(ids, []protocol.ID{{}, items[1].ID}) {
@@ -267,7 +267,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = Read(bytes.NewReader(data), s.g, func(b Block) error {
 			for _, segment := range slices.Concat(b.Segments...) {
-				if _, err := lane.Assemble(segment.Header, segment.Entries); err != nil || len(b.Block.Cut) != s.g.N() {
+				if _, err := lane.Assemble(segment.Header, segment.Entries.List()); err != nil || len(b.Block.Cut) != s.g.N() {
 					t.Errorf("a block of %d lanes was passed on with %v", len(b.Block.Cut), err)
 				}
 			}
@@ -300,7 +300,7 @@ func FuzzScanner(f *testing.F) {
 		}
 		s.sync()
 		scanner := Scanner{Genesis: s.g, Resolve: pool.New().Adopt, Checkpoint: func(*Checkpoint) {}, Segment: func(segment *lane.Segment) {
-			if _, err := lane.Assemble(segment.Header, segment.Entries); err != nil {
+			if _, err := lane.Assemble(segment.Header, segment.Entries.List()); err != nil {
 				t.Error(err)
 			}
 		}}

@@ -69,18 +69,18 @@ func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
 		s.Oldest = min(s.Oldest, s.Triage.Oldest)
 	}
 	runs := r.runs
-	for _, e := range s.Unusual() {
-		if e.Run.Oldest() < r.floor {
-			runs = append(runs, e.Run)
+	for _, run := range s.Unusual() {
+		if run.Oldest() < r.floor {
+			runs = append(runs, run)
 		}
 	}
 	r.Runs(runs)
 	r.runs = slices.Delete(runs, 0, len(runs))
-	for _, e := range s.Unusual() {
+	for _, run := range s.Unusual() {
 		if bodies {
-			s.Oldest = min(s.Oldest, r.Bodies(e.Run.Txs))
+			s.Oldest = min(s.Oldest, r.Bodies(run.Txs))
 		}
-		s.Oldest = min(s.Oldest, e.Run.Oldest())
+		s.Oldest = min(s.Oldest, run.Oldest())
 	}
 	r.buffer = s.AppendLogged(append(r.buffer[:0], Version))
 	r.log.Append(wal.KindSegment, r.buffer)
@@ -123,7 +123,7 @@ func (r *Recorder) logSingles() {
 		run := r.singles[i]
 		tx := run.Txs[0]
 		tx.Loc, tx.Record, tx.Place = loc+wal.Loc(len(prefix)), loc, 0
-		run.SetRecord(loc, loc)
+		run.SetBodyRecord(loc)
 	}
 	r.singles, r.bodies = slices.Delete(r.singles, 0, len(r.singles)), slices.Delete(r.bodies, 0, len(r.bodies))
 }

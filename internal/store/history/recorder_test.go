@@ -16,12 +16,12 @@ func TestAScanRebuildsABundleWhoseBodyCameAfterItsStub(t *testing.T) {
 	bundle := pooltest.Bundle(t, s.g, protocol.Second, protocol.ID{}, 1, 9)
 	s.Segment(s.seal([]pool.Item{pool.HeaderItem(bundle.Header())}), true)
 	s.sync()
-	if read := s.scan(0)[0]; read.Calls != 9 || read.Entries[0].Run.Whole() {
+	if read := s.scan(0)[0]; read.Calls != 9 || read.Entries.Run(0).Whole() {
 		t.Fatalf("the segment has %d calls", read.Calls)
 	}
 	s.Bodies([]*pool.Tx{s.items(1)[0].Tx(), s.pool.Adopt(pool.Draft(pool.VerifiedBundle(bundle))).Txs[0], s.items(1)[0].Tx()})
 	s.sync()
-	tx, stored := s.scan(0)[0].Entries[0].Run.Txs[0], make([]byte, len(bundle))
+	tx, stored := s.scan(0)[0].Entries.Run(0).Txs[0], make([]byte, len(bundle))
 	s.must(s.log.ReadAt(stored, tx.Loc))
 	if !bytes.Equal(tx.Body, bundle) || !bytes.Equal(stored, bundle) || tx.Check.Verdict() != pool.Valid {
 		t.Error("the body is not where the recorder said, or has lost its verdict")
@@ -37,7 +37,7 @@ func TestAScanKeepsABundlesBodyWithItsPlaceWhenTwoCopiesDifferInSignature(t *tes
 	other[len(other)-1] ^= 1 // a scan checks no signature
 	s.Bodies([]*pool.Tx{pool.VerifiedBundle(other).Tx()})
 	s.sync()
-	tx, stored := s.scan(0)[0].Entries[0].Run.Txs[0], make([]byte, len(bundle))
+	tx, stored := s.scan(0)[0].Entries.Run(0).Txs[0], make([]byte, len(bundle))
 	s.must(s.log.ReadAt(stored, tx.Loc))
 	if !bytes.Equal(tx.Body, stored) {
 		t.Error("the body is one copy, and its place that of the other")
@@ -50,11 +50,11 @@ func TestASegmentKeepsWhatItsRunBorrowsThoughTheRunIsLoggedAgainWhole(t *testing
 	first := s.seal(items[:2])
 	s.Segment(first, true)
 	second := s.seal(items)
-	s.Runs([]*pool.Run{second.Entries[0].Run})
+	s.Runs([]*pool.Run{second.Entries.Run(0)})
 	s.Runs([]*pool.Run{pool.Draft(items...)})
 	s.Segment(second, true)
 	s.sync()
-	if read, bodies := s.scan(0)[1], first.Entries[0].Run.Loc(); read.Oldest != bodies {
+	if read, bodies := s.scan(0)[1], first.Entries.Run(0).Loc(); read.Oldest != bodies {
 		t.Errorf("it needs the log from %d, and has bodies at %d", read.Oldest, bodies)
 	}
 }
