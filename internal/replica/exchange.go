@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/core/lane"
@@ -24,6 +25,8 @@ type exchange struct {
 	detour  detour
 	served  [protocol.MaxOperators]budget.Meter
 	outlets [protocol.MaxOperators]outlet
+	// skipped is the frontier below which segments are not worth reading, or zero. Links read it.
+	skipped atomic.Int64
 	// namedUntil is how long each peer gets whole names, since short ones have misled it.
 	namedUntil [protocol.MaxOperators]time.Duration
 }

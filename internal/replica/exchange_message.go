@@ -93,7 +93,7 @@ func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 		await = func() { xc.AwaitFrames(from, packed.Frontier) }
 	}
 	sender := &xc.inbox.senders[from]
-	guessed := from != packed.Lane || !sender.ignored.Load()
+	guessed := (from != packed.Lane || !sender.ignored.Load()) && !xc.skips(&packed.Header)
 	if guessed {
 		packed.Guess(xc.pool, await)
 	}

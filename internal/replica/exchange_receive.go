@@ -45,7 +45,7 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 		// flooding. Unchecked entries count only if they came from their author.
 		xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
 	}
-	if !wanted {
+	if !wanted || xc.skips(&p.Header) {
 		return
 	}
 	if !guessed {
@@ -64,6 +64,9 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 		xc.guessOn(w)
 	}
 }
+
+// skips reports whether the checkpoint that is being taken covers a segment. It is safe from any goroutine.
+func (xc *exchange) skips(h *lane.Header) bool { return int64(h.Frontier) < xc.skipped.Load() }
 
 // charge blames a peer for work that came to nothing, unless this node is the one that cannot keep up.
 func (xc *exchange) charge(from, futile int) {

@@ -21,8 +21,8 @@ const (
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
-	// muchLacking is what a lane lists in the time of a few blocks of a burst.
-	muchLacking = 1 << 12
+	// The doors are late once they hold the clock back by lateDoors.
+	lateDoors = nearHead / 8
 )
 
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
@@ -37,29 +37,13 @@ func (xc *exchange) hold(from int, w *waiting) bool {
 	return true
 }
 
-// dropWaitingBefore drops the oldest segments of each queue, up to a frontier.
-func (xc *exchange) dropWaitingBefore(frontier protocol.Stamp) {
-	in := &xc.inbox
+// skipBefore spares the last segments, since the checkpoint's cut may leave a far lane's for later blocks.
+func (xc *exchange) skipBefore(checkpoint protocol.Stamp) {
+	in, frontier := &xc.inbox, max(checkpoint-protocol.SpanOf(nearHead), 0)
+	xc.skipped.Store(int64(frontier))
 	for _, q := range in.queues {
 		in.sift(q, 1, func(w *waiting) bool { return w.Frontier < frontier })
 	}
-}
-
-// lacksMuch needs f+1 senders, so that no liar's junk counts.
-func (xc *exchange) lacksMuch() bool {
-	var senders set.Set
-	for _, q := range xc.inbox.queues {
-		txs := 0
-		for _, w := range q.waiting {
-			if xc.now.Since-w.since > nearHead {
-				txs += w.Txs
-			}
-		}
-		if txs > muchLacking {
-			senders.Add(q.from)
-		}
-	}
-	return senders.Len() > xc.Genesis.F()
 }
 
 // beginPass allows another maxResumed entries.
@@ -153,8 +137,8 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return false
 	case xc.superseded(from, w):
 		return true
-	case xc.execution.fetchingCheckpoint(), xc.execution.yielding():
-		w.dropAt = 0 // the checkpoint will cover most of them, or the doors bring them
+	case xc.execution.fetchingCheckpoint(), xc.awaitsDoors(w):
+		w.dropAt = 0
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
 		if xc.charge(from, w.Len()+w.wanted); w.LacksShort() { // it may mean several runs to the sender
 			xc.refuseHints(from)
@@ -171,6 +155,12 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		xc.askInBulk(from, w, c.unread)
 	}
 	return false
+}
+
+// awaitsDoors reports whether what a segment lacks is likely to be on its way through the doors, while no block waits for
+// this operator. To fetch it would cost as much again. A flood can keep the doors late for good, so the wait is bounded.
+func (xc *exchange) awaitsDoors(w *waiting) bool {
+	return xc.state.leftBehind() && xc.now.Trail.Duration() > lateDoors && xc.now.Since-w.since < maxLag.Duration()/2
 }
 
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.

@@ -24,6 +24,8 @@ const (
 	// a blackout its peers need their processors too, and all receipts wait for them.
 	// It waits as long after a join, while nothing becomes final.
 	startYield = 10 * time.Second
+	// To fetch and order manyCalls takes about as long as a join.
+	manyCalls = 1 << 17
 	// catchupTick is how often catch-up is driven.
 	catchupTick = 20 * time.Millisecond
 )
@@ -39,6 +41,8 @@ type joining struct {
 
 	searching bool // for a checkpoint above height
 	height    uint64
+	head      protocol.Result // when the search began
+	began     time.Duration
 	fetching  bool // one has been found
 	restoring bool // the ledger is being rebuilt from it
 
@@ -52,8 +56,6 @@ func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
 
 func (ex *execution) pause() catchup.Pause {
 	switch {
-	case ex.yielding() && ex.fetchingCheckpoint():
-		return catchup.PauseJoin
 	case ex.now.Since < startYield && ex.state != InStep:
 		return catchup.PauseAll
 	case ex.now.Since < ex.joining.joinedAt+startYield && ex.finalLag() > maxLag: // all receipts may be waiting for this node
@@ -85,7 +87,7 @@ func (ex *execution) offer(checkpoint []byte, certificate *protocol.Certificate)
 func (ex *execution) startJoining(why string) {
 	if j := &ex.joining; !j.searching && !j.restoring {
 		ex.Logger.Info("looking for a checkpoint", "reason", why)
-		j.searching, j.height = true, ex.chain.result.Height
+		j.searching, j.height, j.head, j.began = true, ex.chain.result.Height, ex.machine.Head(), ex.now.Since
 		j.service.Join(ex.now.Since, j.height+1)
 	}
 }
@@ -97,44 +99,72 @@ func (ex *execution) tickJoining() {
 	}
 	j.ticked = ex.now.Since
 	j.now.Store(int64(ex.now.Since))
-	waited, status := ex.waitingToExecute(), ex.machine.Status()
 	j.service.Yield(ex.pause())
 	j.service.Tick(ex.now.Since)
+	status := ex.machine.Status()
+	if why := ex.whyJoin(status); why != "" {
+		ex.startJoining(why)
+	} else if j.searching && !j.fetching && ex.chain.result.Height > j.height && !status.Behind {
+		j.searching = false
+		j.service.Cancel()
+	}
+	if j.searching {
+		ex.followJoin(status)
+	}
+	if !ex.hasCheckpoint() {
+		ex.exchange.skipBefore(0)
+	}
+}
+
+// whyJoin says why a checkpoint is the quicker way to the head, or nothing if ordering is.
+func (ex *execution) whyJoin(status consensus.Status) string {
+	head, own, waited := ex.machine.Head(), ex.chain.result, ex.waitingToExecute()
+	// After a join the first block needs every lane's segments and frames since the checkpoint.
+	joined := ex.state == Joining || ex.stateBefore == Joining && ex.state != InStep
 	stuck, kept := stuckAfter, lateAfter
-	if ex.state == Joining || ex.stateBefore == Joining && ex.state != InStep { // the first block needs every lane's segments and frames since the checkpoint
+	if joined {
 		stuck *= 2
 	} else if ex.chain.starved { // what it lacks is sure to be kept for no longer
 		kept = retainFor
 	}
 	switch {
 	case status.Certified.Height > status.Executed+uint64(kept/ex.tick().Duration()):
-		ex.startJoining("it has missed more blocks than the peers keep the segments of")
+		return "it has missed more blocks than the peers keep the segments of"
+	case ex.state == Trailing && !joined && head.Time-own.Time > ledger.CheckpointInterval && head.Size > own.Size+2*manyCalls:
+		return "a checkpoint costs less than the blocks that it has missed"
 	case waited > lateAfter:
-		ex.startJoining("ordering cannot keep up")
+		return "ordering cannot keep up"
 	case waited > stuck && ex.now.Since-ex.chain.moved > stuck:
-		ex.startJoining("the peers no longer supply what a block needs")
+		return "the peers no longer supply what a block needs"
 	case ex.UnprovenCalls > 0 && ex.chain.unproven() > ex.UnprovenCalls:
-		ex.startJoining("it has missed the certificates of more than its memory can hold")
-	case j.searching && !j.fetching && ex.chain.result.Height > j.height && !status.Behind:
-		j.searching = false
-		j.service.Cancel()
+		return "it has missed the certificates of more than its memory can hold"
 	}
-	if !j.searching {
-		return
-	}
+	return ""
+}
+
+// followJoin restores the checkpoint once it is here. Until then it picks the one to land on, and skips all that comes before.
+func (ex *execution) followJoin(status consensus.Status) {
+	j := &ex.joining
 	if joined := j.service.Joined(); joined != nil {
 		j.searching, j.fetching = false, false
 		ex.restoreJoined(joined)
 		return
 	}
 	chosen := j.service.Status()
-	if j.fetching = chosen.Vouched; j.fetching && ex.state == Joining {
-		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
-		ex.exchange.dropWaitingBefore(chosen.Time)
-	}
-	// The next checkpoint costs far less than the frames up to it, if the doors have missed those. But it must be on its way.
+	j.fetching = chosen.Vouched
+	// The next checkpoint costs far less than the calls that came before the search began. But it must be on its way.
 	coming := (ex.finalLag() <= maxLag || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
-	j.service.AwaitNext(j.fetching && coming && ex.exchange.lacksMuch())
+	awaits := j.fetching && coming && j.head.Size > chosen.Size+manyCalls
+	j.service.AwaitNext(awaits)
+	if !j.fetching || ex.state != Joining {
+		return
+	}
+	landing := chosen.Time
+	if awaits {
+		landing = (landing/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
+	}
+	ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+	ex.exchange.skipBefore(landing)
 }
 
 func (ex *execution) restoreJoined(joined *catchup.Joined) {
@@ -146,7 +176,8 @@ func (ex *execution) restoreJoined(joined *catchup.Joined) {
 		return
 	}
 	ex.joining.restoring = true
-	ex.exchange.dropWaitingBefore(joined.Certificate.Result.Time) // so the runs that follow it are fetched meanwhile
+	ex.exchange.skipBefore(joined.Certificate.Result.Time)
+	fetched := ex.now.Since
 	ex.Env.Go(Order, func() Event {
 		state, err := ex.rebuild(joined.Checkpoint, joined.Window)
 		return func() {
@@ -154,6 +185,8 @@ func (ex *execution) restoreJoined(joined *catchup.Joined) {
 			if err != nil {
 				ex.startJoining(err.Error())
 			} else if state.checkpoint.Block.Height > ex.chain.result.Height {
+				ex.Logger.Info("joined from a checkpoint", "height", state.checkpoint.Block.Height, "size", state.checkpoint.Size,
+					"fetching", (fetched - ex.joining.began).Round(time.Millisecond), "restoring", (ex.now.Since - fetched).Round(time.Millisecond))
 				ex.jump(state, joined.Certificate)
 			}
 		}
@@ -179,7 +212,6 @@ func (ex *execution) unpublished(joined *protocol.Certificate) (runs []finals) {
 
 func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) {
 	block := state.checkpoint.Block
-	ex.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
 	ex.counts.Joins++
 	ex.markFolder(block)
 	ex.noteFinalRules(block)

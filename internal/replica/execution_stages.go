@@ -49,7 +49,7 @@ func (ex *execution) execute() {
 		return
 	}
 	c := &ex.chain
-	for s, parent := c.toOrder(); s != nil && !ex.yielding() && ex.order(s, parent); s, parent = c.toOrder() {
+	for s, parent := c.toOrder(); s != nil && ex.order(s, parent); s, parent = c.toOrder() {
 		c.ordering++
 	}
 	for s := c.toSeal(); s != nil && ex.seal(s); s = c.toSeal() {

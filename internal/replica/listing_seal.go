@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/core/lane"
+	"tidewater/protocol"
 )
 
 func (ls *listing) sealLane() {
@@ -11,7 +12,7 @@ func (ls *listing) sealLane() {
 	if ls.sameTick(ls.own.sealed, now) || !joining && (!ls.maySign() || !ls.rekeyLane()) {
 		return
 	}
-	if ls.own.sealed = now; joining && !ls.mayKeepTime() {
+	if ls.own.sealed = now; joining && !ls.mayKeepTime() || ls.awaitsLedger() {
 		ls.pulse()
 		return
 	}
@@ -28,6 +29,13 @@ func (ls *listing) sealLane() {
 	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
 		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.acks()))
 	}
+}
+
+// awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That
+// is nearly all final, and every peer would have to fetch it again. A network that needs the lane leaves nobody Trailing.
+func (ls *listing) awaitsLedger() bool {
+	last := ls.lanes.Latest(ls.Self)
+	return ls.state == Trailing && ls.own.mustRestart && last != nil && ls.execution.result().Time < last.Frontier+protocol.SpanOf(nearHead)
 }
 
 // resting reports whether the lane may go without an empty segment.

@@ -160,7 +160,6 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.now = now
 	r.noteState()
 	r.exchange.beginPass()
-	r.execution.beginPass()
 	r.lanes.SetTime(now.Time)
 	if r.started {
 		r.succeed()

@@ -54,16 +54,14 @@ type signs struct {
 
 // next returns the state that follows s.
 func (s State) next(now signs) State {
-	limit := maxLag.Duration()
-	backlog := now.published - now.final
-	trails := now.waited > nearHead || now.published > limit && backlog > nearHead
+	limit, near := maxLag.Duration(), nearHead
 	if s.leftBehind() { // it comes well up to the head first, so that it does not flap
-		trails = max(now.waited, backlog) > nearHead/2
+		near /= 2
 	}
 	switch {
 	case now.joining:
 		return Joining
-	case trails && now.final <= limit:
+	case max(now.waited, now.published-now.final) > near && now.final <= limit:
 		return Trailing
 	case now.unmoved && (!now.rejoined || now.published > limit):
 		return Resuming
@@ -82,7 +80,7 @@ func (r *Replica) noteState() {
 		r.resumeUntil = 0
 	}
 	now := signs{joining: r.execution.hasCheckpoint(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
-		final: r.finalLag().Duration(), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
+		final: min(r.finalLag().Duration(), age(r.machine.Head().Time)), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
 	if next := r.state.next(now); next != r.state {
 		r.state, r.stateBefore, r.stateSince = next, r.state, r.now.Since
 	}

@@ -336,3 +336,11 @@ type budget struct{ spentUntil time.Duration }
 func (b *budget) allows(now, burst time.Duration) bool { return b.spentUntil-now <= burst }
 
 func (b *budget) spend(now, cost time.Duration) { b.spentUntil = max(b.spentUntil, now) + cost }
+
+// Head returns the highest result that is known to be final, though its block may be lacking.
+func (m *Machine) Head() protocol.Result {
+	if m.chain.latest == nil {
+		return protocol.Result{}
+	}
+	return m.chain.latest.Result
+}

@@ -50,9 +50,9 @@ type Config struct {
 // Status is a Service's progress, for logs and metrics.
 type Status struct {
 	Joining bool
-	// Height is that of the checkpoint being fetched, or 0 if none is chosen.
-	Height uint64
-	Time   protocol.Stamp
+	// These are of the checkpoint being fetched, or 0 if none is chosen.
+	Height, Size uint64
+	Time         protocol.Stamp
 	// Vouched says that f+1 peers offer it. Otherwise it is certified, but only
 	// liars may hold it.
 	Vouched bool
@@ -73,12 +73,11 @@ type Service struct {
 	// Backfill waits while yielding is set, and copies of reports while copiesYield is.
 	yielding, copiesYield atomic.Bool
 
-	mu         sync.Mutex
-	scheduler  *scheduler
-	backfill   *backfill
-	join       *join // Nil unless joining.
-	joinYields bool
-	status     Status
+	mu        sync.Mutex
+	scheduler *scheduler
+	backfill  *backfill
+	join      *join // Nil unless joining.
+	status    Status
 }
 
 // New returns a Service that serves and backfills.
@@ -129,8 +128,6 @@ const (
 	PauseMost
 	// PauseAll spares nothing.
 	PauseAll
-	// PauseJoin is PauseMost, and holds back a join's requests too.
-	PauseJoin
 )
 
 // Yield pauses backfill and copies of reports, or ends the pause. A node that has just joined needs its
@@ -140,7 +137,6 @@ func (s *Service) Yield(pause Pause) {
 	defer s.mu.Unlock()
 	s.copiesYield.Store(pause != PauseNothing)
 	s.yielding.Store(pause == PauseAll || pause != PauseNothing && count(s.backfill.wanted()) > smallHoles)
-	s.joinYields = pause == PauseJoin
 }
 
 // Cancel ends a join that is no longer needed.
@@ -189,7 +185,7 @@ func (s *Service) Status() Status {
 		status.Joining, status.Wanted = true, count(j.window.wanted())
 		if j.checkpoint != nil {
 			status.Height, status.Vouched = j.checkpoint.height(), j.checkpoint.makers() > s.config.Genesis.F()
-			status.Time = j.checkpoint.certificate.Result.Time
+			status.Time, status.Size = j.checkpoint.certificate.Result.Time, j.checkpoint.certificate.Result.Size
 		}
 	}
 	return status
@@ -197,7 +193,6 @@ func (s *Service) Status() Status {
 
 func (s *Service) advance(now time.Duration) {
 	switch {
-	case s.join != nil && s.joinYields:
 	case s.join != nil:
 		s.scheduler.run(now, s.join.advance(now, s.scheduler)...)
 	case !s.yielding.Load():

@@ -81,15 +81,3 @@ func TestAJoinAwaitsTheNextCheckpointOnlyWhileItIsToldToAndHasRoundsLeft(t *test
 		}
 	}
 }
-
-func TestAJoinThatYieldsAsksForNothing(t *testing.T) {
-	w := newNetwork(t, small, 1, archive.Options{})
-	w.pass(7 * time.Second)
-	w.nodes[0].Yield(PauseJoin)
-	w.nodes[0].Join(w.now, 1)
-	if w.pass(3 * time.Second); w.nodes[0].Status().FetchedBytes > 0 {
-		t.Error("it has fetched something")
-	}
-	w.nodes[0].Yield(PauseMost)
-	w.join(3 * time.Second)
-}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// trail gives the operator a block that has been final for a second.
+func (b *bench) trail() {
+	block := &consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash(), Cut: make([]consensus.Tip, b.Genesis.N())}
+	b.execution.chain.certify(block, 0)
+	b.execution.chain.finalize([]*consensus.Block{block}, nil, b.now.Since)
+	b.now.Since += time.Second
+	b.noteState()
+}
+
+func TestAnOperatorThatTrailsPutsOffTheRelaysThatItHadQueued(t *testing.T) {
+	b := newBench(t).ready()
+	b.listing.own.writer = lane.NewWriter(b.Genesis, 0, keyOf(0))
+	run := b.pool.Adopt(pool.Draft(b.frame))
+	for from := 1; from <= b.Genesis.F()+1; from++ {
+		b.deliver(from, b.sealed(from, pool.Short, run))
+	}
+	b.trail()
+	b.execution.chain.ordering = 1
+	b.pass(time.Second)
+	if b.counts.Relayed > 0 {
+		t.Error("it relayed while it trailed")
+	}
+	b.execution.chain.published = 1
+	if b.pass(time.Second); b.counts.Relayed != 1 {
+		t.Error("it did not relay afterwards")
+	}
+}
+
+func TestWhoeverTrailsFetchesNothingThatLateDoorsMayHaveButOrdersOn(t *testing.T) {
+	for trail, want := range map[protocol.Stamp]time.Duration{10 * protocol.Millisecond: 0, 150 * protocol.Millisecond: time.Second} {
+		b := newBench(t)
+		b.trail()
+		b.hear(1, pool.Short, madeUp(0))
+		now, began := b.now, b.now.Since
+		for now.Trail = trail; b.counts.Wanted == 0 && now.Since < time.Minute; now.Since += 10 * time.Millisecond {
+			if b.Pass(now, nil, []Event{b.fetchAndRelay}); b.execution.chain.ordering == 0 {
+				t.Fatal("the backlog waits")
+			}
+		}
+		if waited := (b.now.Since - began).Round(100 * time.Millisecond); waited != want {
+			t.Errorf("with the doors %v late, it wanted the run after %v", trail.Duration(), waited)
+		}
+	}
+}
+
+func TestAJoinerSkipsTheSegmentsThatItsCheckpointCovers(t *testing.T) {
+	b := newBench(t)
+	b.now.Clock = 3 * protocol.Second
+	b.lanes.SetTime(b.now.Time)
+	b.deliver(1, b.segment(1, true))
+	b.exchange.skipBefore(2 * protocol.Second)
+	b.take(2, b.segment(2, false))
+	if b.pass(time.Second); b.counts.Wanted > 0 || b.lanes.Frontier(2) > 0 {
+		t.Errorf("it wanted %d runs, and holds a lane up to %v", b.counts.Wanted, b.lanes.Frontier(2))
+	}
+	b.exchange.skipBefore(0)
+	if b.take(2, b.segment(2, false)); b.lanes.Frontier(2) == 0 {
+		t.Error("it skips them after the join too")
+	}
+}
+
+func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStands(t *testing.T) {
+	for state, waits := range map[State]bool{Trailing: true, Stalled: false, Resuming: false} {
+		b := newBench(t).ready()
+		b.listing.own.writer = lane.NewWriter(b.Genesis, 0, keyOf(0))
+		b.read(Frame{Stamp: 1, Items: []pool.Item{b.frame}})
+		seal := func() {
+			b.now.Clock += protocol.Second
+			b.lanes.SetTime(b.now.Time)
+			b.listing.sealLane()
+		}
+		seal()
+		b.listing.requireRestart()
+		b.state = state
+		if seal(); (b.counts.LaneRestarts == 0) != waits {
+			t.Errorf("%v: its lane restarted %d times", state, b.counts.LaneRestarts)
+		}
+		b.execution.chain.result.Time = b.now.Clock
+		if seal(); b.counts.LaneRestarts != 1 {
+			t.Errorf("%v: once the ledger had passed the old chain, its lane restarted %d times", state, b.counts.LaneRestarts)
+		}
+	}
+}
