@@ -19,10 +19,9 @@ import (
 type common struct {
 	Config
 	// Only the Replica sets these.
-	now                Moment
-	seat               seat
-	state, stateBefore State
-	stateSince         time.Duration
+	now   Moment
+	seat  seat
+	state State
 
 	pool     *pool.Pool
 	checker  *pool.Checker

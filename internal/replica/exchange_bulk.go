@@ -15,6 +15,9 @@ import (
 // statedRate bounds the runs that one peer's segments, or the blocks' outputs, may want one by one. The rest are asked for in bulk.
 var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
 
+// A flood can keep the doors late for good, so no segment waits for them for over doorsPatience.
+const doorsPatience = time.Second
+
 // sampled is how many of the runs that a segment lacks stand for the rest.
 const sampled = 32
 
@@ -34,8 +37,18 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 	}
 	delay := xc.wants.Delay(from)
 	c.soonest = min(c.soonest, delay)
-	// The doors may have read the runs already, and a nearer peer is likely to name them soon.
-	return xc.now.Since >= w.since+grace+min(xc.now.Trail.Duration(), nearHead/2)+(delay-c.soonest)/2
+	// The doors may yet bring the runs, and a nearer peer is likely to name them soon.
+	doors := max(min(xc.now.Trail.Duration(), nearHead/2), w.doors)
+	return xc.now.Since >= w.since+grace+doors+(delay-c.soonest)/2
+}
+
+// noteDoors takes how far the links are unread. Whatever has held them up has left as much in the clients' sockets. The doors
+// must read and check that in any case, and to fetch it too would cost as much again. If no block waits for this operator, nor is what they are checking fetched.
+func (xc *exchange) noteDoors(unread time.Duration) {
+	if xc.state.leftBehind() {
+		unread = max(unread, xc.now.Trail.Duration())
+	}
+	xc.wants.doorsDue = max(xc.wants.doorsDue, xc.now.Since+min(unread, doorsPatience))
 }
 
 // askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.

@@ -44,10 +44,11 @@ type queue struct {
 type waiting struct {
 	*lane.Packed
 	since, wantAt, dropAt time.Duration
-	wanted                int  // transactions
-	lacked                int  // runs, when dropAt was set
-	bulk                  bool // it lacks too much to state wants
-	away                  bool // Packed belongs to a stage
+	doors                 time.Duration // how long it gives the doors to read their backlog
+	wanted                int           // transactions
+	lacked                int           // runs, when dropAt was set
+	bulk                  bool          // it lacks too much to state wants
+	away                  bool          // Packed belongs to a stage
 }
 
 func (in *inbox) queueOf(lane, from int) *queue {

@@ -21,8 +21,6 @@ const (
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
-	// The doors are late once they hold the clock back by lateDoors.
-	lateDoors = nearHead / 8
 )
 
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
@@ -112,6 +110,7 @@ func (xc *exchange) chaseWaiting() {
 	}
 	in.rank(xc.wants.Nearest())
 	c := chase{unread: xc.unread(), soonest: math.MaxInt64}
+	xc.noteDoors(c.unread)
 	for _, q := range in.queues {
 		in.sift(q, maxWaiting, func(w *waiting) bool { return xc.chase(&c, q.from, w) })
 	}
@@ -137,8 +136,8 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return false
 	case xc.superseded(from, w):
 		return true
-	case xc.execution.fetchingCheckpoint(), xc.awaitsDoors(w):
-		w.dropAt = 0
+	case xc.execution.fetchingCheckpoint():
+		w.dropAt = 0 // the checkpoint will cover most of them
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
 		if xc.charge(from, w.Len()+w.wanted); w.LacksShort() { // it may mean several runs to the sender
 			xc.refuseHints(from)
@@ -147,7 +146,7 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 	case !w.bulk && xc.wants.mayState(from, xc.now.Since, w.Lacks()):
 		return !xc.wantRuns(from, w)
 	case !w.bulk:
-		w.bulk = true
+		w.bulk, w.doors = true, xc.wants.doorsDue-xc.now.Since
 		return xc.chase(c, from, w)
 	case xc.unclear(from, w, w.Lacking(w.Lacks()-1)):
 		return true
@@ -155,12 +154,6 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		xc.askInBulk(from, w, c.unread)
 	}
 	return false
-}
-
-// awaitsDoors reports whether what a segment lacks is likely to be on its way through the doors, while no block waits for
-// this operator. To fetch it would cost as much again. A flood can keep the doors late for good, so the wait is bounded.
-func (xc *exchange) awaitsDoors(w *waiting) bool {
-	return xc.state.leftBehind() && xc.now.Trail.Duration() > lateDoors && xc.now.Since-w.since < maxLag.Duration()/2
 }
 
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.

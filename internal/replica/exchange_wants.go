@@ -39,6 +39,7 @@ type wants struct {
 	bulk         *fetch.Bulk   // belongs to the Serve stage, and lasts while any segment waits
 	outputs      fetch.Bulk    // of bodies that blocks output
 	outputsUntil time.Duration // when it has nothing left to remember
+	doorsDue     time.Duration // when the doors should have read their backlog
 	suppliers    [protocol.MaxOperators]supplier
 }
 

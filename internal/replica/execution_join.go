@@ -24,16 +24,16 @@ const (
 	// a blackout its peers need their processors too, and all receipts wait for them.
 	// It waits as long after a join, while nothing becomes final.
 	startYield = 10 * time.Second
-	// To fetch and order manyCalls takes about as long as a join.
-	manyCalls = 1 << 17
+	// A second with manyCalls takes longer to fetch and order than to pass over in a join.
+	manyCalls = 1 << 14
 	// catchupTick is how often catch-up is driven.
 	catchupTick = 20 * time.Millisecond
 )
 
 // joining is the way back for a node that is too far behind to replay.
 //
-// Until a peer proves that it has a later checkpoint, the node carries on as
-// usual: the network may be waiting for its vote to make one.
+// Until peers prove that they have a later checkpoint, or the network is seen to go on past one,
+// the node carries on as usual: the network may be waiting for its vote to make one.
 type joining struct {
 	service *catchup.Service
 	now     atomic.Int64 // the replica's time, for other goroutines
@@ -43,9 +43,10 @@ type joining struct {
 	height    uint64
 	head      protocol.Result // when the search began
 	began     time.Duration
-	fetching  bool // one has been found
+	fetching  bool // one has been found, or is sure to be
 	restoring bool // the ledger is being rebuilt from it
 
+	landed   bool // it has jumped to one, and not been in step since
 	joinedAt time.Duration
 }
 
@@ -101,6 +102,7 @@ func (ex *execution) tickJoining() {
 	j.now.Store(int64(ex.now.Since))
 	j.service.Yield(ex.pause())
 	j.service.Tick(ex.now.Since)
+	j.landed = j.landed && ex.state != InStep
 	status := ex.machine.Status()
 	if why := ex.whyJoin(status); why != "" {
 		ex.startJoining(why)
@@ -118,11 +120,8 @@ func (ex *execution) tickJoining() {
 
 // whyJoin says why a checkpoint is the quicker way to the head, or nothing if ordering is.
 func (ex *execution) whyJoin(status consensus.Status) string {
-	head, own, waited := ex.machine.Head(), ex.chain.result, ex.waitingToExecute()
-	// After a join the first block needs every lane's segments and frames since the checkpoint.
-	joined := ex.state == Joining || ex.stateBefore == Joining && ex.state != InStep
-	stuck, kept := stuckAfter, lateAfter
-	if joined {
+	waited, stuck, kept := ex.waitingToExecute(), stuckAfter, lateAfter
+	if ex.joining.landed { // the first block needs every lane's segments and frames since the checkpoint
 		stuck *= 2
 	} else if ex.chain.starved { // what it lacks is sure to be kept for no longer
 		kept = retainFor
@@ -130,7 +129,7 @@ func (ex *execution) whyJoin(status consensus.Status) string {
 	switch {
 	case status.Certified.Height > status.Executed+uint64(kept/ex.tick().Duration()):
 		return "it has missed more blocks than the peers keep the segments of"
-	case ex.state == Trailing && !joined && head.Time-own.Time > ledger.CheckpointInterval && head.Size > own.Size+2*manyCalls:
+	case ex.outrun():
 		return "a checkpoint costs less than the blocks that it has missed"
 	case waited > lateAfter:
 		return "ordering cannot keep up"
@@ -142,6 +141,19 @@ func (ex *execution) whyJoin(status consensus.Status) string {
 	return ""
 }
 
+// outrun reports whether a busy network has gone on past a later checkpoint. That costs less than
+// the blocks up to it, unless the node has just landed on one: restoring may be what takes the time.
+func (ex *execution) outrun() bool {
+	head := ex.machine.Head()
+	return !ex.joining.landed && ex.now.Clock-head.Time <= maxLag && busySpan(ex.chain.result, head, ledger.CheckpointInterval)
+}
+
+// busySpan reports whether two results are over a span apart, with manyCalls in each second.
+func busySpan(from, to protocol.Result, span protocol.Stamp) bool {
+	apart := to.Time - from.Time
+	return apart > span && float64(to.Size-from.Size) > manyCalls*apart.Duration().Seconds()
+}
+
 // followJoin restores the checkpoint once it is here. Until then it picks the one to land on, and skips all that comes before.
 func (ex *execution) followJoin(status consensus.Status) {
 	j := &ex.joining
@@ -151,12 +163,12 @@ func (ex *execution) followJoin(status consensus.Status) {
 		return
 	}
 	chosen := j.service.Status()
-	j.fetching = chosen.Vouched
+	j.fetching = chosen.Vouched || ex.outrun()
 	// The next checkpoint costs far less than the calls that came before the search began. But it must be on its way.
 	coming := (ex.finalLag() <= maxLag || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
-	awaits := j.fetching && coming && j.head.Size > chosen.Size+manyCalls
+	awaits := chosen.Vouched && coming && busySpan(protocol.Result{Time: chosen.Time, Size: chosen.Size}, j.head, ledger.CheckpointInterval/4)
 	j.service.AwaitNext(awaits)
-	if !j.fetching || ex.state != Joining {
+	if !chosen.Vouched || ex.state != Joining {
 		return
 	}
 	landing := chosen.Time
@@ -215,7 +227,7 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.counts.Joins++
 	ex.markFolder(block)
 	ex.noteFinalRules(block)
-	ex.joining.joinedAt = ex.now.Since
+	ex.joining.joinedAt, ex.joining.landed = ex.now.Since, true
 	runs, passed := ex.unpublished(certificate), ex.chain.retained
 	ex.chain.retained = nil
 	ex.install(state)

@@ -81,9 +81,7 @@ func (r *Replica) noteState() {
 	}
 	now := signs{joining: r.execution.hasCheckpoint(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
 		final: min(r.finalLag().Duration(), age(r.machine.Head().Time)), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
-	if next := r.state.next(now); next != r.state {
-		r.state, r.stateBefore, r.stateSince = next, r.state, r.now.Since
-	}
+	r.state = r.state.next(now)
 }
 
 // finalLag is the age of the last final block's watermark.

@@ -39,13 +39,13 @@ func TestAnOperatorThatTrailsPutsOffTheRelaysThatItHadQueued(t *testing.T) {
 }
 
 func TestWhoeverTrailsFetchesNothingThatLateDoorsMayHaveButOrdersOn(t *testing.T) {
-	for trail, want := range map[protocol.Stamp]time.Duration{10 * protocol.Millisecond: 0, 150 * protocol.Millisecond: time.Second} {
+	for trail, want := range map[protocol.Stamp]time.Duration{10 * protocol.Millisecond: 0, 600 * protocol.Millisecond: 600 * time.Millisecond, 5 * protocol.Second: time.Second} {
 		b := newBench(t)
 		b.trail()
-		b.hear(1, pool.Short, madeUp(0))
+		b.hear(1, pool.Short, singles(1000)...)
 		now, began := b.now, b.now.Since
 		for now.Trail = trail; b.counts.Wanted == 0 && now.Since < time.Minute; now.Since += 10 * time.Millisecond {
-			if b.Pass(now, nil, []Event{b.fetchAndRelay}); b.execution.chain.ordering == 0 {
+			if b.Pass(now, nil, []Event{b.fetchAndRelay, b.settleDown}); b.execution.chain.ordering == 0 {
 				t.Fatal("the backlog waits")
 			}
 		}
