@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -90,6 +91,41 @@ func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStands(t *testing.
 		b.execution.chain.result.Time = b.now.Clock
 		if seal(); b.counts.LaneRestarts != 1 {
 			t.Errorf("%v: once the ledger had passed the old chain, its lane restarted %d times", state, b.counts.LaneRestarts)
+		}
+	}
+}
+
+func TestAfterAStallTheDoorsGetAsLongToReadTheirSockets(t *testing.T) {
+	b := newBench(t).ready()
+	b.now.Since, b.now.Clock = 5*time.Second, 100*protocol.Second
+	hearAll := func(age protocol.Stamp) {
+		for from := 1; from < b.Genesis.N(); from++ {
+			b.take(from, encodePulse(lane.Pulse{}, b.now.Clock-age))
+		}
+	}
+	hearAll(protocol.Second)
+	stall := b.exchange.unread()
+	b.hear(1, pool.Short, singles(1000)...)
+	b.pass(2 * grace)
+	hearAll(0)
+	if b.pass(stall - 2*grace); b.counts.Wanted > 0 {
+		t.Errorf("it wanted %d runs within %v", b.counts.Wanted, stall)
+	}
+	if b.pass(4 * grace); b.counts.Wanted != 1000 {
+		t.Errorf("it wanted %d runs afterwards", b.counts.Wanted)
+	}
+}
+
+func TestOnlyABusyNetworkThatGoesOnPastACheckpointIsJoinedAtOnce(t *testing.T) {
+	own := protocol.Result{Time: 10 * protocol.Second, Size: 1000}
+	for head, want := range map[protocol.Result]bool{
+		{Time: 13 * protocol.Second, Size: 450_000}: true,
+		{Time: 11 * protocol.Second, Size: 450_000}: false,
+		{Time: 13 * protocol.Second, Size: 4000}:    false,
+		{}:                                          false,
+	} {
+		if busySpan(own, head, ledger.CheckpointInterval) != want {
+			t.Errorf("with the head at %v and %d positions, it says %t", head.Time.Duration(), head.Size, !want)
 		}
 	}
 }
