@@ -81,10 +81,11 @@ const (
 	// archiveReaders is how many lookups of old receipts run at once, and how many reads
 	// of recent pages, so that they cannot take all the processors from ordering.
 	archiveReaders = 4
-	// archiveReplays does the same for exports. Pages more than replayDistance positions behind
-	// the head take spare cores, so that readers of the past never hold up those of the present.
+	// archiveReplays does the same for exports.
 	archiveReplays = 2
-	replayDistance = 1 << 17
+	// A reader more than replayDistance positions behind the head is replaying. Past pastDistance, a few seconds
+	// of a burst, it gets only spare cores, so that readers of the past never hold up those of the present.
+	replayDistance, pastDistance = 1 << 17, 1 << 21
 	// A replay's pages end with their strides, so it knows the next pagesAhead before it has read this one.
 	pagesAhead = 16
 )

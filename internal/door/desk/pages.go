@@ -82,9 +82,11 @@ func (d *Desk) readPage(address uint32, page *encodedPage) {
 	page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
 }
 
-func (d *Desk) isReplay(from uint64) bool {
+func (d *Desk) isReplay(from uint64) bool { return d.trails(from, replayDistance) }
+
+func (d *Desk) trails(from, distance uint64) bool {
 	size := d.config.Archive.Size()
-	return from < size && size-from > replayDistance
+	return from < size && size-from > distance
 }
 
 func (c *pageCache) has(at pageStart) bool {
