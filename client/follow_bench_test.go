@@ -22,6 +22,7 @@ var burstRate = flag.Int("burst", 400_000, "calls a second in BenchmarkLiveFeed'
 type mill struct {
 	*doortest.Sequencer
 	bundles []protocol.Bundle
+	ids     [][]protocol.ID // of each one's calls
 	random  *rand.Rand
 	edge    protocol.Edge
 	height  uint64
@@ -37,7 +38,8 @@ func newMill(t testing.TB, bundles int, shape func() (*protocol.PrivateKey, int)
 		if err != nil {
 			t.Fatal(err)
 		}
-		m.bundles = append(m.bundles, bundle)
+		id := []protocol.ID{bundle.Header().ID()}
+		m.bundles, m.ids = append(m.bundles, bundle), append(m.ids, protocol.AppendLaterCalls(id, id, []int{count}))
 	}
 	return m
 }
@@ -45,19 +47,19 @@ func newMill(t testing.TB, bundles int, shape func() (*protocol.PrivateKey, int)
 // add makes a block of at least so many calls.
 func (m *mill) add(t testing.TB, calls int) {
 	now, start := protocol.StampOf(time.Now()), m.edge.Size()
-	page := &protocol.BundlePage{Start: start}
-	for page.Count < calls {
-		bundle := m.bundles[m.random.IntN(len(m.bundles))]
-		page.Units, page.Count = append(page.Units, protocol.PagedUnit{Time: now, Bundle: bundle}), page.Count+bundle.Header().CallCount()
+	entries, bodies := make([]protocol.Entry, 0, calls+8), protocol.Bodies{Txs: make([]protocol.Tx, 0, calls+8)}
+	for len(entries) < calls {
+		drawn := m.random.IntN(len(m.bundles))
+		for call, id := range m.ids[drawn] {
+			entries = append(entries, protocol.Entry{Position: start + uint64(len(entries)), Time: now, ID: id, Ref: protocol.Ref(m.ids[drawn][0])})
+			bodies.AddCall(m.bundles[drawn], call)
+		}
 	}
-	proven, err := page.Unpack(m.Genesis.Network())
-	if err == nil {
-		m.height++
-		proven.Proof = m.edge.Extend(protocol.Leaves(proven.Entries)).ProveRange(start, m.edge.Size())
-		proven.Certificate = committeetest.Certify(m.Genesis, m.Keys(), protocol.Commit{Result: protocol.Result{Height: m.height, Size: m.edge.Size(), Root: m.edge.Root(), Time: now}})
-		err = m.Import(proven)
-	}
-	if err != nil {
+	m.height++
+	span := m.edge.Extend(protocol.Leaves(entries))
+	result := protocol.Result{Height: m.height, Size: m.edge.Size(), Root: m.edge.Root(), Time: now}
+	if err := m.Import(&protocol.Proven{Certificate: committeetest.Certify(m.Genesis, m.Keys(), protocol.Commit{Result: result}),
+		Entries: entries, Txs: bodies.Txs, Calls: bodies.Calls, Proof: span.ProveRange(start, result.Size)}); err != nil {
 		t.Error(err)
 	}
 }
@@ -124,6 +126,7 @@ func BenchmarkLiveFeed(b *testing.B) {
 		b.Error("no page came in the last second")
 	}
 	b.Log("the oldest page of each second:", worst)
+	b.ReportMetric(float64(*burstRate)*phase.Seconds()/(time.Since(began)-phase).Seconds(), "calls/s") // less than asked if the blocks came late
 	b.ReportMetric(ages[len(ages)/2].Seconds(), "p50-s")
 	b.ReportMetric(ages[len(ages)-1].Seconds(), "worst-s")
 }

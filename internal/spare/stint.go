@@ -12,7 +12,7 @@ type Stint struct {
 // Work ends any turn, and waits for the next.
 func (s *Stint) Work(ctx context.Context) (err error) {
 	s.Pause()
-	s.end, err = s.Turns.Await(ctx, s.Party)
+	s.end, err = s.Turns.awaitHere(ctx, s.Party)
 	return err
 }
 

@@ -27,6 +27,7 @@ type Share func(used float64) (cores float64)
 type Turns struct {
 	least, most int
 	share       Share
+	meter       func() (used func() time.Duration)
 
 	mu      sync.Mutex
 	cores   float64
@@ -42,7 +43,7 @@ type Turns struct {
 
 // NewTurns returns Turns that run from least to most at once. Work that may hang needs a least above one.
 func NewTurns(least, most int, share Share) *Turns {
-	return &Turns{least: least, most: max(least, most), share: share, waiting: map[uint32][]chan struct{}{}}
+	return &Turns{least: least, most: max(least, most), share: share, meter: meter, waiting: map[uint32][]chan struct{}{}}
 }
 
 // ErrStopping is the error of a wait whose context has ended.
@@ -54,6 +55,15 @@ func (t *Turns) Await(ctx context.Context, party uint32) (end func(), _ error) {
 	if t == nil {
 		return func() {}, nil
 	}
+	return t.await(ctx, party, stopwatch)
+}
+
+func stopwatch() (used func() time.Duration) {
+	began := time.Now()
+	return func() time.Duration { return time.Since(began) }
+}
+
+func (t *Turns) await(ctx context.Context, party uint32, meter func() func() time.Duration) (end func(), _ error) {
 	t.mu.Lock()
 	if t.count(0); t.taken >= t.slots || len(t.parties) > 0 {
 		granted := make(chan struct{})
@@ -72,13 +82,14 @@ func (t *Turns) Await(ctx context.Context, party uint32) (end func(), _ error) {
 		t.taken++
 	}
 	defer t.mu.Unlock()
-	began := t.count(1)
-	return func() { t.end(began) }, nil
+	began, used := t.count(1), meter()
+	return func() { t.end(began, used()) }, nil
 }
 
-// Do runs work in a party's turn, unless ctx ends first.
+// Do runs work in a party's turn, unless ctx ends first. It counts only the processor time that
+// work takes, since on a full machine most of a turn is spent waiting for one.
 func (t *Turns) Do(ctx context.Context, party uint32, work func() error) error {
-	end, err := t.Await(ctx, party)
+	end, err := t.awaitHere(ctx, party)
 	if err != nil {
 		return err
 	}
@@ -86,12 +97,21 @@ func (t *Turns) Do(ctx context.Context, party uint32, work func() error) error {
 	return work()
 }
 
-func (t *Turns) end(began time.Time) {
+// awaitHere is Await for a turn that this goroutine works and ends.
+func (t *Turns) awaitHere(ctx context.Context, party uint32) (end func(), _ error) {
+	if t == nil {
+		return func() {}, nil
+	}
+	return t.await(ctx, party, t.meter)
+}
+
+func (t *Turns) end(began time.Time, used time.Duration) {
 	t.mu.Lock()
 	worked := t.count(-1).Sub(began)
-	rest := time.Duration(float64(worked) * (float64(t.slots)/t.cores - 1))
+	rest := time.Duration(float64(used)*float64(t.slots)/t.cores) - worked
+	fraction := t.cores < float64(t.slots)
 	t.mu.Unlock()
-	if rest > 0 {
+	if fraction && rest > 0 {
 		time.AfterFunc(min(rest, longestRest), t.free)
 	} else {
 		t.free()

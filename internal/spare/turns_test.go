@@ -3,6 +3,7 @@ package spare
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,7 @@ func TestWorkKeepsToItsShareAsThatChanges(t *testing.T) {
 			told.Store(int64(100 * used))
 			return float64(hundredths.Load()) / 100
 		})
+		turns.meter = stopwatch
 		for _, c := range []struct {
 			share, want float64
 			atOnce      int
@@ -97,6 +99,21 @@ func TestACallerThatHasGoneDoesNoWorkAndKeepsNoSlot(t *testing.T) {
 		cancel()
 		if stint.Pause(); !errors.Is(<-outcome, ErrStopping) || stint.Work(t.Context()) != nil {
 			t.Error("the turn was not passed on")
+		}
+	})
+}
+
+func TestATurnThatOnlyWaitedIsFollowedByNoRest(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells a thread's time")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		turns, began := NewTurns(1, 1, fixed(0.5)), time.Now()
+		for range 2 {
+			_ = turns.Do(t.Context(), 0, func() error { time.Sleep(time.Minute); return nil })
+		}
+		if took := time.Since(began); took != 2*time.Minute {
+			t.Errorf("two turns of a minute took %v", took)
 		}
 	})
 }

@@ -17,7 +17,7 @@ import (
 const (
 	// One request asks for a fetcher's share of the missing blocks, within these bounds.
 	// For each request the peer reads seconds of its log before the first block.
-	leastCopyBlocks, mostCopyBlocks = 256, 1024
+	leastCopyBlocks, mostCopyBlocks = 64, 1024
 	// A copy is slow once it is copyPatience behind slowRate, in bytes stored a second.
 	slowRate = 256 << 10
 	// lookEvery is how often an idle fetcher looks for holes.
