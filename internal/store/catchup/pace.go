@@ -20,6 +20,8 @@ type pace struct {
 	limited atomic.Bool   // It has held something back since the last steering.
 	extra   atomic.Uint64 // The bits of a float64: the boost less one.
 	steered time.Duration
+	// bindsUntil outlasts the pause of a peer that was told to wait.
+	bindsUntil time.Duration
 }
 
 // SetLinksFree says whether the links to the peers are without queues. It takes no lock.
@@ -39,10 +41,13 @@ func (p *pace) allows(now time.Duration, b *bucket, least int) bool {
 // steer raises the boost only while it binds, so that a new hole never starts with a rush.
 func (p *pace) steer(now time.Duration) {
 	elapsed, boost := float64(min(now-p.steered, boostHalves)), p.boost()
-	switch limited := p.limited.Swap(false); {
+	if p.limited.Swap(false) {
+		p.bindsUntil = now + 2*busyPause
+	}
+	switch {
 	case !p.free.Load():
 		boost /= math.Exp2(elapsed / float64(boostHalves))
-	case limited:
+	case now < p.bindsUntil:
 		boost = min(boost*math.Exp2(elapsed/float64(boostDoubles)), maxBoost)
 	default:
 		boost /= math.Exp2(elapsed / float64(boostLasts))

@@ -120,3 +120,15 @@ func TestFetchersShareAShortHoleInTheReports(t *testing.T) {
 		}
 	}
 }
+
+func TestServingSpeedsUpForAPeerThatPausesAtEachRefusal(t *testing.T) {
+	var p pace
+	p.free.Store(true)
+	for now := time.Duration(0); now < 2*time.Second; now += busyPause / 5 {
+		p.limited.Store(now%busyPause == 0)
+		p.steer(now)
+	}
+	if p.boost() < 8 {
+		t.Errorf("the boost is %.1f", p.boost())
+	}
+}
