@@ -33,7 +33,6 @@ type batches struct {
 	// handing is held across every call to the desk.
 	handing sync.Mutex
 	pulse   deskapi.Batch
-	flow    deskapi.Flow // all that the desk has been told of
 	told    atomic.Int64 // the time up to which the desk has heard of all
 	// spent is how much of trickleWeight the frames of late have used up, in the time that it takes to come back.
 	spent atomic.Int64
@@ -95,26 +94,25 @@ func (q *queue) noteOldest() {
 	q.oldest.Store(int64(oldest))
 }
 
-// keeps returns the share of a stream's frames that the door has time to check. It takes those with the best
-// lots, as other late doors do, since every operator must fetch whatever one admits.
+// hasTime reports whether the door can check a stream's next frame in time. It is the last resort, for
+// the moments before allowances take hold.
 //
 // A wait counts only if the queued work explains it, because after a stall the
 // door soon catches up. It counts less for streams with little in hand, so
-// those are refused last. A trickle is never refused, however slow the machine:
+// those are refused last, as urgent bundles are. A trickle is never refused, however slow the machine:
 // that would save no work, and would let later calls pass.
-func (b *batches) keeps(s *Stream, now, backlog time.Duration) float32 {
+func (b *batches) hasTime(s *Stream, now time.Duration, urgent bool) bool {
 	q := &b.classes[b.classify(s)]
 	work := time.Duration(q.weight.Load() * q.cost.Load())
 	if b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
 		work = 0
 	}
-	if work > maxWork {
-		return 0
+	if work > maxWork || urgent {
+		return work <= maxWork
 	}
 	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), work)
 	heavy := min(4*float32(s.inHand.Load())/float32(q.inHand.Load()), 1)
-	late := max(float32(wait)*(2+heavy)/3, float32(backlog)*float32(lateAll)/float32(maxBacklog))
-	return min(max((float32(lateAll)-late)/float32(lateAll-lateFrom), deskapi.LeastMesh), 1)
+	return float32(wait)*(2+heavy)/3 < float32(lateAll)
 }
 
 func (d *Door) runChecker(ctx context.Context) {

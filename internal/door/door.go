@@ -25,7 +25,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
@@ -117,9 +116,8 @@ func New(config Config) *Door {
 	}
 	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
 	d.posts = newPosts(config.Memory, secret)
-	d.trays = []*tray{{chains: admit.NewChains(max(config.Limits.Sightings/sightingsPerChain, leastChains), secret)}}
-	for len(d.trays) < loops+1 {
-		d.trays = append(d.trays, &tray{chains: d.trays[0].chains.Sibling()})
+	for range loops + 1 {
+		d.trays = append(d.trays, new(tray))
 	}
 	for range outlets {
 		d.outlets = append(d.outlets, newOutlet(d))

@@ -23,24 +23,12 @@ func (d *Door) handNext() bool {
 		return false
 	}
 	batch.out.Sent, batch.out.Pending = sent, pending
-	batch.out.Flow = d.flow()
 	d.hand(batch)
 	batch.reset()
 	b.mu.Lock()
 	b.free = append(b.free, batch)
 	b.mu.Unlock()
 	return true
-}
-
-// flow returns what has been read since the last call. It needs handing.
-func (d *Door) flow() deskapi.Flow {
-	var all deskapi.Flow
-	for _, t := range d.trays {
-		all.Read, all.Missed = all.Read+t.received.Load(), all.Missed+t.missed.Load()
-	}
-	last := d.batches.flow
-	d.batches.flow = all
-	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
 }
 
 // readUpTo returns a time before which all that was read has reached a tray.
@@ -85,7 +73,7 @@ func (d *Door) Pulse() {
 		defer b.handing.Unlock()
 		readUpTo := d.readUpTo()
 		if s := d.live(); s != nil && b.mu.TryLock() {
-			b.pulse.Events, b.pulse.Flow = nil, d.flow()
+			b.pulse.Events = nil
 			b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 			b.mu.Unlock()
 			s.hand(&b.pulse)
@@ -101,7 +89,7 @@ func (d *Door) handEvents(s *session, events []deskapi.Event) {
 	for part := range slices.Chunk(events, deskapi.MaxEvents) {
 		readUpTo := d.readUpTo()
 		b.mu.Lock()
-		b.pulse.Events, b.pulse.Flow = part, d.flow()
+		b.pulse.Events = part
 		b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 		b.mu.Unlock()
 		if !s.over.Load() {
@@ -116,7 +104,7 @@ func (d *Door) hand(b *Batch) {
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
 		f, s := &b.frames[i], b.frames[i].stream
-		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Strand: f.strand, Sifted: f.sifted}
+		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Strand: f.strand}
 		switch {
 		case s.session != session:
 		case f.kind == deskapi.Submit:

@@ -55,15 +55,8 @@ const (
 	inHandTime = 15 * time.Millisecond
 	// All frames are refused while checking what is in hand would take maxWork, so that the lane's patience covers it.
 	maxWork = deskapi.MaxHold / 2
-	// A heavy stream's frames are thinned out from a wait of lateFrom, and at lateAll only deskapi.LeastMesh
-	// is left. That gives the operators time to agree on a level first.
-	lateFrom = maxWork * 2 / 5
-	lateAll  = maxWork * 3 / 5
-	// A socket's backlog counts as lateAll once it has lasted maxBacklog. All doors have a short one at a surge's onset.
-	maxBacklog = deskapi.MaxHold + deskapi.MaxTrail
-	// A loop remembers a chain for every sightingsPerChain sightings, which takes 4 MiB, and at least leastChains.
-	sightingsPerChain = 32
-	leastChains       = 4096
+	// A heavy stream's frames are refused from a wait of lateAll.
+	lateAll = maxWork * 3 / 5
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048
@@ -91,7 +84,7 @@ const (
 const (
 	frameCost  = 20 // of one that brings nothing new, and of an HTTP call
 	itemCost   = 2  // of a repeat, an invalid transaction, an ID to watch, or a kilobyte of nonsense
-	siftCost   = 1  // of a transaction that the sieve catches
+	siftCost   = 1  // of a transaction that is refused unchecked
 	followCost = 200
 	// receiptCost is for each call of a bundle that an address posts again.
 	receiptCost = 80

@@ -21,7 +21,7 @@ func (d *Door) register(registerer prometheus.Registerer) {
 	counter("tidewater_frames_total", "Frames read from clients.", func(t *tray) *atomic.Uint64 { return &t.count })
 	counter("tidewater_frame_bytes_total", "Bytes of the frames read from clients.", func(t *tray) *atomic.Uint64 { return &t.bytes })
 	counter("tidewater_gateway_transactions_total", "Transactions that clients sent, refused ones included.", func(t *tray) *atomic.Uint64 { return &t.received })
-	counter("tidewater_door_sifted_total", "Transactions left unchecked in an overload, because admission would have refused them.", func(t *tray) *atomic.Uint64 { return &t.sifted })
+	counter("tidewater_door_sifted_total", "Transactions left unchecked in an overload, because they were past their connection's allowance.", func(t *tray) *atomic.Uint64 { return &t.sifted })
 	counter("tidewater_door_shed_total", "Transactions refused unchecked, because the door was behind.", func(t *tray) *atomic.Uint64 { return &t.shed })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_gateway_stream_limit", Help: "The most streams that this door takes."},
 		func() float64 { return float64(d.sockets.Stats().MaxStreams) })

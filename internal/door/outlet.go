@@ -26,6 +26,7 @@ type letter struct {
 	beat int64
 	// submitted is the number of the last frame before a probe.
 	submitted                uint64
+	grant                    *deskapi.Grant
 	wasted                   uint32 // see deskapi.Send
 	all, mark, last, confirm bool
 	slow                     bool // the beat is
@@ -39,9 +40,10 @@ type told struct {
 	cutsBack    atomic.Bool  // it is of a client that knows bundles
 	advice      float32
 	cutback     protocol.Cutback
-	changes     uint32 // of the list of doors
-	certificate uint64 // a hash of the commit
-	beat, due   int64  // the last heartbeat, and the next if it is idle
+	granted     protocol.Cutback // that of its grant, which stands in for the desk's
+	changes     uint32           // of the list of doors
+	certificate uint64           // a hash of the commit
+	beat, due   int64            // the last heartbeat, and the next if it is idle
 	quiet       bool
 	ready       bool
 	probing     bool // it awaits the answer to a probe
@@ -285,6 +287,9 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	if l.wasted > 0 {
 		o.door.meters.charge(s, o.door.config.Now(), int(l.wasted/wastedBytes), 0)
 	}
+	if l.grant != nil {
+		o.queueGrant(s, l.grant)
+	}
 	if l.beat > s.told.beat {
 		s.told.beat, s.told.due = l.beat, 0
 		o.queueHead(s, l.slow)
@@ -440,16 +445,21 @@ func (o *outlet) queueHead(s *Stream, slow bool) {
 		o.queueTally(s)
 	}
 	o.queue(s, head.AppendFrame(make([]byte, 0, 34)))
-	if state.advice != s.told.advice {
-		o.queueAdvice(s, state.advice)
-	}
-	if state.cutback != s.told.cutback && s.told.cutsBack.Load() {
-		s.told.cutback = state.cutback
-		o.queue(s, state.cutback.AppendFrame(nil))
-	}
+	o.queueAdvised(s, state)
 	if head.Ready != s.told.ready || s.told.probing {
 		s.told.ready, s.told.probing = head.Ready, false
 		o.setIdler(s)
+	}
+}
+
+// queueAdvised tells a stream what has changed of the advice and the cutback.
+func (o *outlet) queueAdvised(s *Stream, state *state) {
+	if state.advice != s.told.advice {
+		o.queueAdvice(s, state.advice)
+	}
+	if cutback := cmp.Or(s.told.granted, state.cutback); cutback != s.told.cutback && s.told.cutsBack.Load() {
+		s.told.cutback = cutback
+		o.queue(s, cutback.AppendFrame(nil))
 	}
 }
 

@@ -12,13 +12,14 @@ import (
 
 // session is the door's time with one desk. It implements deskapi.Door.
 type session struct {
-	door  *Door
-	desk  deskapi.Desk
-	over  atomic.Bool
-	state atomic.Pointer[state] // nil until the desk has spoken
-	beats atomic.Int64
-	lease lease
-	tally tally
+	door    *Door
+	desk    deskapi.Desk
+	over    atomic.Bool
+	state   atomic.Pointer[state] // nil until the desk has spoken
+	beats   atomic.Int64
+	lease   lease
+	tally   tally
+	granted granted
 	// crowded is crowdWaits, as of the last beat.
 	crowded atomic.Bool
 
@@ -38,8 +39,8 @@ type account struct{ granted, spent atomic.Int64 }
 type state struct {
 	head    protocol.Head
 	advice  float32
+	sheds   bool
 	cutback protocol.Cutback
-	sieve   deskapi.Sieve
 	moved   uint64
 	doors   []string
 	changes uint32 // of doors
@@ -67,7 +68,7 @@ func (s *state) swamped() bool { return !s.head.Ready && s.head.Clock-s.head.Tim
 // One that is shedding may be as slow to all of them.
 func (s *state) cutOff(now time.Duration) bool {
 	patience := protocol.Heartbeat
-	if s.sieve.Rest > 0 {
+	if s.sheds {
 		patience = deskPatience
 	}
 	return s.several && now-s.came+s.unheard >= patience
@@ -128,18 +129,15 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		s.decide(delivery.Undecided)
 	}
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, cutback: news.Cutback, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,
+		next := &state{head: news.Head, advice: news.Advice, sheds: news.Advice > 0, cutback: news.Cutback, moved: news.Moved, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
 		if s.crowdWaits(news) && next.advice == 0 {
 			next.advice = admit.AccountLimit
 		}
-		d.sockets.SetCrowded(news.Sieve.Rest > 0)
+		d.sockets.SetCrowded(next.sheds)
 		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes, next.floor = last.doors, last.changes, last.headAt(next.came).Clock
-			if !news.Beat {
-				next.sieve.Known, next.sieve.Spared = last.sieve.Known, last.sieve.Spared
-			}
 		}
 		var doors []string
 		for _, url := range news.Doors {
@@ -152,6 +150,9 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		}
 		if last := s.state.Swap(next); last != nil && last.moved != next.moved {
 			d.post(len(d.outlets), func(i int) letter { return letter{to: deskapi.Stream(i), all: true} })
+		}
+		if news.Granting {
+			s.grant(news.Grants)
 		}
 		if news.Beat && !s.over.Load() {
 			s.beat(news.Waiting)

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
@@ -23,7 +22,6 @@ type frame struct {
 	charged class        // which class its weight counts in
 	kind    deskapi.Kind // zero if it has a failure
 	flags   deskapi.Flags
-	sifted  float32 // see deskapi.Event
 
 	id          protocol.ID // of a bundle
 	bundled     bool
@@ -40,10 +38,7 @@ type frame struct {
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
 type tray struct {
 	count, bytes, received, sifted, shed, uncredited atomic.Uint64 // for the metrics
-	missed                                           atomic.Uint64 // see deskapi.Flow
 	first                                            atomic.Int64  // one more than when the oldest frame was read, or zero
-
-	chains *admit.Chains
 
 	mu     sync.Mutex
 	filled load

@@ -111,7 +111,7 @@ type node struct {
 	intake             Intake
 	taken              progress // how far the replica has got through the clients' frames
 	readiness          readiness
-	queues             queues
+	processors         tune.Usage
 	lobby              *lobby
 	events, laneEvents chan replica.Event
 	links              linkBacklogs

@@ -17,7 +17,7 @@ import (
 func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
 	var err error
 	switch {
-	case len(message) > 0 && message[0] >= mutual.FirstOptional && message[0] != replica.TagLease: // of a later release
+	case len(message) > 0 && message[0] >= mutual.FirstOptional && message[0] != replica.TagLease && message[0] != replica.TagWish: // of a later release
 	case len(message) == 0 || replica.ClassOf(message[0]) != class:
 		err = fmt.Errorf("a message does not belong on the %v link", class)
 	case message[0] == replica.TagClock:
@@ -26,6 +26,7 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 			n.probe(from, reply)
 		}
 	case message[0] == replica.TagLevel:
+	case message[0] == replica.TagWish:
 		err = n.poll.Hear(time.Since(n.began), from, message[1:])
 	case message[0] == replica.TagReports:
 		n.lobby.enter(ctx, from, class, len(message), func() { n.complain(from, n.exchange.Handle(from, message[1:])) })
@@ -70,15 +71,15 @@ func (n *node) probe(to int, message []byte) {
 	env{n}.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
 }
 
-func (n *node) agree(wish admit.Level) admit.Level {
+func (n *node) agree(wish admit.Wish) admit.Wish {
 	return Agree(n.poll, time.Since(n.began), n.clock, wish, n.mesh.Broadcast)
 }
 
-// Agree shares the level that a node wishes for, and returns the one that all apply.
-func Agree(poll *admit.Poll, since time.Duration, own *clock.Clock, wish admit.Level, broadcast func(peer.Class, []byte)) admit.Level {
-	level, message := poll.Agree(since, own.Now(), wish)
+// Agree shares a node's wish, and returns the one that all apply.
+func Agree(poll *admit.Poll, since time.Duration, own *clock.Clock, wish admit.Wish, broadcast func(peer.Class, []byte)) admit.Wish {
+	agreed, message := poll.Agree(since, own.Now(), wish)
 	if message != nil {
-		broadcast(peer.Urgent, append([]byte{replica.TagLevel}, message...))
+		broadcast(peer.Urgent, append([]byte{replica.TagWish}, message...))
 	}
-	return level
+	return agreed
 }

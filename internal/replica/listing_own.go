@@ -118,7 +118,7 @@ func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 	run.Form, ls.lastWork = form, ls.now.Since
 	run.SetListed(true)
 	ls.own.room -= len(run.Txs)
-	ls.window.List(costOf(run))
+	ls.window.List(costOf(run), len(run.Txs))
 	ls.chargeOwnEntry(run)
 	ls.Author.List(ls.own.writer, run, stamp)
 	// So other lanes' entries for it are routine, and a bundle's successors find it listed.

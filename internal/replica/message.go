@@ -20,19 +20,20 @@ const (
 	tagFork      = 8
 	tagConfirm   = 9 // of a long supply
 	tagCatchup   = 10
-	TagLevel     = 11 // of admission; the node's own too
+	TagLevel     = 11 // of admission in release 0.6.0; the node drops it
 	tagPulse     = 13 // in place of a segment
 	TagReports   = 14 // copies of old reports; the node's own
 	tagAnswered  = 15 // ends an answer of segments
 	tagHandover  = 20
 	tagTerm      = 21  // asks for the handover that follows it
 	TagLease     = 129 // of agreement too; the number is that of 0.6.0
+	TagWish      = 130 // of admission; the node's own too
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
 func ClassOf(tag byte) peer.Class {
 	switch tag {
-	case TagClock, TagConsensus, TagLease, TagLevel, tagHandover, tagTerm:
+	case TagClock, TagConsensus, TagLease, TagLevel, TagWish, tagHandover, tagTerm:
 		return peer.Urgent
 	case tagCatchup, TagReports:
 		return peer.Bulk

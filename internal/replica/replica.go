@@ -192,7 +192,6 @@ func (r *Replica) Tick() {
 	r.execution.letGo()
 	r.lanes.Tick()
 	r.exchange.chaseWaiting()
-	r.listing.tickWindow(r.Backlog() > 0, r.bare())
 	r.listing.chaseRelays()
 	r.exchange.ask()
 	r.exchange.supplyAll()

@@ -45,7 +45,7 @@ func (p *process) openDoor() {
 	}
 	p.poll = admit.NewPoll(p.Operators, p.operator)
 	if p.Slowness > 0 {
-		inner.Backend, inner.Admission.Agree = &strained{backend: backend{p}, at: p.now}, p.agree
+		inner.Backend, inner.Admission.Agree = strained{backend{p}}, p.agree
 	}
 	p.intake.Replica, p.desk, p.door = p.replica, desk.New(inner), door.New(p.doorConfig())
 	p.uplink = p.link(p.door)

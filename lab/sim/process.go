@@ -162,7 +162,7 @@ func (p *process) decode(from *process, class peer.Class, message []byte) {
 		if reply, err = p.clock.Handle(from.operator, message[1:]); reply != nil {
 			p.probe(from.operator, reply)
 		}
-	case replica.TagLevel:
+	case replica.TagWish:
 		err = p.poll.Hear(p.since(), from.operator, message[1:])
 	default:
 		event, err = p.replica.Decode(from.operator, message)

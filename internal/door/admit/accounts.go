@@ -1,23 +1,34 @@
 package admit
 
 import (
+	"cmp"
 	"math"
 	"time"
 
-	"tidewater/protocol/advice"
+	"tidewater/protocol"
 )
 
-// slack is how many times its root an account's rate may be above the usual, for the noise in a small count.
-const slack = 3
+const (
+	// An account's usual rate is margin times its mean over about memory, and noise times its root for the noise in a small count.
+	margin = 1.25
+	memory = 15 * time.Second
+	noise  = 3
+	// Warmup is the history that a node needs before it knows usual rates.
+	Warmup = 3 * time.Second
+	// A gap in the feed counts as at most maxGap, so that no outage erases them.
+	maxGap = protocol.Second / 2
+)
 
 // accounts holds the rates of the busiest accounts, in fixed memory. A newcomer
 // takes the place of the lightest in its bucket, so a flood of fresh keys only
 // displaces itself.
 type accounts struct {
 	buckets []bucket
-	// Sending fades over a second, and the history over advice.Memory.
+	// Sending fades over a second, and the history over memory.
 	sending, history fading
 	last             time.Duration
+	fed              protocol.Stamp // the feed's time
+	all              float64        // the history's count of all accounts
 	// perCount turns a count of the history into a rate, even while the history is short.
 	perCount float32
 }
@@ -62,18 +73,39 @@ func (f *fading) since(epoch uint32) float32 {
 // newAccounts takes a power of two.
 func newAccounts(buckets int) *accounts {
 	a := &accounts{buckets: make([]bucket, buckets)}
-	a.advance(0, true)
+	a.advance(0)
+	a.remember(0, true)
 	return a
 }
 
-// advance moves the time on. The history stands still unless it is calm, or a
-// flood would earn protection by what it gets through.
-func (a *accounts) advance(now time.Duration, calm bool) {
-	elapsed := max(now-a.last, 0).Seconds()
+// advance moves the time of sending on.
+func (a *accounts) advance(now time.Duration) {
+	a.sending.advance(max(now-a.last, 0).Seconds())
 	a.last = max(a.last, now)
-	if a.sending.advance(elapsed); calm {
-		a.history.advance(elapsed / advice.Memory.Seconds())
-		a.perCount = float32(1 / max(-advice.Memory.Seconds()*math.Expm1(-a.history.age), 1))
+}
+
+// remember moves the feed's time on, and the history with it unless that is to stand still.
+func (a *accounts) remember(at protocol.Stamp, learning bool) {
+	periods := min(max(at-cmp.Or(a.fed, at), 0), maxGap).Duration().Seconds() / memory.Seconds()
+	if a.fed = max(a.fed, at); learning {
+		a.history.advance(periods)
+		a.all, a.perCount = a.all*math.Exp(-periods), float32(1/max(-memory.Seconds()*math.Expm1(-a.history.age), 1))
+	}
+}
+
+func (a *accounts) young() bool { return a.history.age < Warmup.Seconds()/memory.Seconds() }
+
+// feedRate returns the mean rate of all accounts together.
+func (a *accounts) feedRate() float32 { return float32(a.all) * a.perCount }
+
+// learn adds what the feed has gained to the history.
+func (a *accounts) learn(claims []claim) {
+	for i := range claims { // apart, so that many cache misses overlap
+		a.refresh(claims[i].account)
+	}
+	for i := range claims {
+		a.find(claims[i].account).ordered += claims[i].weight * a.history.unit
+		a.all += float64(claims[i].weight)
 	}
 }
 
@@ -91,25 +123,6 @@ func (a *accounts) refresh(hash uint64) {
 func (a *accounts) bucket(hash uint64) *bucket { return &a.buckets[hash&uint64(len(a.buckets)-1)] }
 
 func tagOf(hash uint64) uint16 { return uint16(hash >> 48) }
-
-// markOf is as much of an account's hash as every table keeps: the low bits of its bucket's number, and its tag.
-func markOf(bucket uint64, tag uint16) uint32 { return uint32(bucket%leastLines)<<16 | uint32(tag) }
-
-// known returns the marks of the accounts that have a usual rate.
-func (a *accounts) known() (marks []uint32) {
-	for i := range a.buckets {
-		b := &a.buckets[i]
-		for way, tag := range b.tags {
-			if b.tallies[way].ordered == 0 {
-				continue
-			}
-			if a.refresh(uint64(i)); a.usual(&b.tallies[way]) > 0 {
-				marks = append(marks, markOf(uint64(i), tag))
-			}
-		}
-	}
-	return marks
-}
 
 // find returns an account's tally, making room for it if need be.
 func (a *accounts) find(hash uint64) *tally {
@@ -137,5 +150,5 @@ func (a *accounts) usual(t *tally) float32 {
 		return 0
 	}
 	mean := count * a.perCount
-	return advice.Headroom*mean + min(count-1, slack*float32(math.Sqrt(float64(1+mean))))
+	return margin*mean + min(count-1, noise*float32(math.Sqrt(float64(1+mean))))
 }

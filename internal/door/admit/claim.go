@@ -1,46 +1,43 @@
 package admit
 
 import (
-	"tidewater/internal/core/backlog"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
 
 // claim is one account's part of a unit.
 type claim struct {
-	account uint64 // a hash
-	// weight counts against the account's rates, where a call is at least 1, and cost against the capacity.
-	weight, cost float32
-	reserved     float32 // the account's rate
+	account  uint64 // a hash
+	weight   float32
+	reserved float32 // the account's rate
 
 	// These are set while its batch is judged.
-	item        int32
-	open        bool // its unit had no code
-	fresh, owed bool // see repeats.add
-	tally       *tally
+	item  int32
+	open  bool // its unit had no code
+	owed  bool // it is no repeat
+	tally *tally
 }
 
-// appendClaims appends those of a validated unit. A bundle's accounts share its cost by their calls.
+// appendClaims appends those of a validated unit. A bundle's accounts share its weight by their calls.
 func (c *Controller) appendClaims(claims []claim, unit protocol.Unit) []claim {
 	bundle := unit.Bundle()
 	if bundle == nil {
-		weight := advice.Weigh(unit.Tx())
-		return append(claims, c.claimOf(unit.Tx().Account(), weight, weight))
+		return append(claims, c.claimOf(unit.Tx().Account(), advice.Weigh(unit.Tx())))
 	}
 	header := bundle.Header()
 	calls := c.calls[:header.AccountCount()]
 	clear(calls)
 	bundle.CountCalls(calls)
-	each := backlog.Cost(header) / float32(header.CallCount())
+	each := advice.WeighBundle(header) / float32(header.CallCount())
 	for account := range bundle.Accounts() {
 		count := float32(calls[0])
-		claims, calls = append(claims, c.claimOf(account, count*max(each, 1), count*each)), calls[1:]
+		claims, calls = append(claims, c.claimOf(account, count*each)), calls[1:]
 	}
 	return claims
 }
 
-func (c *Controller) claimOf(account protocol.PublicKey, weight, cost float32) claim {
-	claim := claim{account: c.hasher.hash((*[32]byte)(&account)), weight: weight, cost: cost}
+func (c *Controller) claimOf(account protocol.PublicKey, weight float32) claim {
+	claim := claim{account: c.hasher.hash((*[32]byte)(&account)), weight: weight}
 	if len(c.config.Reserved) > 0 {
 		claim.reserved = c.config.Reserved[account]
 	}

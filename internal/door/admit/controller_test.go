@@ -31,10 +31,10 @@ func (b *bench) frame(length int, tx protocol.Tx) (items []deskapi.Item) {
 	return items
 }
 
-// admits judges a frame, and returns how many of it were admitted.
+// admits judges a frame of a new connection, and returns how many of it were admitted.
 func (b *bench) admits(items []deskapi.Item) int {
 	codes := make([]protocol.Code, len(items))
-	b.Judge(b.now, items, []Frame{{End: len(items)}}, codes)
+	b.Judge(b.now, items, []Frame{{From: new(Connection), End: len(items)}}, codes)
 	return len(slices.DeleteFunc(codes, func(code protocol.Code) bool { return code != 0 }))
 }
 
@@ -100,14 +100,14 @@ func TestRepeatsAreNeverChargedHoweverMuchComesBetween(t *testing.T) {
 }
 
 func TestChosenFirstIDsDoNotEscapeShedding(t *testing.T) {
-	b, tx := newBench(Level{Usual: 1, Rest: 0.1, Salt: 77}), body(1, 200)
+	b, tx := newBench(Level{Usual: 1, Share: 4}), body(1, 200)
 	if got := b.rate(func() []deskapi.Item { return b.lucky(0, b.frame(40, tx)) }); got < 320 || got > 480 {
 		t.Errorf("a tenth of 4,000 a second came to %v", got)
 	}
 }
 
 func TestTrapAMakersTransactionsCarryNoFloodIn(t *testing.T) {
-	b, maker := newBench(Level{Usual: 1, Rest: 0.1}), body(1, 200)
+	b, maker := newBench(Level{Usual: 1, Share: 4}), body(1, 200)
 	b.config.Reserved = map[protocol.PublicKey]float32{maker.Account(): 10_000}
 	carried := 0
 	for ; b.now < 10*second; b.now += step {
@@ -124,12 +124,12 @@ func TestTrapAMakersTransactionsCarryNoFloodIn(t *testing.T) {
 }
 
 func TestSheddingKeepsFramesWholeAndOtherCodesAsTheyAre(t *testing.T) {
-	b := newBench(Level{Usual: 1, Rest: 0.5})
+	b := newBench(Level{Usual: 1, Share: lightRate / 2})
 	seen := map[protocol.Code]int{}
 	for range 1000 {
 		items := slices.Concat(b.frame(3, body(1, 200)), b.frame(3, body(2, 200)))
 		codes := []protocol.Code{protocol.CodeExpired, 0, 0, 0, 0, 0}
-		b.Judge(0, items, []Frame{{End: 0}, {End: 6}}, codes)
+		b.Judge(0, items, []Frame{{End: 0}, {From: new(Connection), End: 6}}, codes)
 		if seen[codes[1]]++; codes[0] != protocol.CodeExpired || len(slices.Compact(codes[1:])) != 1 {
 			t.Fatalf("the codes are %v", codes)
 		}
@@ -140,23 +140,24 @@ func TestSheddingKeepsFramesWholeAndOtherCodesAsTheyAre(t *testing.T) {
 }
 
 // crowd returns a million transactions, of which a share is 1,920 makers' and the rest of 2 million others.
-func crowd(makers float64) (items []deskapi.Item, txs []protocol.Tx) {
+func crowd(makers float64) (items []deskapi.Item, txs []protocol.Unit) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 1 << 20 {
 		account := 2000 + random.Uint64N(2_000_000)
 		if random.Float64() < makers {
 			account = random.Uint64N(1920)
 		}
-		txs = append(txs, body(account, 180))
-		items = append(items, item(random, time.Duration(i)*2*time.Microsecond, txs[i]))
+		txs = append(txs, protocol.Unit(body(account, 180)))
+		items = append(items, item(random, time.Duration(i)*2*time.Microsecond, txs[i].Tx()))
 	}
 	return items, txs
 }
 
 func TestJudgingAllocatesNothing(t *testing.T) {
-	b := newBench(Level{Usual: 1, Rest: 0.5})
-	items, codes, txs := b.frame(64, body(1, 200)), make([]protocol.Code, 64), []protocol.Tx{body(1, 200)}
-	if count := testing.AllocsPerRun(100, func() { clear(codes); b.Judge(0, items, []Frame{{End: 3}, {End: 64}}, codes); b.Ordered(txs) }); count > 0 {
+	b := newBench(Level{Usual: 1, Share: lightRate / 2})
+	items, codes, txs := b.frame(64, body(1, 200)), make([]protocol.Code, 64), []protocol.Unit{protocol.Unit(body(1, 200))}
+	frames := []Frame{{From: new(Connection), End: 3}, {From: new(Connection), End: 64}}
+	if count := testing.AllocsPerRun(100, func() { clear(codes); b.Judge(0, items, frames, codes); b.Ordered(0, txs) }); count > 0 {
 		t.Errorf("a batch makes %v allocations", count)
 	}
 }
@@ -166,14 +167,14 @@ func BenchmarkJudge(b *testing.B) {
 		name   string
 		makers float64
 		level  Level
-	}{{"crowd", 0.86, open}, {"flat", 0, open}, {"flood", 0.3, Level{Usual: 1, Rest: 0.3}}} {
+	}{{"crowd", 0.86, open}, {"flat", 0, open}, {"flood", 0.3, Level{Usual: 1, Share: 2}}} {
 		b.Run(c.name, func(b *testing.B) {
 			const batch = 192 // in frames of three
 			all, _ := crowd(c.makers)
 			controller, codes := newBench(c.level), make([]protocol.Code, batch)
 			var ends []Frame
 			for end := 3; end <= batch; end += 3 {
-				ends = append(ends, Frame{End: end})
+				ends = append(ends, Frame{From: new(Connection), End: end})
 			}
 			for i := 0; b.Loop(); i += batch {
 				clear(codes)
@@ -192,38 +193,7 @@ func BenchmarkOrdered(b *testing.B) {
 	_, txs := crowd(0.86)
 	controller := New(Config{})
 	for b.Loop() {
-		controller.Ordered(txs)
+		controller.Ordered(0, txs)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(txs)), "ns/tx")
-}
-
-// A door passes a chain with no lot if it has yet to hear of the level, or if the bundle names a key that only begins like a reserved one.
-func TestStrangersGainNothingFromAChainThatDrewNoLot(t *testing.T) {
-	t.Parallel()
-	lookalike, stranger := protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]byte{2})
-	reserved := lookalike.Public()
-	reserved[31]++
-	for name, c := range map[string]struct {
-		level Level
-		keys  []*protocol.PrivateKey
-	}{
-		"a level that admits nothing": {Level{}, []*protocol.PrivateKey{stranger}},
-		"a key like a reserved one":   {Level{Usual: 1}, []*protocol.PrivateKey{lookalike, stranger}},
-	} {
-		controller := New(Config{Reserved: map[protocol.PublicKey]float32{reserved: 1000}})
-		controller.level, controller.known = c.level, newFilter(controller.hasher, nil)
-		var calls []protocol.UnsignedCall
-		for _, key := range c.keys {
-			calls = append(calls, protocol.UnsignedCall{Key: key})
-		}
-		bundle, err := protocol.SignBundle(protocol.Hash{}, protocol.Second, protocol.ID{}, calls)
-		if err != nil {
-			t.Fatal(err)
-		}
-		id, codes := bundle.Header().ID(), make([]protocol.Code, 1)
-		controller.Judge(0, []deskapi.Item{{ID: id, Ref: protocol.Ref(id), Body: protocol.Unit(bundle)}}, []Frame{{End: 1, Drawn: true, Spared: c.keys[0] == lookalike}}, codes)
-		if codes[0] != protocol.CodeBusy {
-			t.Errorf("with %s, the bundle's code is %v", name, codes[0])
-		}
-	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func (n *network) onChains() { n.chains, n.makers.heeds, n.retail.heeds = true, true, true }
+func (n *network) heeding() { n.makers.heeds, n.retail.heeds = true, true }
 
 func TestChainsCutBackToTheCapacityAndNoneIsRefused(t *testing.T) {
 	type surge struct {
@@ -13,14 +13,14 @@ func TestChainsCutBackToTheCapacityAndNoneIsRefused(t *testing.T) {
 		farther time.Duration
 	}
 	each(t, []surge{{1.3, 0}, {2, 0}, {2, 400 * time.Millisecond}, {4, 0}}, func(n *network, c surge) {
-		n.onChains()
+		n.heeding()
 		load := c.load
 		n.farther = c.farther
 		n.run(8*second, 0.8)
 		onset := n.run(6*second, load)
-		n.require(onset.used > 0.9 && (load > 2 || c.farther > 0 || onset.refused == 0), "the doors wait for the clients", onset)
+		n.require(onset.used > 0.9 && (load > 2 || c.farther > 0 || onset.holes == 0), "the doors wait for the clients", onset)
 		held := n.run(10*second, load)
-		n.require(held.used > 0.95 && held.refused == 0 && held.worstLag < second, "the queue is short", held)
+		n.require(held.used > 0.95 && held.holes == 0 && held.worstLag < second, "the queue is short", held)
 		n.run(2*second, 0.5)
 		after := n.run(second, 0.5)
 		n.require(after.lost() == 0, "all is normal after 2 s", after)
@@ -29,7 +29,7 @@ func TestChainsCutBackToTheCapacityAndNoneIsRefused(t *testing.T) {
 
 func TestChainsThatIgnoreACutbackAreRefusedAndTakeNoUsualRate(t *testing.T) {
 	each(t, []float64{0.7, 2}, func(n *network, rate float64) {
-		n.onChains()
+		n.heeding()
 		n.run(15*second, 0.4)
 		newcomer, flood := n.oneAccount(200), n.freshKeys(rate*capacity)
 		newcomer.heeds = true
@@ -48,7 +48,7 @@ func TestChainsThatIgnoreACutbackAreRefusedAndTakeNoUsualRate(t *testing.T) {
 // The capacity that the governor knows is then only the rate before the step.
 func TestTrapAStepBelowThePeakShedsNothingThoughWorkQueuesAtFirst(t *testing.T) {
 	each(t, []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond}, func(n *network, after time.Duration) {
-		n.onChains()
+		n.heeding()
 		n.run(8*second, 0.27)
 		n.run(after, 0.72)
 		n.capacity /= 3
@@ -62,7 +62,7 @@ func TestTrapAStepBelowThePeakShedsNothingThoughWorkQueuesAtFirst(t *testing.T) 
 // Planted cycles and the deaths of near operators each add about 300 ms.
 func TestTrapALongerWayCutsNothingBack(t *testing.T) {
 	n := newNetwork(t)
-	n.onChains()
+	n.heeding()
 	n.run(8*second, 0.7)
 	for range 2 {
 		n.delay += 300 * time.Millisecond
@@ -74,31 +74,29 @@ func TestTrapALongerWayCutsNothingBack(t *testing.T) {
 // Operators that are not the slowest needed see no queue, and a feed whose lumps look like pauses.
 func TestACutbackOutlastsTheLumpsOfAQueueThatFewOperatorsSee(t *testing.T) {
 	n := newNetwork(t)
-	n.onChains()
-	n.hidden = true
+	n.heeding()
 	n.run(8*second, 0.8)
 	n.lumpy = true
 	n.run(15*second, 2)
 	held := n.run(15*second, 2)
-	n.require(held.used > 0.9 && held.refused < held.wanted/50, "clients do the shedding", held)
+	n.require(held.used > 0.9 && held.holes < held.wanted/50, "clients do the shedding", held)
 }
 
 func TestAFeedThatCatchesUpInOneLeapDoesNotEndACutback(t *testing.T) {
 	n := newNetwork(t)
-	n.onChains()
-	n.hidden = true
+	n.heeding()
 	n.run(8*second, 0.8)
 	n.run(4*second, 1.8)
 	n.capacity *= 3
 	n.run(second, 1.8)
 	n.capacity /= 3
 	after := n.run(10*second, 1.8)
-	n.require(after.used > 0.95 && after.refused == 0 && after.worstLag < 2*second, "no second onset follows", after)
+	n.require(after.used > 0.95 && after.holes == 0 && after.worstLag < 2*second, "no second onset follows", after)
 }
 
 func TestTrapAFloodInPulsesGainsNothingFromTheWaitForACutback(t *testing.T) {
 	n := newNetwork(t)
-	n.onChains()
+	n.heeding()
 	n.run(10*second, 0.4)
 	flood, wanted, admitted := n.freshKeys(0), 0, 0
 	for range 3 {
@@ -115,28 +113,23 @@ func TestTrapAFloodInPulsesGainsNothingFromTheWaitForACutback(t *testing.T) {
 
 func TestTrapAStepUnderPlantedCyclesCutsNothingBack(t *testing.T) {
 	n := newNetwork(t)
-	n.onChains()
+	n.heeding()
 	n.delay = second
 	n.run(12*second, 0.27)
-	n.delay, n.floor = 1150*time.Millisecond, 200*time.Millisecond
+	n.delay = 1150 * time.Millisecond
 	first := n.run(second, 0.72)
-	n.floor = 0
 	o := n.run(5*second, 0.72)
 	n.require(first.lost()+o.lost() == 0, "nothing is lost", o)
 }
 
-func TestAHeldDemandFadesOnlyWhileFlowingChainsLeaveCapacityUnused(t *testing.T) {
-	const capacity, held = 2000, 10_000
-	for offered, fades := range map[float64]bool{100: false, 1300: true, 1900: false} {
-		c := &Controller{level: open, governor: governor{feed: newFeed(0), capacity: capacity, standing: second}}
-		c.demand.wanted.all = held
-		rates := sums{offer: offer{all: offered}, read: offered, checked: offered, chained: offered}
-		c.gauge = gauge{rates, rates, rates}
-		for range 2 * second / Interval {
-			c.cutBack(capacity, unlimited, Interval)
-		}
-		if got := c.governor.demand; fades && got > 0.8*held || !fades && got != held {
-			t.Errorf("with %v offered of a capacity of %v, the demand went from %v to %v", offered, capacity, held, got)
-		}
-	}
+func TestTrapAnOutageLeavesNoCutback(t *testing.T) {
+	each(t, []time.Duration{3 * second, 13 * second}, func(n *network, length time.Duration) {
+		n.heeding()
+		n.run(8*second, 0.5)
+		n.pause(length, 0.5)
+		n.catchUp(0.5)
+		n.run(second, 0.5)
+		after := n.run(5*second, 0.5)
+		n.require(after.lost() == 0, "chains that are on time lose nothing", after)
+	})
 }

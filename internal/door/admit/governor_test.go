@@ -3,6 +3,8 @@ package admit
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/core/backlog"
 )
 
 const second = time.Second
@@ -24,7 +26,7 @@ func TestField08OverloadIsShedAlikeAndRecovers(t *testing.T) {
 		n.require(held.used > 0.95 && held.worstLag < second && held.disputed < (held.wanted-held.refused)/10, "shedding is prompt and alike", held)
 		n.run(3*second, 0.5)
 		after := n.run(second, 0.9)
-		level, _ := n.operators[0].Level()
+		level := n.operators[0].Status()
 		n.require(after.lost() == 0 && after.worstLag < 600*time.Millisecond && !level.Sheds(), "all is normal after 3 s", after)
 	})
 }
@@ -32,7 +34,7 @@ func TestField08OverloadIsShedAlikeAndRecovers(t *testing.T) {
 // A gateway's few large frames make the offer far lumpier.
 func TestOverloadIsShedWhenAllAccountsShareAFrame(t *testing.T) {
 	each(t, []float64{1.2, 2, 3}, func(n *network, load float64) {
-		n.makers.merges, n.makers.frame = true, int(load*capacity/200)
+		n.makers.merges, n.makers.connections, n.makers.frame = true, 1, int(load*capacity/200)
 		n.run(3*second, 0.8)
 		onset := n.run(8*second, load)
 		n.require(onset.used > 0.95, "the onset wastes nothing", onset)
@@ -55,7 +57,6 @@ func TestOverloadIsShedWhenTheFeedMovesInLumps(t *testing.T) {
 
 func TestAQueueThatNoOperatorSeesIsHeldToo(t *testing.T) {
 	n := newNetwork(t)
-	n.hidden = true
 	n.run(3*second, 0.9)
 	n.run(10*second, 2)
 	held := n.run(10*second, 2)
@@ -103,12 +104,12 @@ func TestALongerWayRoundAtPeakLoadRefusesNothing(t *testing.T) {
 
 func TestALiarAndALaggingOperatorRefuseNothing(t *testing.T) {
 	each(t, []time.Duration{800 * time.Millisecond, 4 * second}, func(n *network, slow time.Duration) {
-		n.room, n.operators[0].lie = 1.1*capacity, &Level{Advice: lightRate}
+		n.room, n.operators[0].lie = 1.1*capacity, &Wish{Budget: minRate}
 		n.run(3*second, 0.8)
 		for n.operators[1].slow < slow {
 			n.operators[1].slow += 100 * time.Millisecond
 			during := n.run(250*time.Millisecond, 0.8)
-			if level, shut := n.operators[2].Level(); during.lost() > 0 || shut || level.Sheds() {
+			if level := n.operators[2].Status(); during.lost() > 0 || level.Shut || level.Sheds() {
 				n.Fatalf("the level is %+v: %+v", level, during)
 			}
 		}
@@ -191,32 +192,27 @@ func TestRetriesThatMeetSlowOperatorsKeepPromise4(t *testing.T) {
 		n.capacity = left * capacity
 		n.catchUp(0.8)
 		surge := n.run(8*second, 0.8)
-		n.require(surge.worstWait < 5*second && (left < 0.3 || surge.worstLag <= calmLag), "no new backlog builds", surge)
+		n.require(surge.worstWait < 5*second && (left < 0.3 || surge.worstLag <= second), "no new backlog builds", surge)
 	})
 }
 
 func TestAWaitThatLoadDoesNotCauseIsSoonExcused(t *testing.T) {
-	each(t, []time.Duration{0, 600 * time.Millisecond}, func(n *network, floor time.Duration) {
-		n.run(3*second, 0.3)
-		for n.floor = floor; n.delay < 1700*time.Millisecond; n.delay += 50 * time.Millisecond {
-			n.run(100*time.Millisecond, 0.3)
-		}
-		n.Logf("meanwhile %+v", n.run(8*second, 0.3))
-		later := n.run(10*second, 0.3)
-		n.require(later.lost() == 0, "shedding has ended", later)
-	})
+	n := newNetwork(t)
+	n.run(3*second, 0.3)
+	for ; n.delay < 1700*time.Millisecond; n.delay += 50 * time.Millisecond {
+		n.run(100*time.Millisecond, 0.3)
+	}
+	n.Logf("meanwhile %+v", n.run(8*second, 0.3))
+	later := n.run(10*second, 0.3)
+	n.require(later.lost() == 0, "shedding has ended", later)
 }
 
 func TestSheddingEndsWhenTheCapacityRises(t *testing.T) {
-	type rise struct {
-		heeds bool
-		floor time.Duration
-	}
-	each(t, []rise{{false, 0}, {true, 125 * time.Millisecond}, {true, 170 * time.Millisecond}, {false, 140 * time.Millisecond}}, func(n *network, c rise) {
-		n.capacity, n.makers.heeds = capacity/2, c.heeds
+	each(t, []bool{false, true}, func(n *network, heeds bool) {
+		n.capacity, n.makers.heeds = capacity/2, heeds
 		n.run(3*second, 0.25)
 		n.run(8*second, 1)
-		n.capacity, n.floor = 2.5*capacity, c.floor
+		n.capacity = 2.5 * capacity
 		n.run(13*second, 1)
 		later := n.run(2*second, 1)
 		n.require(later.lost() == 0, "shedding has ended", later)
@@ -226,7 +222,7 @@ func TestSheddingEndsWhenTheCapacityRises(t *testing.T) {
 // A lane's room is the same for slow machines, which could not order a quarter of it in time.
 func TestSlowMachinesReopenIntoAFloodInTime(t *testing.T) {
 	n := newNetwork(t)
-	n.room, n.hidden = 40*capacity, true
+	n.room = 40 * capacity
 	n.run(3*second, 0.4)
 	n.pause(4*second, 0.4)
 	n.catchUp(4)
@@ -257,7 +253,6 @@ func TestAWatermarkAheadOfTheFeedIsNotTakenForCapacity(t *testing.T) {
 // Full processors hold work in sockets and in the scheduler, where no probe measures it.
 func TestSheddingIsPromptWhenProcessorsAreFull(t *testing.T) {
 	n := newNetwork(t)
-	n.hidden, n.busy = true, true
 	calm := n.run(7*second, 0.9)
 	n.require(calm.lost() == 0, "nothing is refused below capacity", calm)
 	onset := n.run(8*second, 2)
@@ -268,7 +263,6 @@ func TestSheddingIsPromptWhenProcessorsAreFull(t *testing.T) {
 
 func TestABurstThatFitsIsNotRefusedThoughProcessorsAreFull(t *testing.T) {
 	n := newNetwork(t)
-	n.hidden, n.busy = true, true
 	n.run(5*second, 0.35)
 	burst := n.run(10*second, 0.97)
 	n.require(burst.lost() == 0, "nothing is refused", burst)
@@ -277,7 +271,6 @@ func TestABurstThatFitsIsNotRefusedThoughProcessorsAreFull(t *testing.T) {
 // The lag that load does not cause is learnt only while processors are to spare.
 func TestANodeThatStartsWithFullProcessorsDoesNotTakeItsLagForAQueue(t *testing.T) {
 	n := newNetwork(t)
-	n.hidden, n.crowded = true, true
 	n.run(5*second, 0)
 	o := n.run(5*second, 0.5)
 	n.require(o.lost() == 0, "nothing is refused", o)
@@ -291,7 +284,7 @@ func TestAShortOutageAtOrdinaryLoadStartsNoAdvice(t *testing.T) {
 	n.catchUp(0.27)
 	n.run(second, 0.27)
 	after := n.run(3*second, 0.27)
-	level, _ := n.operators[1].Level()
+	level := n.operators[1].Status()
 	n.require(after.lost() == 0 && !level.Sheds(), "nothing is refused or advised against", after)
 }
 
@@ -300,12 +293,7 @@ func TestAdmissionsThatComeToNothingAreNotTakenForLostCapacity(t *testing.T) {
 	n.capacity, n.room = 1.5*capacity, 0.5*capacity
 	n.run(5*second, 0.9)
 	n.wasted = 0.7
-	for range 8 {
-		n.floor = 300 * time.Millisecond
-		n.run(500*time.Millisecond, 2)
-		n.floor = 0
-		n.run(200*time.Millisecond, 2)
-	}
+	n.run(5600*time.Millisecond, 2)
 	n.wasted = 0
 	after := n.run(second, 2)
 	n.require(after.wanted-after.refused > 0.7*capacity, "most of the earlier rate is admitted", after)
@@ -332,13 +320,9 @@ func TestTheLevelIsSteadyWhenTheRoomIsTheLimit(t *testing.T) {
 // After a surge, a queue stands until what waited at the gate has been ordered. The usual load must not be shed for that.
 func TestTheCapacityIsNeverLessThanWhatBecomesFinal(t *testing.T) {
 	const usual, final = 1300, 1600
-	g := governor{capacity: 1150, lumpy: true, shedding: recall}
-	load := Load{Lag: 800 * time.Millisecond, Strain: Strain{Queueing: 2 * targetWait, Busy: 1}}
-	load.Window.Rate = final
-	in := intake{admitted: usual * Interval.Seconds(), ordered: final * Interval.Seconds(), weight: 1, offer: offer{all: usual}, held: true}
-	var rate float64
-	for now := recall; now < recall+second; now += Interval {
-		rate, _ = g.step(now, load, in)
+	g, rate := governor{capacity: 1150, usual: 0.45}, 0.0
+	for range second / Interval {
+		rate = g.step(Interval, backlog.State{Waiting: 0.8 * usual, Rate: final, Wait: 800 * time.Millisecond, Took: 800 * time.Millisecond}, traffic{offered: usual})
 	}
 	if rate < usual {
 		t.Errorf("%.0f a second are admitted while %d become final", rate, final)

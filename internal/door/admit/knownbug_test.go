@@ -11,7 +11,7 @@ import (
 // Too much is admitted before the doors refuse, and they then shut. A flood of format 1 costs the makers 1%.
 func TestPulsesOfBundlesThatIgnoreACutbackCostSteadyMakersLittle(t *testing.T) {
 	n := newNetwork(t)
-	n.onChains()
+	n.heeding()
 	n.run(15*second, 0.4)
 	flood, wanted, admitted := n.freshKeys(0), 0, 0
 	for part := range 16 {
@@ -31,7 +31,6 @@ func TestPulsesOfBundlesThatIgnoreACutbackCostSteadyMakersLittle(t *testing.T) {
 // Shut doors put a hole in every chain, and Streams that ignore advice then get little ordered for many seconds.
 func TestASurgeThatIgnoresACutbackShutsNoDoor(t *testing.T) {
 	n := newNetwork(t)
-	n.chains, n.crowded = true, true
 	n.run(8*second, 0.9)
 	n.run(3700*time.Millisecond, 2)
 	n.capacity = 1 // the order stalls
@@ -47,13 +46,12 @@ func TestASurgeThatIgnoresACutbackShutsNoDoor(t *testing.T) {
 // Slow syncs make work wait whatever the load. On busy processors that wait wavers too much to be excused.
 func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
 	n := newNetwork(t)
-	n.crowded = true
 	n.run(4*second, 1.0/3)
 	wanted, lost := 0, 0
 	for part := range 40 {
-		n.floor = time.Duration(300+n.random.IntN(450)) * time.Millisecond
+		syncs := time.Duration(300+n.random.IntN(450)) * time.Millisecond
 		for range 10 {
-			n.delay += min(max(800*time.Millisecond+n.floor-n.delay, -Interval/2), Interval/2)
+			n.delay += min(max(800*time.Millisecond+syncs-n.delay, -Interval/2), Interval/2)
 			if during := n.run(Interval, 1.0/3); part >= 20 {
 				wanted, lost = wanted+during.wanted, lost+during.lost()
 			}

@@ -1,9 +1,9 @@
 package admit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -22,8 +22,8 @@ const (
 	capacity = 12_000
 	// apart is how many steps later each operator sees a frame, or the feed, than the one before.
 	apart = 3
-	// adviceDelay is how long advice takes to show in the offer.
-	adviceDelay = 350 * time.Millisecond
+	// grantDelay is how long a grant takes to show in the offer.
+	grantDelay = 200 * time.Millisecond
 )
 
 // network is a queue of fixed capacity behind five operators. It orders whatever any of them admits.
@@ -37,16 +37,12 @@ type network struct {
 
 	capacity float64       // weight a second
 	delay    time.Duration // the lag of an empty queue
-	floor    time.Duration // the queueing that operators measure whatever the load
 	lead     time.Duration // how far the watermark runs ahead of the feed
 	room     int
-	farther  time.Duration // how much longer than adviceDelay advice takes
-	hidden   bool          // puts the queue where no operator can measure it
-	busy     bool          // keeps the processors full while anything queues
-	crowded  bool          // keeps them full all the time
-	wasted   float64       // the share of what is admitted that is refused later, as by a stream's queue
-	chains   bool          // makes all frames count as bundles, whose senders hear of cutbacks
-	lumpy    bool          // makes the feed show nothing of a backlog until all of it is done
+	farther  time.Duration // how much longer than grantDelay a grant takes
+	doorWait time.Duration
+	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
+	lumpy    bool    // makes the feed show nothing of a backlog until all of it is done
 
 	now      time.Duration
 	arriving []*batch // the latest last
@@ -54,36 +50,80 @@ type network struct {
 	finished []*batch
 	stalled  time.Duration // when there last was no capacity
 	lumpEnd  time.Duration
-	shown    []int // how many batches were finished, as the feed showed it at each step
-	advice   []Level
+	shown    []int     // how many batches were finished, as the feed showed it at each step
+	streams  []*stream // those that last, by their numbers
+	told     []telling // on their way to the clients
 	outcome  outcome
 }
 
 type operator struct {
 	*Controller
 	poll   *Poll
-	listed uint64
 	window backlog.Window
-	final  time.Duration // the watermark
+	sheds  bool
 	read   int           // batches of the feed
-	slow   time.Duration // its own queueing and lag, on top of the others'
-	lie    *Level        // what it tells the others, if it lies
+	slow   time.Duration // its own lag, on top of the others'
+	lie    *Wish         // what it tells the others, if it lies
 }
 
-func (o *operator) list(it *deskapi.Item) {
-	o.listed++
-	o.window.List(float64(advice.Weigh(it.Body.Tx())))
+func (o *operator) list(it *deskapi.Item) { o.window.List(float64(advice.Weigh(it.Body.Tx())), 1) }
+
+// stream is one client's connections to all operators.
+type stream struct {
+	ends  [5]Connection
+	doors [5]struct {
+		allowance float32
+		meter     *Meter
+	}
+	heard      [5]float64 // or zero
+	paid       time.Duration
+	rate       float64
+	backlogged bool
+}
+
+// telling is one operator's whole list of grants.
+type telling struct {
+	at     time.Duration
+	from   int
+	grants []deskapi.Grant
+}
+
+// takes stands for one operator's door.
+func (s *stream) takes(now time.Duration, operator int, items []deskapi.Item) bool {
+	door := &s.doors[operator]
+	if door.allowance == 0 {
+		door.meter = nil
+		return true
+	}
+	door.meter = cmp.Or(door.meter, NewMeter(now, s.backlogged))
+	return door.meter.Take(now, door.allowance, float32(len(items))*advice.Weigh(items[0].Body.Tx()), func() protocol.ID { return items[0].ID })
+}
+
+// affords keeps to the second lowest allowance, as a client does.
+func (s *stream) affords(now time.Duration, weight float32) bool {
+	rates := s.heard
+	for i := range rates {
+		rates[i] = cmp.Or(rates[i], unlimited)
+	}
+	if slices.Sort(rates[:]); rates[1] > s.rate && s.paid > now {
+		s.paid = now + time.Duration(float64(s.paid-now)*s.rate/rates[1])
+	}
+	if s.rate = rates[1]; s.paid > now+protocol.Heartbeat {
+		return false
+	}
+	s.paid = max(s.paid, now) + time.Duration(float64(weight)/rates[1]*float64(time.Second))
+	return true
 }
 
 // batch is what all senders sent in one step.
 type batch struct {
 	at      time.Duration
-	chains  bool
 	items   []deskapi.Item
 	ends    []int
+	streams []*stream
 	senders []*sender
 	codes   [5][]protocol.Code
-	txs     []protocol.Tx // admitted
+	txs     []protocol.Unit // admitted
 	left    float64
 }
 
@@ -96,22 +136,34 @@ type sender struct {
 	account func() uint64
 	merges  bool // its frames mix accounts
 
-	throttle advice.Throttle
-	bodies   map[uint64]protocol.Tx
-	due      float64
+	// It has so many connections, or a new one for each frame if that is zero.
+	connections uint64
+	streams     map[uint64]*stream
+	bodies      map[uint64]protocol.Tx
+	due         float64
 	// These are counted since the start of the last run.
 	wanted, heldBack, admitted int
 }
 
-func (s *sender) passes(now time.Duration, advised Level, it *deskapi.Item) bool {
-	tx := it.Body.Tx()
-	return !s.throttle.CutsBack(now, advised.Cutback, advice.Lot(&it.ID), advice.ShareOf(tx)) && s.throttle.Pass(now, float64(advised.Advice), tx, &it.ID)
+func (n *network) streamOf(s *sender, account uint64) *stream {
+	if s.connections == 0 {
+		return new(stream)
+	}
+	if account %= s.connections; s.streams[account] == nil {
+		st := new(stream)
+		for i := range st.ends {
+			st.ends[i] = Connection{Door: n, Stream: deskapi.Stream(len(n.streams))}
+		}
+		s.streams[account], n.streams = st, append(n.streams, st)
+	}
+	return s.streams[account]
 }
 
 func (s *sender) share() float64 { return float64(s.admitted) / float64(max(s.wanted, 1)) }
 
 type outcome struct {
 	wanted, heldBack, refused, disputed int
+	holes                               int     // the part of refused that is on lasting connections
 	used                                float64 // of the capacity
 	worstLag, worstWait                 time.Duration
 	worstBacklog                        int
@@ -124,17 +176,20 @@ func newNetwork(t *testing.T, reserved ...map[protocol.PublicKey]float32) *netwo
 	n := &network{T: t, random: rand.New(rand.NewPCG(3, 4)), capacity: capacity, delay: 450 * time.Millisecond, shown: []int{0}}
 	n.restart(append(reserved, nil)[0])
 	heavy, light := rand.NewZipf(n.random, 1.1, 1, 63), rand.NewZipf(n.random, 1.05, 8, 2_000_000)
-	n.makers = n.add(&sender{frame: 4, account: heavy.Uint64})
+	n.makers = n.add(&sender{frame: 4, connections: 32, account: heavy.Uint64})
 	n.retail = n.add(&sender{account: func() uint64 { return 1000 + light.Uint64() }})
 	return n
 }
 
 // restart gives all operators new controllers.
 func (n *network) restart(reserved map[protocol.PublicKey]float32) {
-	n.operators = make([]*operator, 5)
+	n.operators, n.streams, n.told = make([]*operator, 5), nil, nil
+	for _, s := range n.senders {
+		clear(s.streams)
+	}
 	for i := range n.operators {
 		o := &operator{poll: NewPoll(5, i), read: len(n.finished)}
-		o.Controller = New(Config{Seed: n.random.Uint64(), Reserved: reserved, Agree: func(wish Level) Level {
+		o.Controller = New(Config{Seed: n.random.Uint64(), Reserved: reserved, Agree: func(wish Wish) Wish {
 			if o.lie != nil {
 				wish = *o.lie
 			}
@@ -154,19 +209,19 @@ func (n *network) restart(reserved map[protocol.PublicKey]float32) {
 
 func (n *network) add(s *sender) *sender {
 	s.frame, s.size, s.bodies = max(s.frame, 1), max(s.size, 180), map[uint64]protocol.Tx{}
-	n.senders = append(n.senders, s)
+	s.streams, n.senders = map[uint64]*stream{}, append(n.senders, s)
 	return s
 }
 
 // freshKeys adds a sender that never uses an account twice.
 func (n *network) freshKeys(rate float64) *sender {
-	return n.add(&sender{rate: rate, frame: 16, merges: true, account: func() uint64 { return n.random.Uint64() | 1<<63 }})
+	return n.add(&sender{rate: rate, frame: 16, connections: 100, merges: true, account: func() uint64 { return n.random.Uint64() | 1<<63 }})
 }
 
 // oneAccount adds a sender with one account.
 func (n *network) oneAccount(rate float64) *sender {
 	account := uint64(len(n.senders)) << 32
-	return n.add(&sender{rate: rate, account: func() uint64 { return account }})
+	return n.add(&sender{rate: rate, connections: 1, account: func() uint64 { return account }})
 }
 
 func body(account uint64, size int) protocol.Tx {
@@ -214,19 +269,24 @@ func (n *network) pause(length time.Duration, load float64) outcome {
 
 // send offers a step's frames. 15% of the flow comes in pulses, four a second.
 func (n *network) send() {
-	level, _ := n.operators[2].Level()
-	if level.Advice == AccountLimit {
-		level.Advice = float32(math.Inf(1))
+	for len(n.told) > 0 && n.told[0].at+grantDelay+n.farther <= n.now {
+		for _, s := range n.streams {
+			s.heard[n.told[0].from] = 0
+		}
+		for _, grant := range n.told[0].grants {
+			n.streams[grant.Stream].heard[n.told[0].from] = float64(grant.Rate)
+		}
+		n.told = n.told[1:]
 	}
-	n.advice = append(n.advice, level)
-	advised, pulse := n.advice[max(len(n.advice)-1-int((adviceDelay+n.farther)/step), 0)], 0.85
+	pulse := 0.85
 	if n.now/step%25 < 2 {
 		pulse += 0.15 * 25 / 2
 	}
-	b := &batch{at: n.now, chains: n.chains}
+	b := &batch{at: n.now}
 	for _, s := range n.senders {
 		for s.due += pulse * s.rate * step.Seconds(); s.due > 0; {
 			length, account := 1+n.random.IntN(2*s.frame-1), s.account()
+			from := n.streamOf(s, account)
 			s.due -= float64(length) * n.random.ExpFloat64()
 			for range length {
 				if s.merges {
@@ -238,13 +298,13 @@ func (n *network) send() {
 						s.bodies[account] = tx
 					}
 				}
-				if it := item(n.random, n.now, tx); !s.heeds || s.passes(n.now, advised, &it) {
+				if it := item(n.random, n.now, tx); !s.heeds || from.affords(n.now, advice.Weigh(tx)) {
 					b.items, b.senders = append(b.items, it), append(b.senders, s)
 				} else {
 					s.wanted, s.heldBack, n.outcome.wanted, n.outcome.heldBack = s.wanted+1, s.heldBack+1, n.outcome.wanted+1, n.outcome.heldBack+1
 				}
 			}
-			b.ends = append(b.ends, len(b.items))
+			b.ends, b.streams = append(b.ends, len(b.items)), append(b.streams, from)
 		}
 	}
 	n.arriving = append(n.arriving, b)
@@ -256,8 +316,7 @@ func (n *network) judge() {
 		if at := len(n.arriving) - 1 - apart*i; at >= 0 {
 			b := n.arriving[at]
 			b.codes[i] = make([]protocol.Code, len(b.items))
-			o.Count(deskapi.Flow{Read: uint64(len(b.items))})
-			o.Judge(n.now, b.items, b.sift(o.Sieve(), b.codes[i]), b.codes[i])
+			o.Judge(n.now, b.items, b.meter(n.now, n.doorWait, i), b.codes[i])
 			for k, code := range b.codes[i] {
 				if code == 0 {
 					o.list(&b.items[k])
@@ -274,14 +333,16 @@ func (n *network) judge() {
 		b.senders[k].wanted++
 		n.outcome.wanted++
 		if !slices.ContainsFunc(b.codes[:], func(codes []protocol.Code) bool { return codes[k] == 0 }) {
-			n.outcome.refused++
+			if n.outcome.refused++; b.senders[k].connections > 0 {
+				n.outcome.holes++
+			}
 			continue
 		}
 		b.senders[k].admitted++
 		if n.wasted > 0 && n.random.Float64() < n.wasted {
 			continue
 		}
-		b.txs, b.left = append(b.txs, it.Body.Tx()), b.left+float64(advice.Weigh(it.Body.Tx()))
+		b.txs, b.left = append(b.txs, it.Body), b.left+float64(advice.Weigh(it.Body.Tx()))
 		disputed := 0
 		for i, o := range n.operators {
 			if b.codes[i][k] != 0 {
@@ -291,37 +352,20 @@ func (n *network) judge() {
 		}
 		n.outcome.disputed += disputed
 	}
-	b.items, b.senders, b.codes = nil, nil, [5][]protocol.Code{}
+	b.items, b.senders, b.streams, b.codes = nil, nil, nil, [5][]protocol.Code{}
 }
 
-// catches stands for Sift, since the model's IDs are not its bodies'.
-func catches(sieve *deskapi.Sieve, items []deskapi.Item) (caught bool, sifted float32) {
-	if len(items) == 0 {
-		return false, 0
-	}
-	usual, spared := usualOf(sieve, func(yield func(protocol.PublicKey, float32) bool) {
-		for i := 0; i < len(items) && yield(items[i].Body.Tx().Account(), advice.Weigh(items[i].Body.Tx())); i++ {
-			continue
-		}
-	})
-	mesh := meshFor(sieve, usual)
-	if spared {
-		mesh = 1
-	}
-	return draw(sieve.Salt, &items[0].ID) >= mesh, 1 - mesh
-}
-
-// sift stands for a door, and refuses what a sieve catches.
-func (b *batch) sift(sieve deskapi.Sieve, codes []protocol.Code) (frames []Frame) {
+// meter refuses what is past an allowance at one operator.
+func (b *batch) meter(now, wait time.Duration, operator int) (frames []Frame) {
 	start := 0
-	for _, end := range b.ends {
-		f, items := Frame{End: end, Drawn: b.chains}, b.items[start:end]
-		var caught bool
-		caught, f.Sifted = catches(&sieve, items)
-		for k := start; k < end && caught; k++ {
-			codes[k] = protocol.CodeBusy
+	for i, end := range b.ends {
+		s := b.streams[i]
+		if end > start && !s.takes(now, operator, b.items[start:end]) {
+			for k := start; k < end; k++ {
+				b.codes[operator][k] = protocol.CodeBusy
+			}
 		}
-		frames, start = append(frames, f), end
+		frames, start = append(frames, Frame{From: &s.ends[operator], End: end, Age: wait}), end
 	}
 	return frames
 }
@@ -355,21 +399,17 @@ func (n *network) observe() {
 		}
 		shown := n.shown[max(0, len(n.shown)-1-int((n.delay+o.slow)/step)+(8-i)*apart)]
 		for ; o.read < shown; o.read++ {
-			o.Ordered(n.finished[o.read].txs)
+			o.Ordered(protocol.SpanOf(n.finished[o.read].at), n.finished[o.read].txs)
 		}
-		load := Load{Lag: n.now, Strain: Strain{Room: n.room, Listed: o.listed, Queueing: n.floor + o.slow}}
+		load := Load{Lag: n.now, Strain: Strain{Room: n.room}}
 		if shown > 0 {
 			load.Lag -= n.finished[shown-1].at + n.lead
 		}
-		// With no capacity the operators lack a leader, and are idle.
-		if !n.hidden && n.capacity > 0 && len(n.queue) > 0 {
-			load.Queueing += n.now - max(n.queue[0].at+4*apart*step, n.stalled)
-		}
-		if n.crowded || n.busy && len(n.queue) > 0 {
-			load.Busy = 1
-		}
-		load.Window = n.moveWindow(o, n.now-load.Lag)
+		o.window.Mark(protocol.SpanOf(n.now))
+		o.window.Pass(protocol.SpanOf(n.now-load.Lag), protocol.SpanOf(n.now))
+		load.Window = o.window.State()
 		o.Observe(n.now, load)
+		n.grant(i)
 		if o.slow > 0 {
 			continue
 		}
@@ -379,24 +419,26 @@ func (n *network) observe() {
 		}
 		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
 		if g := &o.governor; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
-			fmt.Printf("%v lag %v q %v cap %.0f base %.2f trial %v shed %v offer %.0f %.2f %.2f %.0f %.2f\n", n.now, load.Lag, load.Queueing, g.capacity, g.base, g.trial, g.shedding > 0, o.offer, o.level.Usual, o.level.Rest, math.Round(float64(o.level.Advice)), o.level.Cutback)
+			fmt.Printf("%v lag %v usual %.2f rate %.0f capacity %.0f budget %.0f level %.2f offered %.0f W %.0f\n", n.now, load.Lag, g.usual, load.Window.Rate, g.capacity, o.budget, o.level, o.demand.at(o.level), load.Window.Waiting)
 		}
 	}
 }
 
-// moveWindow tells an operator's lane of the watermark. With no capacity only a leader is missing.
-func (n *network) moveWindow(o *operator, watermark time.Duration) backlog.State {
-	now := protocol.SpanOf(n.now)
-	hold := backlog.Work
-	if n.stalled > 0 && n.now-n.stalled <= n.delay {
-		hold = backlog.Leader
+// grant renews an operator's grants when its desk would.
+func (n *network) grant(operator int) {
+	o := n.operators[operator]
+	began := o.level.Sheds() && !o.sheds
+	if o.sheds = o.level.Sheds(); !began && (n.now/Interval+time.Duration(operator))%(protocol.Heartbeat/Interval) != 0 {
+		return
 	}
-	o.window.Tick(now, hold, false)
-	if o.window.Mark(now); watermark > o.final {
-		o.final = watermark
-		o.window.Pass(protocol.SpanOf(watermark), now)
+	grants := o.Grants(n)
+	for _, s := range n.streams {
+		s.doors[operator].allowance = 0
 	}
-	return o.window.State()
+	for _, grant := range grants {
+		n.streams[grant.Stream].doors[operator].allowance = grant.Rate
+	}
+	n.told = append(n.told, telling{n.now, operator, grants})
 }
 
 // require reports an outcome, and fails the test unless it is good.

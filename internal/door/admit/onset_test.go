@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
@@ -15,18 +16,18 @@ type slowDoor struct {
 	*bench
 	sockets, hand, listed []heldFrame
 	time                  float64 // that its processor has left, in admissions
-	idle                  float64 // what it has left unused since the last look
 	speed                 float64
 	outage                time.Duration // more lag
-	wishes                []Level
-	chains                bool // makes all frames count as bundles
+	wishes                []Wish
+	window                backlog.Window
+	streams               [50]stream
 	admitted, refused     int
 }
 
 type heldFrame struct {
-	items  []deskapi.Item
-	at     time.Duration // when it was sent, and then when it was read
-	sifted float32
+	items []deskapi.Item
+	at    time.Duration // when it was sent, and then when it was read
+	from  *stream
 }
 
 const (
@@ -36,8 +37,11 @@ const (
 )
 
 func newSlowDoor() *slowDoor {
-	d := &slowDoor{bench: newBench(open), speed: 1, wishes: []Level{open, open}}
-	d.Controller = New(Config{Seed: 1, Agree: func(wish Level) (heard Level) {
+	d := &slowDoor{bench: newBench(open), speed: 1, wishes: []Wish{{Budget: unlimited}, {Budget: unlimited}}}
+	for i := range d.streams {
+		d.streams[i].ends[0] = Connection{Door: d, Stream: deskapi.Stream(i)}
+	}
+	d.Controller = New(Config{Seed: 1, Agree: func(wish Wish) (heard Wish) {
 		heard, d.wishes = d.wishes[0], append(d.wishes[1:], wish)
 		return heard
 	}})
@@ -50,9 +54,9 @@ func (d *slowDoor) run(length time.Duration, load float64) float64 {
 	for end := d.now + length; d.now < end; {
 		d.now += step
 		for range int(load * capacity * step.Seconds() / frameLength) {
-			d.sockets = append(d.sockets, heldFrame{items: d.frame(frameLength, body(d.random.Uint64N(50), 200)), at: d.now})
+			account := d.random.IntN(len(d.streams))
+			d.sockets = append(d.sockets, heldFrame{d.frame(frameLength, body(uint64(account), 200)), d.now, &d.streams[account]})
 		}
-		d.idle += max(d.time, 0)
 		d.time = min(d.time, 0)
 		d.time += d.speed * capacity * step.Seconds()
 		for d.time > 0 && len(d.sockets)+len(d.hand) > 0 {
@@ -70,22 +74,22 @@ func (d *slowDoor) run(length time.Duration, load float64) float64 {
 }
 
 func (d *slowDoor) read() {
-	f, sieve := d.sockets[0], d.Sieve()
+	f := d.sockets[0]
 	d.sockets = d.sockets[1:]
-	d.Count(deskapi.Flow{Read: frameLength})
-	if caught, sifted := catches(&sieve, f.items); caught {
+	if f.from.backlogged = d.age(d.sockets) > deskapi.MaxTrail/2; !f.from.takes(d.now, 0, f.items) {
 		d.time, d.refused = d.time-refusalCost*frameLength, d.refused+frameLength
 	} else {
-		d.hand = append(d.hand, heldFrame{f.items, d.now, sifted})
+		d.hand = append(d.hand, heldFrame{f.items, d.now, f.from})
 	}
 }
 
 func (d *slowDoor) check() {
 	f, codes := d.hand[0], make([]protocol.Code, frameLength)
 	d.hand, d.time = d.hand[1:], d.time-frameLength/2
-	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, Sifted: f.sifted, Drawn: d.chains, Backlogged: d.age(d.sockets) > deskapi.MaxTrail/2}}, codes)
+	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, From: &f.from.ends[0], Backlogged: d.age(d.sockets) > deskapi.MaxTrail/2}}, codes)
 	if codes[0] == 0 {
 		d.time -= frameLength / 2
+		d.window.List(frameLength, 1)
 		d.listed, d.admitted = append(d.listed, f), d.admitted+frameLength
 	} else {
 		d.refused += frameLength
@@ -101,13 +105,23 @@ func (d *slowDoor) age(frames []heldFrame) time.Duration {
 
 func (d *slowDoor) observe() {
 	load := Load{Lag: 400*time.Millisecond + d.age(d.hand) + d.outage}
-	load.Busy, d.idle = 1-d.idle/(capacity*Interval.Seconds()), 0
 	for ; d.age(d.listed) > load.Lag; d.listed = d.listed[1:] {
 		for _, it := range d.listed[0].items {
-			d.Ordered([]protocol.Tx{it.Body.Tx()})
+			d.Ordered(protocol.SpanOf(d.listed[0].at), []protocol.Unit{it.Body})
 		}
 	}
-	d.Observe(d.now, load)
+	d.window.Mark(protocol.SpanOf(d.now))
+	d.window.Pass(protocol.SpanOf(d.now-load.Lag), protocol.SpanOf(d.now))
+	load.Window = d.window.State()
+	before := d.level
+	if d.Observe(d.now, load); d.now%protocol.Heartbeat == 0 || d.level.Sheds() && !before.Sheds() {
+		for i := range d.streams {
+			d.streams[i].doors[0].allowance = 0
+		}
+		for _, grant := range d.Grants(d) {
+			d.streams[grant.Stream].doors[0].allowance = grant.Rate
+		}
+	}
 }
 
 func TestASurgeThatHidesInTheSocketsIsMetAtOnce(t *testing.T) {
@@ -157,28 +171,10 @@ func TestDoorsThatAreTooLateToReadASurgeDoNotOpenTheLevel(t *testing.T) {
 	d.run(5*time.Second, 0.95)
 	d.run(3*time.Second, 3)
 	d.speed = 0.02
-	for end := d.now + 3*time.Second; d.now < end; {
-		before := d.admitting
-		if d.run(Interval, 3); d.DoorWait() > doorWait && d.admitting > before {
-			t.Fatalf("frames wait %v, and the share that is admitted rises from %.2f to %.2f", d.DoorWait(), before, d.admitting)
+	d.run(second, 3)
+	for end := d.now + 2*second; d.now < end; {
+		if d.run(Interval, 3); d.budget > capacity {
+			t.Fatalf("frames wait %v, and the budget is %.0f", d.Status().DoorWait, d.budget)
 		}
-	}
-	if d.DoorWait() <= doorWait {
-		t.Errorf("frames wait only %v", d.DoorWait())
-	}
-}
-
-func TestFullDoorsThatFallBehindDoNotWaitForACutback(t *testing.T) {
-	t.Parallel()
-	refusesAfter := func(chains bool) (took time.Duration) {
-		d := newSlowDoor()
-		d.chains = chains
-		for d.run(8*second, 0.9); d.refused == 0 && took < recall; took += Interval {
-			d.run(Interval, 1.5)
-		}
-		return took
-	}
-	if chains, frames := refusesAfter(true), refusesAfter(false); chains >= frames+heedTime {
-		t.Errorf("bundles were first refused after %v, and frames after %v", chains, frames)
 	}
 }

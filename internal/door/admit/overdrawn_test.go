@@ -19,17 +19,17 @@ func TestAnAccountThatSendsEachOperatorOtherTransactionsGetsOnlyOneLimit(t *test
 	}
 	var ordered float64
 	for now := Interval; now < to; now += Interval {
-		var feed []protocol.Tx
+		var feed []protocol.Unit
 		for _, o := range operators {
 			for range 3 * AccountLimit / 16 / (time.Second / Interval) {
 				codes := []protocol.Code{0}
-				if o.Judge(now, []deskapi.Item{item(random, now, tx)}, []Frame{{End: 1}}, codes); codes[0] == 0 {
-					feed = append(feed, tx)
+				if o.Judge(now, []deskapi.Item{item(random, now, tx)}, []Frame{{From: new(Connection), End: 1}}, codes); codes[0] == 0 {
+					feed = append(feed, protocol.Unit(tx))
 				}
 			}
 		}
 		for _, o := range operators {
-			o.Ordered(feed)
+			o.Ordered(protocol.SpanOf(now), feed)
 			o.Observe(now, Load{Lag: Interval})
 		}
 		if now >= from {
@@ -41,28 +41,11 @@ func TestAnAccountThatSendsEachOperatorOtherTransactionsGetsOnlyOneLimit(t *test
 	}
 }
 
-func TestOnlyAnAccountFarOverItsLimitGetsNothingWhileWorkQueues(t *testing.T) {
-	for times, served := range map[float64]bool{1.1: true, 2: false} {
-		b, tx, admitted := newBench(open), body(1, 200), 0
-		b.config.Agree = func(Level) Level { return open }
-		for ; b.now < 5*time.Second; b.now += Interval {
-			b.Observe(b.now, Load{Lag: calmLag, Strain: Strain{Queueing: targetWait}})
-			if count := b.admits(b.frame(int(times*AccountLimit*Interval.Seconds()), tx)); b.now > 4*time.Second {
-				admitted += count
-			}
-		}
-		if admitted > 0 != served {
-			t.Errorf("at %v times its limit, it got %d in a second", times, admitted)
-		}
-	}
-}
-
 func TestAnAccountThatHasFloodedCanStillCancelInAStall(t *testing.T) {
 	b, tx := newBench(open), body(1, 200)
-	b.config.Agree = func(Level) Level { return open }
 	b.admits(b.frame(2*AccountLimit, tx))
 	for ; b.now < 5*time.Second; b.now += Interval {
-		b.Observe(b.now, Load{Lag: calmLag, Strain: Strain{Queueing: targetWait}})
+		b.Observe(b.now, Load{Lag: time.Second})
 		if count := b.admits(b.frame(3, tx)); b.now > time.Second && count < 3 {
 			t.Fatalf("%v after its burst, it got %d calls of 3 in", b.now, count)
 		}
@@ -71,12 +54,11 @@ func TestAnAccountThatHasFloodedCanStillCancelInAStall(t *testing.T) {
 
 func TestReplaysCostAnAccountThatHasFloodedNoCancel(t *testing.T) {
 	b, tx := newBench(open), body(1, 200)
-	b.config.Agree = func(Level) Level { return open }
 	replayed := b.frame(1, tx)
 	b.admits(replayed)
 	b.admits(b.frame(2*AccountLimit, tx))
 	for ; b.now < 5*time.Second; b.now += Interval {
-		b.Observe(b.now, Load{Lag: calmLag, Strain: Strain{Queueing: targetWait}})
+		b.Observe(b.now, Load{Lag: time.Second})
 		for range 100 {
 			b.admits(replayed)
 		}

@@ -15,74 +15,58 @@ import (
 // wishLasts is how long a wish counts.
 const wishLasts = time.Second
 
-// Poll turns the levels that the operators wish for into one that all apply.
+// Wish is what one operator would have all apply.
+type Wish struct {
+	// Budget is the rate to admit. It may be infinite.
+	Budget float64
+	// Salt keys the lots. Clients do not know it, so they cannot search for good ones.
+	Salt uint64
+}
+
+// Poll turns the operators' wishes into one that all apply.
 //
-// Machines differ, and so do their wishes. Were each to apply its own, the most
-// generous would decide what is ordered, and the rest would relay it late, which
-// costs more than admitting it. Each part of the level is the median wish, so f liars
-// cannot lower it even with the help of f slow operators, nor raise it past the honest.
-// Up to f that are dead or behind count as wishing for least, since the slowest of the rest then sets the pace.
+// Machines differ, and so do their wishes. Were each to apply its own, the most generous would decide what is ordered,
+// and the rest would relay it late, which costs more than admitting it. The budget is the median wish, so f liars cannot
+// lower it even with the help of f slow operators, nor raise it past the honest. A slow operator that the quorum needs
+// delays every lane, and so lowers every wish. One that is silent is taken to wish as this one does.
 //
 // A Poll is safe for concurrent use.
 type Poll struct {
 	self   int
 	mu     sync.Mutex
-	wishes []wish
-	told   wish // the last that this operator sent
+	wishes []heard
+	told   heard // the last that this operator sent
 }
 
-type wish struct {
-	Level
+type heard struct {
+	Wish
 	until time.Duration
 }
 
 // NewPoll returns one operator's poll of n = 4f+1.
-func NewPoll(n, self int) *Poll { return &Poll{self: self, wishes: make([]wish, n)} }
+func NewPoll(n, self int) *Poll { return &Poll{self: self, wishes: make([]heard, n)} }
 
-// Agree records this operator's wish. It returns the level to apply, and the
+// Agree records this operator's wish. It returns the one to apply, and the
 // message that tells the others, or nil if they need none. clock is the network's.
-func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Level, []byte) {
+func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	own := &p.wishes[p.self]
-	*own = wish{level, now + wishLasts}
+	*own = heard{wish, now + wishLasts}
 	own.Salt = p.salt(now, clock)
-	agreed := Level{
-		Usual:  p.median(now, func(l Level) float32 { return l.Usual }),
-		Rest:   p.median(now, func(l Level) float32 { return l.Rest }),
-		Advice: p.median(now, func(l Level) float32 { return l.Advice }),
-		Cutback: protocol.Cutback{
-			Usual: 1 - p.median(now, func(l Level) float32 { return 1 - l.Cutback.Usual }),
-			Rest:  1 - p.median(now, func(l Level) float32 { return 1 - l.Cutback.Rest }),
-		},
-		Salt: own.Salt,
+	budgets := make([]float64, len(p.wishes))
+	for i, w := range p.wishes {
+		if budgets[i] = own.Budget; now < w.until {
+			budgets[i] = w.Budget
+		}
 	}
-	if own.Level == p.told.Level && now < p.told.until-wishLasts/2 {
+	slices.Sort(budgets)
+	agreed := Wish{budgets[len(budgets)/2], own.Salt}
+	if own.Wish == p.told.Wish && now < p.told.until-wishLasts/2 {
 		return agreed, nil
 	}
 	p.told = *own
-	message := []byte{0}
-	if own.Behind {
-		message[0] = 1
-	}
-	for _, part := range []float32{own.Usual, own.Rest, own.Advice} {
-		message = binary.BigEndian.AppendUint32(message, math.Float32bits(part))
-	}
-	return agreed, binary.BigEndian.AppendUint64(own.Cutback.Append(message), own.Salt)
-}
-
-func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
-	parts := make([]float32, len(p.wishes))
-	absent := 0
-	for i, w := range p.wishes {
-		if parts[i] = part(open); now < w.until && (!w.Behind || w.Sheds()) {
-			parts[i] = part(w.Level)
-		} else {
-			absent++
-		}
-	}
-	slices.Sort(parts)
-	return parts[len(parts)/2-min(absent, len(parts)/4)]
+	return agreed, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, math.Float64bits(own.Budget)), own.Salt)
 }
 
 // salt returns the commonest salt if n-f operators have it. Otherwise it
@@ -108,26 +92,25 @@ func (p *Poll) salt(now time.Duration, clock protocol.Stamp) uint64 {
 
 // Hear records a peer's message.
 func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
-	level, err := ParseLevel(message)
+	wish, err := ParseWish(message)
 	if err != nil {
 		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.wishes[from] = wish{level, now + wishLasts}
+	p.wishes[from] = heard{wish, now + wishLasts}
 	return nil
 }
 
-// ParseLevel reads a message of Agree's.
-func ParseLevel(message []byte) (Level, error) {
+// ParseWish reads a message of Agree's.
+func ParseWish(message []byte) (Wish, error) {
 	r := protocol.NewReader(message)
-	part := func() float32 { return math.Float32frombits(r.Uint32()) }
-	l := Level{Behind: r.Flag(), Usual: part(), Rest: part(), Advice: part(), Cutback: r.Cutback(), Salt: r.Uint64()}
+	wish := Wish{math.Float64frombits(r.Uint64()), r.Uint64()}
 	if err := r.Finish(); err != nil {
-		return open, fmt.Errorf("a level: %w", err)
+		return Wish{}, fmt.Errorf("a wish: %w", err)
 	}
-	if !(min(l.Usual, l.Rest) >= 0 && max(l.Usual, l.Rest) <= 1 && l.Advice >= lightRate && l.Advice <= AccountLimit) { // also if one is not a number
-		return open, errors.New("a level is out of range")
+	if !(wish.Budget >= minRate) { // also if it is not a number
+		return Wish{}, errors.New("a wish for a budget under the least")
 	}
-	return l, nil
+	return wish, nil
 }

@@ -33,7 +33,7 @@ func TestUsualRatesSurviveAFloodOfFreshKeys(t *testing.T) {
 func TestTrapAFloodWithAHistoryLeavesMakersAboveTheAverage(t *testing.T) {
 	each(t, []uint64{1, 100, 5000}, func(n *network, keys uint64) {
 		small := n.oneAccount(100)
-		flood := n.add(&sender{rate: 0.6 * capacity, frame: 8, merges: true, account: func() uint64 { return 1<<50 + n.random.Uint64N(keys) }})
+		flood := n.add(&sender{rate: 0.6 * capacity, frame: 8, merges: true, connections: 20, account: func() uint64 { return 1<<50 + n.random.Uint64N(keys) }})
 		n.run(20*second, 0.3)
 		flood.rate = 1.6 * capacity
 		n.run(3*second, 0.3)
@@ -47,7 +47,7 @@ func TestAFloodEarnsNoProtectionWhileItLasts(t *testing.T) {
 	n := newNetwork(t)
 	n.room = 1.1 * capacity
 	n.run(15*second, 0.4)
-	n.add(&sender{rate: 2 * capacity, frame: 8, account: func() uint64 { return 1<<50 + n.random.Uint64N(500) }})
+	n.add(&sender{rate: 2 * capacity, frame: 8, connections: 20, account: func() uint64 { return 1<<50 + n.random.Uint64N(500) }})
 	n.run(30*second, 0.4)
 	o := n.run(10*second, 0.4)
 	n.require(n.makers.share() > 0.99, "usual rates are kept", o)
@@ -99,7 +99,7 @@ func TestClientsThatHeedAdviceLeaveTheDoorLittleToRefuse(t *testing.T) {
 func TestHeedingAdviceCostsLittleBesideThoseWhoIgnoreIt(t *testing.T) {
 	each(t, []float64{0.5, 1, 3}, func(n *network, ratio float64) {
 		n.makers.heeds = true
-		deaf := n.add(&sender{rate: 0.3 * capacity * ratio / (1 + ratio), frame: 4, account: func() uint64 { return 1<<50 + n.makers.account() }})
+		deaf := n.add(&sender{rate: 0.3 * capacity * ratio / (1 + ratio), frame: 4, connections: 20, account: func() uint64 { return 1<<50 + n.makers.account() }})
 		n.run(7*second, 0.3/0.86/(1+ratio))
 		deaf.rate = 2 * capacity * ratio / (1 + ratio)
 		load := 2 / (1 + ratio) / 0.86
@@ -114,7 +114,7 @@ func TestOneSenderThatFillsTheNetworkCannotKeepTheAdviceLow(t *testing.T) {
 	each(t, []float64{0.96, 1.02}, func(n *network, share float64) {
 		n.makers.heeds, n.retail.heeds = true, true
 		n.run(3*second, 0.4)
-		n.add(&sender{rate: share * capacity, frame: 10, merges: true, account: func() uint64 { return 1<<40 + n.random.Uint64N(20) }})
+		n.add(&sender{rate: share * capacity, frame: 10, merges: true, connections: 20, account: func() uint64 { return 1<<40 + n.random.Uint64N(20) }})
 		n.run(6*second, 4)
 		n.run(12*second, 0.4)
 		o := n.run(3*second, 0.4)
@@ -125,7 +125,6 @@ func TestOneSenderThatFillsTheNetworkCannotKeepTheAdviceLow(t *testing.T) {
 // Reading and fetching a flood's first second take most of the processors.
 func TestUsualRatesSurviveTheOnsetOfAFloodThatChokesTheFeed(t *testing.T) {
 	n := newNetwork(t)
-	n.hidden, n.busy = true, true
 	n.run(15*second, 0.15)
 	n.freshKeys(2 * capacity)
 	n.run(300*time.Millisecond, 0.15)

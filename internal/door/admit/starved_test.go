@@ -28,12 +28,12 @@ func TestALightLoadIsNotShedHoweverLongWorkWaits(t *testing.T) {
 		n.makers.heeds, n.retail.heeds = true, true
 		n.run(7*second, rate/capacity)
 		for _, wait := range []time.Duration{200, 750, 300, 1200, 150, 700} {
-			n.floor = wait * time.Millisecond
+			wait *= time.Millisecond
 			for range 60 {
-				n.delay += min(max(900*time.Millisecond+n.floor-n.delay, -Interval/2), Interval/2)
+				n.delay += min(max(900*time.Millisecond+wait-n.delay, -Interval/2), Interval/2)
 				during := n.run(Interval, rate/capacity)
-				if level, _ := n.operators[2].Level(); during.lost() > 0 || level.Sheds() {
-					n.Fatalf("at %v, with a wait of %v, the level is %+v: %+v", n.now, n.floor, level, during)
+				if level := n.operators[2].Status(); during.lost() > 0 || level.Sheds() {
+					n.Fatalf("at %v, with a wait of %v, the level is %+v: %+v", n.now, wait, level, during)
 				}
 			}
 		}

@@ -49,9 +49,8 @@ type State struct {
 	// Behind is empty while the node is in step with the network. Otherwise it
 	// says why not; readiness then fails and transactions are refused.
 	Behind string
-	// Advice and Cutback are what a follower passes on from upstream. Advice is zero if there is none.
-	Advice  float32
-	Cutback protocol.Cutback
+	// Advice and Allowance are what a follower hears from upstream. They are zero if there is none.
+	Advice, Allowance float32
 	// Lag is how far the final watermark trails Clock.
 	Lag time.Duration
 	// ArchiveLag is the same for what the archive serves, which follows later. It

@@ -96,7 +96,7 @@ func (d *Desk) getStatus(r *http.Request) (any, error) {
 		Release: release.Version, Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
 		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(), Kept: d.listKept(),
 		LagMilliseconds: state.Lag.Milliseconds(), Streams: deskapi.StreamsOf(r),
-		AccountAllowance: d.allowance(), AccountAdvice: d.advice(),
+		AccountAllowance: d.allowance(), AccountAdvice: d.accountAdvice(),
 	}
 	if d.config.Status != nil {
 		status.Node = d.config.Status()

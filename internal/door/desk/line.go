@@ -65,9 +65,6 @@ func (l *Line) Close() {
 // Hand implements deskapi.Desk.
 func (l *Line) Hand(batch *deskapi.Batch) {
 	d, j := l.desk, &l.judge
-	if batch.Flow != (deskapi.Flow{}) {
-		d.admission.Count(batch.Flow)
-	}
 	if len(batch.Events) == 0 {
 		d.merge.add(&l.queue, l.measure(d.config.Now(), batch), batch, nil, deskapi.Credit{}, &j.out.Delivery)
 		return
@@ -103,7 +100,10 @@ func (l *Line) client(event *deskapi.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, never: event.Flags&deskapi.Never != 0, gone: l.closed}
-		c.source.Address = event.Address
+		c.source.Address, c.connection.Stream = event.Address, event.Stream
+		if event.Flags&deskapi.Confirm == 0 { // an HTTP call is over before it could be granted anything
+			c.connection.Door = l
+		}
 		if !l.closed {
 			l.clients[event.Stream] = c
 		}

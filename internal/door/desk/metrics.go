@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -24,8 +26,14 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 		return float64(d.watches.admitted + d.watches.shared)
 	})
 	gauge("account_allowance", "Transactions a second that an account with no history can get in now.", d.allowance)
-	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.advice)
-	gauge("door_wait_seconds", "How long frames have lately waited at the doors for their checks.", func() float64 { return d.admission.DoorWait().Seconds() })
+	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.accountAdvice)
+	gauge("door_wait_seconds", "How long frames have lately waited at the doors for their checks.", func() float64 { return d.admission.Status().DoorWait.Seconds() })
+	gauge("budget", "Calls a second that the operators have agreed to admit, or 0 for no limit.", func() float64 {
+		if budget := d.admission.Status().Budget; !math.IsInf(budget, 1) {
+			return budget
+		}
+		return 0
+	})
 	counter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
 	}

@@ -56,9 +56,6 @@ const (
 	MaxWaiting = 1 << 20
 	// MaxGrants bounds State.Grants.
 	MaxGrants = 1 << 14
-	// MaxSpared bounds Sieve.Spared, and MaxKnown Sieve.Known.
-	MaxSpared = 1 << 14
-	MaxKnown  = 1 << 17
 )
 
 // Batch is what a door has read and checked. One with no events only tells of
@@ -72,7 +69,6 @@ type Batch struct {
 	Pending time.Duration
 	// Lapsed says that the door refuses every frame, since it has no lease. It may be only the door that cannot hear.
 	Lapsed bool
-	Flow   Flow
 	Events []Event
 	// Items are the transactions of the Submit events, and IDs those of the Watch, Decline and Release events, in turn.
 	Items []Item
@@ -124,9 +120,8 @@ const (
 	Never
 	// Settled is the same for protocol.SettledParameter.
 	Settled
-	// Spared is on a Submit for which the door drew no lot in an overload, because a key in it begins
-	// like a reserved one. Anybody can make such a key. A desk that does not know the flag ignores it.
-	Spared
+	// A door of release 0.6.0 may set this one too.
+	_
 )
 
 // Event is a client's frame, or news of its stream.
@@ -138,34 +133,9 @@ type Event struct {
 	Count uint32
 	// Address stands for the client's network address, so that its streams share a budget.
 	Address uint32
-	// Sifted is the share of such Submits that the door leaves unchecked, by their lots.
-	Sifted float32
-	Strand protocol.Strand
-	Kind   Kind
-	Flags  Flags
-}
-
-// Flow counts the calls that a door has read since it last said, so that the desk knows all that is offered.
-type Flow struct {
-	// Read is all of them, and Missed about how many no Submit stands for, since time or credit had run out.
-	Read, Missed uint64
-}
-
-// LeastMesh is the share of frames that is checked even when none is admitted. The
-// offer is measured from them, and they find forgers out.
-const LeastMesh = 1.0 / 32
-
-// Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest is zero passes all.
-type Sieve struct {
-	// Usual is the lot from which the frames of Known accounts are caught, and Rest the same for the others.
-	Usual, Rest float32
-	// Salt keys the lots.
-	Salt uint64
-	// These two are large, so only a State with Beat has them, and the door keeps the last. Nobody changes them.
-	// Known is a filter of the accounts that have a usual rate. Without it all count as known.
-	Known []byte
-	// Spared has the first bytes of each account with a reserved rate, in rising order.
-	Spared []uint32
+	Strand  protocol.Strand
+	Kind    Kind
+	Flags   Flags
 }
 
 // Item is a well-formed and well-signed unit, with its names.
@@ -230,7 +200,6 @@ type State struct {
 	// Advice is protocol.Advice's rate.
 	Advice  float32
 	Cutback protocol.Cutback
-	Sieve   Sieve
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.

@@ -43,12 +43,19 @@ const (
 	maxTime = 50 * 365 * 24 * time.Hour
 )
 
+// Release 0.6.0 has fields for its admission, which this one writes as zeros and skips: a batch's counts, an event's
+// share, and a State's sieve with its two lists.
+const (
+	flowSize, siftedSize, sieveSize = 16, 4, 16
+	maxKnown, maxSpared             = 1 << 17, 1 << 14
+)
+
 // maxFields gives the longest fields of each kind.
 var maxFields = [...]int{
 	kindHello:    1 + 4 + MaxURL,
 	kindTimes:    6 * 8,
 	kindBatch:    72 + deskapi.MaxEvents*eventSize + deskapi.MaxItems*namesSize + deskapi.MaxIDs*len(protocol.ID{}),
-	kindDelivery: 184 + deskapi.MaxKnown + deskapi.MaxSpared*4 + maxFrames*4 + deskapi.MaxSends*sendSize + deskapi.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
+	kindDelivery: 184 + maxKnown + maxSpared*4 + maxFrames*4 + deskapi.MaxSends*sendSize + deskapi.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
 }
 
 var wire = binary.BigEndian
@@ -105,13 +112,13 @@ func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 		b = end(begin(b, kindLapsed))
 	}
 	b, start := begin(b, kindBatch)
-	b = appendNumbers(b, batch.Flow.Read, batch.Flow.Missed)
+	b = append(b, make([]byte, flowSize)...)
 	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
 	for i := range batch.Events {
 		e := &batch.Events[i]
 		b = appendNumbers(b, uint64(e.Stream), uint64(e.Age), e.From)
 		b = wire.AppendUint32(wire.AppendUint32(b, e.Count|uint32(e.Strand.Of)<<8|uint32(e.Strand.Index)), e.Address) // only a Follow has a strand, and it has no count
-		b = binary.BigEndian.AppendUint16(append(appendFloat(b, e.Sifted), byte(e.Kind)), uint16(e.Flags))
+		b = binary.BigEndian.AppendUint16(append(append(b, make([]byte, siftedSize)...), byte(e.Kind)), uint16(e.Flags))
 	}
 	b = appendCount(b, len(batch.IDs))
 	for i := range batch.IDs {
@@ -161,11 +168,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		b = appendNumbers(appendNumbers(appendNumbers(b, s.Unheard), s.Moved, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
 		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
 		b = protocol.AppendFlag(b, true) // or a door of 0.6.0 refuses bundles
-		b = appendNumbers(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Salt)
-		b = appendCount(append(appendCount(b, len(s.Sieve.Known)), s.Sieve.Known...), len(s.Sieve.Spared))
-		for _, prefix := range s.Sieve.Spared {
-			b = wire.AppendUint32(b, prefix)
-		}
+		b = appendCount(appendCount(append(b, make([]byte, sieveSize)...), 0), 0)
 		b = appendCount(s.Cutback.Append(appendFloat(b, s.Advice)), len(s.Doors))
 		for _, url := range s.Doors {
 			b = appendText(b, url)
@@ -303,15 +306,16 @@ func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
 	b.Lapsed, d.lapsed = d.lapsed, false
-	b.Flow = deskapi.Flow{Read: r.Uint64(), Missed: r.Uint64()}
+	r.Bytes(flowSize)
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))
 	}
 	b.Events = resize(b.Events, r.Count(eventSize, deskapi.MaxEvents))
 	var taken [deskapi.Closed + 1]uint64
 	for i := range b.Events {
-		e := deskapi.Event{Stream: deskapi.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32(),
-			Sifted: readFloat(r, 1-deskapi.LeastMesh), Kind: deskapi.Kind(r.Uint8()), Flags: deskapi.Flags(r.Uint16())}
+		e := deskapi.Event{Stream: deskapi.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32()}
+		r.Bytes(siftedSize)
+		e.Kind, e.Flags = deskapi.Kind(r.Uint8()), deskapi.Flags(r.Uint16())
 		if e.Kind < deskapi.Submit || e.Kind > deskapi.Closed {
 			r.Fail(fmt.Errorf("no event has kind %d", e.Kind))
 			break
@@ -434,11 +438,9 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
-	s.Beat, _, s.Sieve = r.Flag(), r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
-	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, deskapi.MaxKnown))...)
-	for range r.Count(4, deskapi.MaxSpared) {
-		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())
-	}
+	s.Beat, _, _ = r.Flag(), r.Flag(), r.Bytes(sieveSize)
+	r.Bytes(r.Count(1, maxKnown))
+	r.Bytes(4 * r.Count(4, maxSpared))
 	s.Advice, s.Cutback, s.Doors = math.Float32frombits(r.Uint32()), r.Cutback(), nil
 	for range r.Count(4, protocol.MaxDoors) {
 		s.Doors = append(s.Doors, readURL(r))

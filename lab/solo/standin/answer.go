@@ -45,8 +45,8 @@ func (s *standIn) handle(_ int, _ peer.Class, message []byte) {
 		answer = s.confirmSupply
 	case tagUnclear:
 		answer = s.noteMisled
-	case tagLevel:
-		answer = s.echoLevel
+	case tagWish:
+		answer = s.echoWish
 	default:
 		return
 	}
@@ -127,8 +127,8 @@ func (s *standIn) noteMisled(_ []byte, now protocol.Stamp) error {
 	return nil
 }
 
-// echoLevel wishes to shed what the subject does, as a peer with the same machine would.
-func (s *standIn) echoLevel(level []byte, now protocol.Stamp) error {
-	s.send(urgent, now, append([]byte{tagLevel}, level...))
+// echoWish wishes to shed what the subject does, as a peer with the same machine would.
+func (s *standIn) echoWish(wish []byte, now protocol.Stamp) error {
+	s.send(urgent, now, append([]byte{tagWish}, wish...))
 	return nil
 }

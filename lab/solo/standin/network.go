@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -169,9 +170,9 @@ func (n *Network) hear(message []byte) error {
 	switch message[0] {
 	case tagSegment:
 		return n.hearSegment(message[1:])
-	case tagLevel:
-		level, err := admit.ParseLevel(message[1:])
-		n.traffic.doubts.shedding.Store(level.Rest < 1)
+	case tagWish:
+		wish, err := admit.ParseWish(message[1:])
+		n.traffic.doubts.shedding.Store(!math.IsInf(wish.Budget, 1))
 		return err
 	case tagConsensus:
 		m, err := consensus.Decode(message[1:])

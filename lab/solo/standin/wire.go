@@ -22,7 +22,7 @@ const (
 	tagSupply    = 6
 	tagUnclear   = 7
 	tagConfirm   = 9
-	tagLevel     = 11
+	tagWish      = 130
 )
 
 const (

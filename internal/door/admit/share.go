@@ -1,0 +1,187 @@
+package admit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/door/deskapi"
+	"tidewater/protocol/advice"
+)
+
+const (
+	// usualShare of the budget is the most that usual rates get, so that newcomers are never shut out.
+	usualShare = 0.9
+	// lightRate is the rate below which a connection is not worth a grant. Those are too many, and draw lots.
+	lightRate = advice.LightRate
+	// A connection that uses wanting of its grant is taken to want more.
+	wanting = 0.6
+	// smoothing is the time over which rates are averaged. It spans the pulses of trading flow.
+	smoothing = 300 * time.Millisecond
+	// The share rises by at most a factor of e in easing, so that a flood which pauses does not return unchecked.
+	easing = 250 * time.Millisecond
+	// leastRate is the smallest share.
+	leastRate = 0.01
+)
+
+// Level divides a budget. A connection is allowed its reserved rates, Usual times its usual rates, and Share.
+type Level struct {
+	Usual, Share float64
+}
+
+// open limits no connection.
+var open = Level{1, unlimited}
+
+// Sheds reports whether any connection is limited.
+func (l Level) Sheds() bool { return l.Share < unlimited }
+
+func (l Level) allows(c *Connection) float64 {
+	return float64(c.reserved) + l.Usual*float64(c.usual) + l.Share
+}
+
+// Connection is what admission knows of one client's stream. It belongs to the Controller once it has been in a Frame.
+type Connection struct {
+	// Door and Stream say where its grants go. It gets none without a Door.
+	Door   any
+	Stream deskapi.Stream
+
+	at              time.Duration
+	rate            float32 // what it offers, over about a second
+	usual, reserved float32 // its part of its accounts' rates
+	*busy                   // nil while it is light
+}
+
+// busy is the state of a connection that is heavy enough for a grant.
+type busy struct {
+	sent  float64 // since the last Observe
+	using float64 // the rate of that
+	// grant is what it was last told, or zero. granted is its mean, over the same time as the rate.
+	grant, granted float64
+	kept           float64 // see deskapi.Grant.Cutback
+}
+
+// uses returns what a connection would send of an allowance.
+func (c *Connection) uses(allowance float64) float64 {
+	if c.grant > 0 && float64(c.rate) > wanting*c.granted {
+		return allowance
+	}
+	return min(c.using, allowance)
+}
+
+// light sums what light connections offer.
+type light struct {
+	reserved, usual, rest float64
+	// lots is what they get for each call a second of the share, until that is all of rest.
+	lots float64
+}
+
+// demand is what all connections offer.
+type demand struct {
+	busy        []*Connection
+	light, sent light // rates, and the sums since the last Observe
+}
+
+// note adds a connection to the busy ones, if it has become one and there is room.
+func (d *demand) note(c *Connection) {
+	if c.busy == nil && c.rate > lightRate && c.Door != nil && len(d.busy) < deskapi.MaxGrants {
+		c.busy, d.busy = &busy{kept: 1}, append(d.busy, c)
+	}
+}
+
+// measure turns the sums into rates, and returns all that is offered and the part of it within reserved and usual rates.
+func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64) {
+	dt, quick, slow := elapsed.Seconds(), stride(elapsed, smoothing), stride(elapsed, time.Second)
+	follow := func(mean *float64, sum float64) { *mean += (sum/dt - *mean) * quick }
+	follow(&d.light.reserved, d.sent.reserved)
+	follow(&d.light.usual, d.sent.usual)
+	follow(&d.light.rest, d.sent.rest)
+	follow(&d.light.lots, d.sent.lots)
+	d.sent, protected = light{}, d.light.reserved+d.light.usual
+	offered = protected + d.light.rest
+	d.busy = slices.DeleteFunc(d.busy, func(c *Connection) bool {
+		follow(&c.using, c.sent)
+		c.sent, c.granted = 0, c.granted+(c.grant-c.granted)*slow
+		if c.fade(now); c.rate < lightRate/2 && (c.grant == 0 || float64(c.rate) < c.grant/4) {
+			c.busy = nil
+			return true
+		}
+		offered, protected = offered+c.using, protected+min(c.using, float64(c.reserved+c.usual))
+		return false
+	})
+	return offered, protected
+}
+
+func (c *Connection) fade(now time.Duration) {
+	if now > c.at {
+		c.rate, c.at = c.rate*float32(math.Exp((c.at-now).Seconds())), now
+	}
+}
+
+// stride returns how far a mean over a span moves to its latest value.
+func stride(elapsed, span time.Duration) float64 {
+	return -math.Expm1(-elapsed.Seconds() / span.Seconds())
+}
+
+// at returns what would be admitted at a level.
+func (d *demand) at(l Level) float64 {
+	sum := d.light.reserved + l.Usual*d.light.usual + min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual)
+	for _, c := range d.busy {
+		sum += c.uses(l.allows(c))
+	}
+	return sum
+}
+
+// divide returns the level that admits a budget, given the last one.
+func (d *demand) divide(budget float64, last Level, elapsed time.Duration) Level {
+	most := last.Share * math.Exp(elapsed.Seconds()/easing.Seconds())
+	if budget == unlimited && most > advice.AccountLimit || most > budget && d.at(Level{1, budget}) <= budget {
+		return open
+	}
+	var l Level
+	l.Usual = highest(leastRate, 1, func(usual float64) bool { return d.at(Level{usual, 0}) <= usualShare*budget })
+	l.Share = highest(leastRate, min(most, budget), func(share float64) bool { return d.at(Level{l.Usual, share}) <= budget })
+	return l
+}
+
+// highest returns about the highest number between two positive ones that fits, or the lower.
+func highest(low, high float64, fits func(float64) bool) float64 {
+	if fits(high) {
+		return high
+	}
+	for high > 1.005*low {
+		if middle := math.Sqrt(low * high); fits(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// Grants renews the allowances of one door's connections, and returns them. Call it once in each protocol.Heartbeat,
+// and when the level begins to shed.
+func (c *Controller) Grants(door any) (grants []deskapi.Grant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.demand.busy {
+		switch {
+		case conn.Door != door:
+		case !c.level.Sheds():
+			conn.grant, conn.kept = 0, 1
+		default:
+			conn.renew(c.level.allows(conn))
+			grants = append(grants, deskapi.Grant{Stream: conn.Stream, Rate: float32(conn.grant), Cutback: float32(1 - conn.kept)})
+		}
+	}
+	return grants
+}
+
+func (c *Connection) renew(grant float64) {
+	fits := usualShare * grant / max(c.using, leastRate)
+	if c.grant == 0 {
+		c.granted = max(grant, float64(c.rate))
+	} else {
+		fits = math.Cbrt(min(fits, 2)) // a cutback takes about three heartbeats to show
+	}
+	c.grant, c.kept = grant, min(max(c.kept*fits, leastRate), 1)
+}

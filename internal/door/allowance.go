@@ -1,0 +1,82 @@
+package door
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/deskapi"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+// allowance is what one stream may send in an overload.
+type allowance struct {
+	rate  atomic.Uint32 // the bits of a float32, which is zero for no limit
+	meter *admit.Meter  // belongs to the stream's loop, and is nil while there is no limit
+}
+
+// granted has the streams in the desk's last list of grants.
+type granted struct {
+	mu      sync.Mutex
+	streams []deskapi.Stream
+}
+
+// grant passes a list of grants on to the streams, and lifts those that it leaves out.
+func (s *session) grant(grants []deskapi.Grant) {
+	g := &s.granted
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(grants)+len(g.streams) == 0 {
+		return
+	}
+	last, listed := g.streams, make(map[deskapi.Stream]bool, len(grants))
+	letters := make([]letter, len(grants))
+	g.streams = make([]deskapi.Stream, len(grants))
+	for i, grant := range grants {
+		letters[i], g.streams[i], listed[grant.Stream] = letter{to: grant.Stream, grant: &grant}, grant.Stream, true
+	}
+	for _, stream := range last {
+		if !listed[stream] {
+			letters = append(letters, letter{to: stream, grant: &deskapi.Grant{}})
+		}
+	}
+	s.door.post(len(letters), func(i int) letter { return letters[i] })
+}
+
+// queueGrant tells a stream of its allowance as that begins to hold.
+func (o *outlet) queueGrant(s *Stream, grant *deskapi.Grant) {
+	s.allowance.rate.Store(math.Float32bits(grant.Rate))
+	o.queue(s, (&protocol.Allowance{Rate: grant.Rate}).AppendFrame(nil))
+	s.told.granted = protocol.Cutback{Usual: grant.Cutback, Rest: grant.Cutback}
+	o.queueAdvised(s, s.session.state.Load())
+}
+
+// withinAllowance reports whether a frame is, and if so charges for it.
+func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
+	a := &s.allowance
+	rate := math.Float32frombits(a.rate.Load())
+	switch {
+	case rate == 0:
+		a.meter = nil
+		return true
+	case a.meter == nil:
+		a.meter = admit.NewMeter(f.read, f.flags&deskapi.Backlogged != 0)
+	}
+	if f.bundled {
+		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), &f.id)
+	}
+	return a.meter.Take(f.read, rate, max(float32(submit.Count), float32(len(submit.Txs))/advice.UnitBytes), func() protocol.ID {
+		first, _, _ := protocol.CutTx(submit.Txs)
+		return first.ID(s.session.door.network)
+	})
+}
+
+// refuseExcess declines a frame that is past the stream's allowance. The stream pays for its bulk.
+func (s *Stream) refuseExcess(f *frame, submit protocol.PackedSubmit) {
+	if bulk := deskapi.Bulk(f.calls, len(submit.Txs)); bulk > 0 {
+		s.session.door.meters.charge(s, f.read, bulk/wastedBytes, 0)
+	}
+	s.decline(f, submit, &s.tray.sifted)
+}
