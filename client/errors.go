@@ -29,8 +29,8 @@ var (
 	// Deprecated: the client no longer gives up a call because a later one is ordered.
 	ErrOvertaken = errors.New("a later call of its account is ordered")
 	// ErrNotSent means that the client held a call back: too many calls were open
-	// in an overload, the connections were too slow, or the account was over the
-	// operators' advice. Test for it with errors.Is. On a Stream it is final: no
+	// in a stall, the connections were too slow, or the client was over its
+	// allowance. Test for it with errors.Is. On a Stream it is final: no
 	// byte of the call has left, and none will. In format 1, an earlier Send or
 	// Submit may still have sent the same bytes. In an overload it is a *RefusedError
 	// with the code busy and a Count of zero. If a call expires unsent in an outage, its

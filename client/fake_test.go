@@ -37,7 +37,7 @@ type conduct struct {
 	pruned    bool
 	deny      *protocol.Never        // answers every Watch of an ID
 	moved     uint64                 // the epoch that it names in a Moved frame
-	advice    float32                // sent with each heartbeat
+	allowance float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
 	clock     protocol.Stamp         // by which its clock is ahead of the client's
 	lateness  protocol.Stamp         // by which it is early to take a transaction for expired
@@ -412,7 +412,7 @@ func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 		if !conduct.mute {
 			s.tallied = s.submits
 		}
-		out = append(out, &protocol.Tally{Submits: s.tallied}, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Advice{Rate: conduct.advice})
+		out = append(out, &protocol.Tally{Submits: s.tallied}, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Allowance{Rate: conduct.allowance})
 	}
 	if s.moved != conduct.moved {
 		s.moved, out = conduct.moved, append(out, &protocol.Moved{Epoch: conduct.moved})

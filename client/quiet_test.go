@@ -61,37 +61,6 @@ func TestTrapAnOverdueClientAsksFPlusOne(t *testing.T) {
 	}
 }
 
-func TestTrapAdviceStillNeedsFPlusOneSources(t *testing.T) {
-	t.Parallel()
-	f := newFakeNetwork(t, 9)
-	c := f.dial(t, client.Config{})
-	held := func() bool {
-		time.Sleep(400 * time.Millisecond) // too seldom to get Heads from all
-		return heldBack(t, c, []protocol.Tx{f.tx(t)}) == 1
-	}
-	// Heads come only while a receipt is awaited.
-	awaitLong := func(advice conduct, operators ...int) {
-		slow := advice
-		slow.withhold = true
-		f.set(slow, operators...)
-		wait := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-		time.Sleep(100 * time.Millisecond)
-		f.set(advice, operators...)
-		wait()
-	}
-	source := client.HoldSource(c)
-	awaitLong(conduct{advice: 1e-9}, source, (source+1)%9)
-	for range 3 {
-		if held() {
-			t.Fatal("f operators held the client back")
-		}
-	}
-	awaitLong(conduct{advice: 1e-9})
-	eventually(t, "it has heard f+1, though it asks one for receipts", held)
-	f.set(conduct{})
-	eventually(t, "it has heard that the advice is lifted, though it sends no transaction", func() bool { return !held() })
-}
-
 func TestTrapAConnectionThatIsOnlyWrittenToNoticesUnacknowledgedWrites(t *testing.T) {
 	for name, writes := range map[string]int{"after many writes": 16, "after a sleep": 1} {
 		t.Run(name, func(t *testing.T) {

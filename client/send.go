@@ -37,9 +37,9 @@ type Batch struct {
 type Outcome = sender.Outcome
 
 // Send sends a batch and returns without waiting. If it fails, nothing
-// was sent and Done is never called. In an overload, a whole batch ends with
-// ErrNotSent if the client has too many calls open. If an account is over the
-// operators' advice, only its excess ends with ErrNotSent, and the rest of the
+// was sent and Done is never called. In a stall, a whole batch ends with
+// ErrNotSent if the client has too many calls open. If the client is over its
+// allowance, only its excess ends with ErrNotSent, and the rest of the
 // batch is sent.
 //
 // An account's transactions are ordered as they were given to Send and Submit, unless

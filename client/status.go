@@ -61,10 +61,18 @@ func (c *Client) Status() []NodeStatus {
 	return nodes
 }
 
-// Advice returns the rate that the nodes ask each account to keep to, and what they ask Streams to hold back.
-// Both are zero outside an overload. A program that sends what others sign should pass them on.
+// Allowance returns how many calls a second the nodes let this client send, or zero if there is no limit. A call
+// of over 256 bytes counts as several. A program that sends what others sign should share it among them.
+func (c *Client) Allowance() float32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sender.Allowance()
+}
+
+// Advice returns a rate above zero while the nodes shed load. It is what they ask of each account of a client
+// of release 0.6.0. The cutback is always zero: see Allowance.
 func (c *Client) Advice() (rate float32, cutback protocol.Cutback) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.sender.Advised(time.Now())
+	return c.sender.Advised(time.Now()), protocol.Cutback{}
 }

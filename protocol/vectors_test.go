@@ -112,7 +112,7 @@ func makeVectors() *vectors {
 		&Hello{Version, v.Network}, &Head{9, 7, now, now + Second, true, false}, certificate, &Receipts{some},
 		&Page{Proven{certificate, entries[1:4], txs[1:4], nil, span.ProveRange(1, 4)}},
 		&Refusals{[]Refusal{{entries[0].ID, CodeBusy}, {entries[2].ID, CodeExpired}}}, CodePruned.Err())
-	v.AdvisedFrames = frameVectors(&Head{9, 7, now, now + Second, true, true}, &Advice{1250.5}, &Advice{0.08}, &Advice{}, &Cutback{0.25, 1})
+	v.AdvisedFrames = frameVectors(&Head{9, 7, now, now + Second, true, true}, &Advice{1250.5}, &Advice{0.08}, &Advice{}, &Cutback{0.25, 1}, &Allowance{437.5}, &Allowance{})
 	v.Tallies = frameVectors(&Tally{}, &Late{[]ID{entries[2].ID}}, &Tally{1<<32 + 5})
 	// Minus one, minus infinity, not a number, too short and too long. Then cutbacks of two and of not a number.
 	v.InvalidAdvice = []string{"87bf800000", "87ff800000", "877fc00000", "873f8000", "873f80000000", "8e0000000040000000", "8e7fc0000000000000"}

@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"tidewater/client"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/localnet"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -156,21 +155,13 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			defer trading.Wait()
 			defer stop()
 			var traders []*trader
-			var windowed *trader
 			paces := []time.Duration{5, 20, 100, 400, 400, 700, 700, 700} // makers, and clients that get no Heads
-			strict := len(paces)
-			if name == "paused" { // those have no window, and one more maker has
-				paces = append(paces, 5)
-			}
-			for i, every := range paces {
+			for _, every := range paces {
 				for _, sending := range everySending {
-					if sending == onAStream && (every > 100 || i >= strict) { // a line keeps up with the slow
+					if sending == onAStream && every > 100 { // a line keeps up with the slow
 						continue
 					}
-					tr := newTrader(t, client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second, IgnoreAdvice: name == "paused" && i < strict}, sending)
-					if i >= strict && sending == unordered {
-						windowed = tr
-					}
+					tr := newTrader(t, client.Config{Genesis: n.Genesis, Lifetime: 25 * time.Second}, sending)
 					traders = append(traders, tr)
 					trading.Go(func() { tr.trade(ctx, t, every*time.Millisecond) })
 				}
@@ -194,12 +185,6 @@ func TestClientsAndAFollowerLeaveAFailedDoorInOrder(t *testing.T) {
 			stop()
 			trading.Wait()
 			for _, tr := range traders {
-				// On starved cores the network itself can stall. client/sender has the strict demand, in virtual time.
-				held := func(o client.Outcome) bool { return tr == windowed && errors.Is(o.Err, client.ErrNotSent) }
-				if at := slices.IndexFunc(tr.outcomes, held); at >= 0 {
-					knownbug.Sometimes(t, tr.outcomes[at].Err)
-					tr.outcomes = slices.DeleteFunc(tr.outcomes, held)
-				}
 				tr.judge(t, n.Genesis)
 			}
 		})

@@ -68,7 +68,6 @@ func (s *Sender) newFlight(call Call, items int) (*Flight, error) {
 		written: call.Written,
 		forward: call.Forward || s.config.Forward,
 		unasked: call.Unasked,
-		aside:   call.Unasked,
 		targets: s.links,
 		items:   make([]item, items),
 		open:    items,

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // DefaultLifetime is how long a bundle lives unless its Chain says otherwise.
@@ -46,31 +45,14 @@ func (s *Sender) lifetime(c *Chain) time.Duration {
 // Admit says whether calls may be sent on a chain: all of them, or with ErrNotSent none. Ask it about
 // each group that must not be parted. What it admits must go to PrepareBundle and Link soon.
 func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
-	if err := s.AdmitUrgent(c, calls, now); err != nil {
+	if err := s.maySign(c, calls, now); err != nil {
 		return err
 	}
 	c.asked = now
-	life, at := s.lifetime(c), now.Sub(s.began)
-	switch {
-	case s.wouldGoStale(life):
-		return ErrNotSent
+	switch life := s.lifetime(c); {
 	case s.holed(c), c.first != nil && s.overdue(c, life, now.Sub(c.first.created)):
 		return errBehind
-	case s.config.IgnoreAdvice:
-		return nil
-	}
-	var space [8]advice.Share
-	shares := space[:0]
-	for _, call := range calls {
-		shares = append(shares, advice.Share{Account: call.Key.Public(), Weight: advice.WeighCall(len(call.Payload))})
-	}
-	// A quiet client is left to the doors, since it does not hear when a cutback ends.
-	lots := s.lots.Uint64()
-	if s.queue.busy() && s.throttle.CutsBack(at, s.cutback(now), s.evenLot(), shares...) {
-		s.queue.notePace(now) // so that it stays busy
-		return ErrNotSent
-	}
-	if !s.throttle.PassAll(at, s.advice(now), uint32(lots), shares...) {
+	case s.wouldGoStale(life), !s.allowsCalls(calls, false, now):
 		return ErrNotSent
 	}
 	return nil
@@ -83,8 +65,17 @@ func (s *Sender) overdue(c *Chain, life, waited time.Duration) bool {
 	return c.broken || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Latest().Params.Deadline) || waited > life+protocol.MaxLag.Duration()
 }
 
-// AdmitUrgent is Admit for calls that are to go Alone. They pass the advice and a chain that is behind.
+// AdmitUrgent is Admit for calls that are to go Alone. They pass the allowance and a chain that is behind.
 func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
+	err := s.maySign(c, calls, now)
+	if err == nil {
+		s.allowsCalls(calls, true, now)
+	}
+	return err
+}
+
+// maySign says why no call at all may be signed now.
+func (s *Sender) maySign(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
 	s.attend(now)
 	switch {
 	case s.full(len(calls), Size(calls)):

@@ -9,7 +9,6 @@ import (
 
 	"tidewater/internal/knownbug"
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 const (
@@ -159,7 +158,7 @@ func TestAChainInAQueueKeepsMostOfItsPace(t *testing.T) {
 	}
 }
 
-func TestAChainInAQueueKeepsMostOfItsPaceWithNoCutback(t *testing.T) {
+func TestAChainInAQueueKeepsMostOfItsPaceWithNoAllowance(t *testing.T) {
 	knownbug.Always(t, keepPace(t, true))
 }
 
@@ -174,7 +173,7 @@ func TestAChainHoldsNothingBackOnceAQueueOrAnOutageHasGoneOrItsRateHasRisen(t *t
 			v.run(2*time.Second, 10)
 			v.capacity = 0
 			for node := range v.links {
-				v.say(node, &protocol.Cutback{})
+				v.say(node, &protocol.Allowance{})
 			}
 			v.run(time.Second, 10)
 		}, 10},
@@ -259,7 +258,7 @@ func TestAnOverloadGetsNoCopyOfABundleThatHoldsNothingUp(t *testing.T) {
 func TestABundleRefusedAsAnOutageEndsDoesNotHoldItsChainUntilItExpires(t *testing.T) {
 	v := newVenue(t, 5, near)
 	v.treat(protocol.CodeBusy, 1)
-	v.place(advice.WindowFloor)
+	v.place(64)
 	v.run(protocol.Heartbeat, 0)
 	v.run(DefaultLifetime, 1)
 	v.run(DefaultLifetime, 0)
@@ -362,23 +361,6 @@ func TestOnlyABundleThatNeverLeftEndsAsNotSent(t *testing.T) {
 	}
 }
 
-func TestAnAccountOverTheAdviceIsShedBeforeItSignsAndNoOtherIs(t *testing.T) {
-	v := newVenue(t, 5, near)
-	for node := range 2 {
-		v.Hear(node, &protocol.Advice{Rate: 100}, v.now)
-	}
-	v.run(2*time.Second, 5)
-	light := protocol.UnsignedCall{Key: protocol.KeyFromSeed([32]byte{1})}
-	if sent := int(v.nonce) - v.notSent; sent < 200 || sent > 250 {
-		t.Errorf("%d calls were sent in 2 s", sent)
-	}
-	v.place(100)
-	v.place(100)
-	if v.Admit(&v.chain, append(v.order(1), light), v.now) == nil || v.Admit(&v.chain, []protocol.UnsignedCall{light}, v.now) != nil {
-		t.Error("calls that go together were parted, or the light account was held back")
-	}
-}
-
 func TestAClockThatIsOffSignsNothingForRelays(t *testing.T) {
 	for off, sent := range map[time.Duration]bool{-time.Hour: false, 500 * time.Millisecond: true, time.Hour: false} {
 		s := newStage(t, 5, Config{Relayed: true})
@@ -404,17 +386,5 @@ func TestBundlesFitTheirLimits(t *testing.T) {
 		if _, over := protocol.PackBundle(protocol.Hash{}, calls[:Fit(calls)+1]); err != nil || over == nil || Fit(calls) != want {
 			t.Errorf("%d calls of %d bytes fit (%v), and one more gets %v", Fit(calls), payload, err, over)
 		}
-	}
-}
-
-func TestTheReceiptOfACancelDoesNotHideAChainsQueueFromTheWindow(t *testing.T) {
-	v := newVenue(t, 5, near)
-	v.treat(0, always)
-	v.run(5*step, 2)
-	v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
-	v.run(500*time.Millisecond, 0)
-	v.place(1)
-	if ordered, _ := v.tally(); ordered != 1 || v.open-v.aside != 11 {
-		t.Errorf("%d calls are ordered, and the window counts %d", ordered, v.open-v.aside)
 	}
 }

@@ -35,7 +35,6 @@ type Flight struct {
 
 	call         uint64 // its number in the queue; zero until it has joined
 	place        int64  // queue.total as it joined
-	aside        bool   // the window does not count it
 	older, newer *Flight
 	bytes        int
 	heaviest     advice.Share // zero until a replay needs it
@@ -46,7 +45,7 @@ type Flight struct {
 	firstExpiry protocol.Stamp
 	lastExpiry  protocol.Stamp
 	created     time.Time
-	awaited     time.Time      // since when its receipts are expected: created, its replay after an outage, or its last try as a hole
+	awaited     time.Time      // since when its receipts are expected: created, or its last try as a hole
 	born        protocol.Stamp // created, by the operators' clocks
 	late        bool           // this attempt has had every node probed
 	sent        time.Time      // the latest attempt
@@ -89,7 +88,6 @@ type item struct {
 	tx     protocol.Tx
 	id     protocol.ID
 	index  int32
-	busy   bool // the window knows that it was refused as busy
 	newest bool // no newer open item has its ID
 	ranked bool // its position is compared with those of the other calls
 	// callerless means that no outcome is owed: the caller has had one, or the client made this copy.
@@ -168,12 +166,7 @@ func (f *Flight) lapsed(clock protocol.Stamp) bool {
 }
 
 // count adds to the number of open items.
-func (s *Sender) count(f *Flight, change int) {
-	s.open += change * f.width()
-	if f.aside {
-		s.aside += change * f.width()
-	}
-}
+func (s *Sender) count(f *Flight, change int) { s.open += change * f.width() }
 
 // table has the newest open item of each ID, among flights like f.
 func (s *Sender) table(f *Flight) map[protocol.ID]*item {

@@ -38,9 +38,8 @@ type health struct {
 	spoke      time.Time // when any frame last did
 	probed     time.Time // when it was sent a probe that it has not answered, or zero
 	unanswered int       // frames written since it spoke
-	// advice is the rate that it last asked of each account, or zero.
-	advice  float32
-	cutback protocol.Cutback
+	// advice is not zero while it sheds load, and allowance while it limits this connection.
+	advice, allowance float32
 
 	// answered is when the latest flight that it gave a receipt for was made, and
 	// agreed the latest time in its receipts.

@@ -119,7 +119,6 @@ func (s *Sender) wait(l *line, it *item) {
 	}
 	alone := s.copyOf(it)
 	alone.done, alone.written, alone.base = it.flight.done, it.flight.written, it.place()
-	alone.aside = true // until it leaves
 	l.waiting[at].flights = append(l.waiting[at].flights, alone)
 	s.count(alone, 1)
 	s.lines.bytes += alone.bytes
@@ -233,8 +232,6 @@ func (s *Sender) giveTurn(l *line, now time.Time) {
 		l.turn.attach(&f.items[0])
 	}
 	for _, f := range first.flights {
-		f.aside = false
-		s.aside--
 		f.begin(now, s.Clock(now))
 		s.depart(f, now)
 	}

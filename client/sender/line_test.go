@@ -93,7 +93,7 @@ func (s *till) expect(left ...int) {
 func (s *till) expectNothingKept() {
 	s.t.Helper()
 	s.wait(time.Second)
-	if s.Sweep(s.now) || s.open+s.aside+s.callerless+s.lines.bytes+len(s.lines.byAccount)+len(s.lines.crowded)+len(s.marking) != 0 || len(s.outcomes) != len(s.calls) {
+	if s.Sweep(s.now) || s.open+s.callerless+s.lines.bytes+len(s.lines.byAccount)+len(s.lines.crowded)+len(s.marking) != 0 || len(s.outcomes) != len(s.calls) {
 		s.t.Errorf("%d of %d calls have ended, and it keeps %d, with %+v", len(s.outcomes), len(s.calls), s.open, s.lines)
 	}
 }

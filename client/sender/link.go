@@ -57,13 +57,14 @@ func (s *Sender) Up(node int, greeting Greeting, now time.Time) {
 	l.up, l.intact, l.roundTrip, l.lastTrip = true, now, greeting.RoundTrip, greeting.RoundTrip
 	l.hear(&greeting.Head, greeting.Heard)
 	l.asked, l.spoke, l.probed, l.mustProbe, l.unanswered = greeting.Dialled, greeting.Heard, time.Time{}, false, 0
-	l.advice, l.cutback, l.roamed, s.upset = 0, protocol.Cutback{}, 0, now
+	l.advice, l.allowance, l.roamed, s.upset = 0, 0, 0, now
 	l.woken, l.tallies.counts = false, greeting.Counts
 	l.replay()
 	if !greeting.Dialled.IsZero() && greeting.Heard.Sub(greeting.Dialled) > maxBreak {
 		l.probe(now) // the first Head may have waited out a pause
 	}
 	s.survey(now)
+	s.reviewAllowance(now)
 	s.regroup(+1, now)
 }
 
@@ -97,6 +98,7 @@ func (s *Sender) Down(node int, cause Cause, now time.Time) {
 	s.up.remove(node)
 	l.up, s.upset = false, now
 	s.survey(now)
+	s.reviewAllowance(now)
 	s.regroup(-1, now)
 }
 
@@ -109,8 +111,9 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onHead(l, frame, now)
 	case *protocol.Advice:
 		l.advice = frame.Rate
-	case *protocol.Cutback:
-		l.cutback = *frame
+	case *protocol.Allowance:
+		l.allowance = frame.Rate
+		s.reviewAllowance(now)
 	case *protocol.Receipts:
 		s.onReceipts(l, &frame.Proven, now)
 	case *protocol.Refusals:

@@ -32,7 +32,7 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 	if len(ids) == 0 || len(ids) > protocol.MaxFrameItems {
 		return nil, fmt.Errorf("%d IDs are outside the limit of 1 to %d", len(ids), protocol.MaxFrameItems)
 	}
-	f := &Flight{awaiting: true, aside: true, done: done, items: make([]item, len(ids)), open: len(ids), firstExpiry: protocol.MaxStamp}
+	f := &Flight{awaiting: true, done: done, items: make([]item, len(ids)), open: len(ids), firstExpiry: protocol.MaxStamp}
 	for i, id := range ids {
 		f.items[i] = item{flight: f, index: int32(i), id: id}
 		f.firstExpiry, f.lastExpiry = min(f.firstExpiry, id.UnitExpiry()), max(f.lastExpiry, id.UnitExpiry())

@@ -77,13 +77,13 @@ func TestAnOutageKeepsALightClientsCallsAndBoundsAHeavyOnes(t *testing.T) {
 	for size, all := range map[int]bool{20: true, 200: false} {
 		s := newStage(t, 5, Config{})
 		s.cutOff()
-		if notSent := s.trade(9*time.Second, size, func() {}); notSent == 0 != all || s.Pending() > 4*outageCalls {
+		if notSent := s.trade(9*time.Second, size, func() {}); notSent == 0 != all || s.Pending() > 4*stalledCalls {
 			t.Errorf("in calls of %d, %d were not sent and %d are kept", size, notSent, s.Pending())
 		}
 	}
 }
 
-func TestCallsThatLapsedInAnOutageLeaveTheWindowOpen(t *testing.T) {
+func TestCallsThatLapsedInAnOutageHoldNothingBack(t *testing.T) {
 	s := newStage(t, 5, Config{})
 	s.cutOff()
 	s.trade(time.Second, 100, func() {})
@@ -100,59 +100,15 @@ func TestCallsThatLapsedInAnOutageLeaveTheWindowOpen(t *testing.T) {
 	}
 }
 
-func TestCallsThatWereLostDoNotKeepTheWindowShut(t *testing.T) {
+func TestAReceiptEndsAStall(t *testing.T) {
 	s := newStage(t, 5, Config{})
-	lose := func() {
-		for node := range s.links {
-			s.read(node)
-		}
+	if s.trade(5*time.Second, 200, s.readAll) == 0 {
+		t.Fatal("it held nothing back")
 	}
-	if s.trade(5*time.Second, 10, lose) == 0 {
-		t.Fatal("the window did not shut")
-	}
-	lost := s.queue.calls
-	order := func() {
-		if f := s.queue.newest; f.call > lost {
-			entry := protocol.Entry{ID: f.items[0].id, Position: f.call, Time: protocol.StampOf(s.now)}
-			s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{entry}}}, s.now)
-		}
-	}
-	s.trade(scoutEvery+SweepEvery, 1, order)
-	if notSent := s.trade(time.Second, 1, order); notSent > 0 {
+	entry := protocol.Entry{ID: s.queue.oldest.items[0].id, Time: protocol.StampOf(s.now)}
+	s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{entry}}}, s.now)
+	if notSent := s.trade(time.Second, 200, s.readAll); notSent > 0 {
 		t.Errorf("%d were not sent", notSent)
-	}
-}
-
-func TestLiarsCannotShutTheWindow(t *testing.T) {
-	s := newStage(t, 5, Config{})
-	call := s.calls(1, 1)[0]
-	s.start(call)
-	s.pass(SweepEvery)
-	s.refuse(call, protocol.CodeRateLimited, 0)
-	s.refuse(call, protocol.CodeBusy, 1, 1, 1)
-	if s.window.Overloaded() {
-		t.Error("one node's busy was believed")
-	}
-}
-
-func TestASteadyAccountPassesAWindowThatAnotherFills(t *testing.T) {
-	s, sent := newStage(t, 5, Config{}), 0
-	var err error
-	steady := func() {
-		call := s.calls(1, 1)[0]
-		call.Txs[0], err = protocol.SignTx(s.genesis.Network(), protocol.KeyFromSeed([32]byte{1}), 0, call.IDs[0].Expiry(), nil)
-		before := s.Pending()
-		s.start(call)
-		if s.Pending() > before {
-			sent++
-			s.failAll(s.queue.newest, ErrFull)
-		}
-	}
-	s.trade(5*time.Second, 1, func() { steady(); s.Abandon(ErrFull) })
-	s.window.Busy(s.now.Sub(s.began))
-	sent = 0
-	if notSent := s.trade(2*time.Second, 20, steady); err != nil || notSent < 1800 || sent != 100 {
-		t.Errorf("%d of the surge's 2000 calls were held back, and %d of the steady 100 were sent (%v)", notSent, sent, err)
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 	moveAfter = 300 * time.Millisecond
 	deadAfter = 3 * time.Second
 	// Advice holds for adviceLife after the node last spoke. Otherwise a client
-	// that missed its lifting would hold back for ever.
+	// that missed its lifting would wait for ever as in an overload.
 	adviceLife = 3 * time.Second
 	// A client with work to do pauses for no more than busyBackoff between two dials.
 	busyBackoff = 400 * time.Millisecond
@@ -100,26 +100,12 @@ func (s *Sender) noteDesertion(now time.Time) {
 	}
 }
 
-// attend refreshes any old information that could hold up a new transaction:
-// that a node is down, behind or giving advice.
+// attend refreshes any old information that could hold up a new transaction: that a node is down or behind.
 func (s *Sender) attend(now time.Time) {
 	s.noteDesertion(now)
-	advised := false
 	for _, l := range s.links {
 		if !l.up || l.turnedAway || !l.head.Ready && !l.strained(now) {
 			l.refresh(now)
-		}
-		advised = advised || l.up && l.advising(now)
-	}
-	// Advice counts only from f+1 nodes, but just one or two send Heads unasked,
-	// so poll more. Only a busy client needs to, since advice holds back no
-	// other.
-	if advised && !s.config.IgnoreAdvice && s.queue.busy() && now.Sub(s.polled) > protocol.Heartbeat {
-		s.polled = now
-		for i, number := range s.Ranked(now) {
-			if l := s.links[number]; i <= 2*s.genesis.F() || l.advising(now) {
-				l.refresh(now)
-			}
 		}
 	}
 }

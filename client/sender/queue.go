@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"time"
 
 	"tidewater/protocol/advice"
@@ -32,9 +31,7 @@ type queue struct {
 	bytes          int           // of those that are open
 	total          int64         // the bytes of all that have joined
 	joined         time.Time     // when the last flight joined
-	offered        time.Time     // the same, but counting what was cut back
 	gap            time.Duration // the recent mean gap between flights, minus idleGap
-	counted        *Flight       // the oldest that the window may count
 	unswept        *Flight       // where the last sweep stopped short, or nil
 }
 
@@ -42,12 +39,6 @@ type queue struct {
 // clients must react gently to a late call, because tens of thousands of them
 // react at once.
 func (q *queue) busy() bool { return idleGap+q.gap < busyGap }
-
-// notePace counts a flight, or one that a cutback has held back.
-func (q *queue) notePace(now time.Time) {
-	q.gap += (min(now.Sub(q.offered), idleGap) - idleGap - q.gap) / 4
-	q.offered = now
-}
 
 // join puts f at the end of the queue.
 func (s *Sender) join(f *Flight) {
@@ -60,8 +51,8 @@ func (s *Sender) join(f *Flight) {
 	} else {
 		f.older.newer = f
 	}
-	q.notePace(f.created)
-	q.newest, q.joined, q.counted = f, f.created, cmp.Or(q.counted, f)
+	q.gap += (min(f.created.Sub(q.joined), idleGap) - idleGap - q.gap) / 4
+	q.newest, q.joined = f, f.created
 	f.place = q.total
 	q.total += int64(f.bytes)
 }
@@ -79,9 +70,6 @@ func (s *Sender) leave(f *Flight) {
 		q.newest = f.older
 	} else {
 		f.newer.older = f.older
-	}
-	if q.counted == f {
-		q.counted = f.newer
 	}
 	if q.unswept == f {
 		q.unswept = f.newer

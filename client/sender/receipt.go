@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 	}
 	var last *Flight
 	var sentTo audience
-	fresh, quickest := 0, time.Duration(math.MaxInt64)
+	fresh := 0
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]
 		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, proof: shared, proofIndex: i}
@@ -49,7 +48,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 			first = first.twin
 		}
 		if f := first.flight; !s.orderedBefore(f, entry) {
-			fresh, quickest = fresh+f.width(), min(quickest, now.Sub(f.created))
+			fresh += f.width()
 		}
 		if it.flight.charged && it.flight.carrier != from {
 			s.watches.Repay(1)
@@ -63,7 +62,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		}
 	}
 	if fresh > 0 {
-		s.window.Receipts(now.Sub(s.began), fresh, quickest)
+		s.moved = now
 		s.resends.Earn(fresh)
 		s.watches.Earn(fresh)
 	}

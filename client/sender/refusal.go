@@ -90,7 +90,6 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	case protocol.CodeBusy:
 		it.shedders.add(from.number)
 		from.shed = now
-		s.noteBusy(it, now)
 	}
 }
 
@@ -129,9 +128,6 @@ func (it *item) question() bool { return it.flight.bundle == nil && it.id.Expiry
 func (s *Sender) noteAttempt(f *Flight, l *link, now time.Time) {
 	if !f.roaming && (l.replaying || f.created.Before(l.intact)) && f.carried.count() < s.enough(f) {
 		f.sent = now // no receipt was to be expected so far
-	}
-	if l.replaying && f.carried.count() < s.quorum(f) {
-		f.awaited = now
 	}
 	s.noteCopy(f, l)
 	f.reached.add(l.number)

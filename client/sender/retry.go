@@ -60,11 +60,11 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 	return false
 }
 
-// mayResend reports whether the budget allows resending f. The oldest flight is
-// free, so that the client always makes progress. So is a flight that is on no
-// connection, or that holds up others.
+// mayResend reports whether the budget and the allowance permit resending f. The oldest flight needs no budget, so that the
+// client always makes progress. Nor does a flight that is on no connection, or that holds up others.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
-	return f == s.queue.oldest || f.leads() || f.isHole() || f.stranded() || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
+	free := f == s.queue.oldest || f.leads() || f.isHole() || f.stranded()
+	return (free || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)) && s.allowsItems(f.items, advice.ResendBurst, now)
 }
 
 // retry sends f again.

@@ -3,7 +3,7 @@
 // Sender its connections.
 //
 // A flight is a frame of format 1 transactions (Prepare, Start), a bundle (Admit, PrepareBundle, Link, Sign, Signed),
-// or IDs whose outcomes are awaited (PrepareAwait, Start). All share one queue, window and budget. A format 1 call
+// or IDs whose outcomes are awaited (PrepareAwait, Start). All share one queue, allowance and budget. A format 1 call
 // first waits in its account's line.
 //
 // A Sender does no I/O, starts no goroutine and reads no clock. Its owner tells it what happens, writes what Take
@@ -13,7 +13,6 @@ package sender
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"time"
 
 	"tidewater/protocol"
@@ -78,7 +77,6 @@ type Sender struct {
 	pending    map[protocol.ID]*item // the newest open item of each ID
 	awaited    map[protocol.ID]*item // likewise, of those that only await an outcome; nil until the first
 	open       int                   // calls without an outcome
-	aside      int                   // those of them that the window does not count
 	callerless int                   // those of them that nobody waits for
 	lines      lines
 	backlog    backlog
@@ -101,12 +99,8 @@ type Sender struct {
 	regrouped bool      // all but f have been up since writes were last held
 	heldUntil time.Time // no link writes before then
 
-	polled    time.Time // when nodes were last asked for their advice
-	throttle  advice.Throttle
-	lots      rand.PCG // for calls that have no ID yet
-	lastLot   uint32   // of evenLot
-	window    advice.Window
-	unreached time.Time // when the window last found the client cut off; no earlier wait shows a queue
+	bucket advice.Bucket
+	moved  time.Time // when a receipt last came, or fewer than stalledCalls were open
 	// resends pays for further copies, and watches for asking further nodes for receipts.
 	resends, watches advice.Budget
 }
@@ -119,14 +113,12 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 	config.Unordered = config.Unordered || config.ForStrangers
 	config.Forward = config.Forward || config.Relayed
 	s := &Sender{
-		config: config, genesis: config.Genesis, transport: transport, began: now,
+		config: config, genesis: config.Genesis, transport: transport, began: now, moved: now,
 		links:   make([]*link, config.Nodes),
 		pending: map[protocol.ID]*item{},
 		marking: map[protocol.ID]*unmarked{},
 		lines:   lines{byAccount: map[protocol.PublicKey]*line{}},
-		window:  advice.NewWindow(0, config.Genesis.Params.Tick.Duration()),
 	}
-	s.lots.Seed(uint64(now.UnixNano()), 0)
 	links := make([]link, config.Nodes)
 	for number := range links {
 		links[number] = link{sender: s, number: number}

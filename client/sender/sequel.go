@@ -61,7 +61,7 @@ func (s *Sender) awaitInSequel(it *item, cause error) *item {
 	f, next := it.flight, it.flight.lastSequel
 	if next == nil || next.open == 0 || len(next.items) == cap(next.items) {
 		next = &Flight{
-			awaiting: true, aside: true, done: f.done, base: f.base, items: make([]item, 0, min(f.open, sequelItems)), firstExpiry: f.firstExpiry, lastExpiry: f.lastExpiry,
+			awaiting: true, done: f.done, base: f.base, items: make([]item, 0, min(f.open, sequelItems)), firstExpiry: f.firstExpiry, lastExpiry: f.lastExpiry,
 			sequel: &sequel{origin: f.call, floor: s.queue.oldest.call, forAll: f.forAll(), causes: map[int32]error{}},
 		}
 		next.begin(f.created, f.born)

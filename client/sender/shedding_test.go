@@ -127,27 +127,6 @@ func TestAnOverloadedNetworkGetsTimeToSignBeforeMoreNodesAreAsked(t *testing.T) 
 	}
 }
 
-func TestAClientCutsBackNeitherLoneCallsNorForLiars(t *testing.T) {
-	for _, c := range []struct {
-		askers      int
-		gap         time.Duration
-		least, most int
-	}{{1, step, 0, 0}, {2, step, 60, 140}, {2, 40 * step, 0, 0}} {
-		v := newVenue(t, 5, near)
-		v.advising = true
-		for node := range c.askers {
-			v.Hear(node, &protocol.Cutback{Rest: 0.5}, v.now)
-		}
-		for range 220 {
-			v.place(1)
-			v.run(c.gap, 0)
-		}
-		if v.notSent < c.least || v.notSent > c.most {
-			t.Errorf("%+v: %d calls were not sent", c, v.notSent)
-		}
-	}
-}
-
 func TestTrapAGatewaysLoneRefusedBundleIsSentAgainOnlyIfItsChainIsWanted(t *testing.T) {
 	v := newVenue(t, 5, near)
 	v.advising = true
@@ -167,22 +146,6 @@ func TestTrapAGatewaysLoneRefusedBundleIsSentAgainOnlyIfItsChainIsWanted(t *test
 	}
 }
 
-// It polls no node, so it would obey a cutback for seconds after the overload.
-func TestAQuietStreamIsNotCutBackThoughItsCallsOverlap(t *testing.T) {
-	v := newVenue(t, 5, 30*step)
-	v.advising = true
-	for node := range 5 {
-		v.Hear(node, &protocol.Cutback{Usual: 0.9, Rest: 0.9}, v.now)
-	}
-	for range 20 {
-		v.place(1)
-		v.run(20*step, 0)
-	}
-	if v.notSent > 0 {
-		t.Errorf("%d calls were not sent", v.notSent)
-	}
-}
-
 func TestTheEndOfAnOverloadBringsNoStormOfWatches(t *testing.T) {
 	const calls = 20
 	v := newVenue(t, 5, near)
@@ -199,21 +162,5 @@ func TestTheEndOfAnOverloadBringsNoStormOfWatches(t *testing.T) {
 	// The oldest goes on asking all, for the rest.
 	if v.asked < calls*v.Vouchers() || v.asked > calls*(v.Vouchers()+1)+6*len(v.links) {
 		t.Errorf("it asked %d times", v.asked)
-	}
-}
-
-func TestABurstAfterASilenceObeysNoOldCutback(t *testing.T) {
-	for silence, obeys := range map[time.Duration]bool{protocol.SlowHeartbeat: true, 2 * protocol.SlowHeartbeat: false} {
-		v := newVenue(t, 5, near)
-		for node, l := range v.links {
-			v.Hear(node, &protocol.Cutback{Usual: 0.9, Rest: 0.9}, v.now)
-			l.advice, l.spoke = 10_000, v.now.Add(-silence)
-		}
-		for range 30 {
-			v.place(1)
-		}
-		if v.notSent > 0 != obeys {
-			t.Errorf("after %v of silence, %d calls were not sent", silence, v.notSent)
-		}
 	}
 }

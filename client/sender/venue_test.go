@@ -21,9 +21,8 @@ type venue struct {
 	delay time.Duration // from being listed to being final
 	// capacity is how many calls are listed in a step, or zero for any number.
 	capacity, room int
-	offered        int  // in each step of the present run
 	advising       bool // the nodes say that they shed, as they do with a capacity
-	ungoverned     bool // they send no cutback
+	ungoverned     bool // they give no allowance
 	// judge returns a node's refusal of a copy, and whether it keeps it.
 	judge  func(node int, b protocol.Bundle) (code protocol.Code, kept bool)
 	silent set       // these nodes send only Heads
@@ -118,7 +117,7 @@ func (v *venue) place(count int) protocol.Bundle {
 // run lets time go by, and sends a bundle of so many calls in each step.
 func (v *venue) run(d time.Duration, calls int) {
 	for end := v.now.Add(d); v.now.Before(end); v.now = v.now.Add(step) {
-		if v.offered = calls; calls > 0 {
+		if calls > 0 {
 			v.place(calls)
 		}
 		since := v.now.Sub(v.began)
@@ -185,8 +184,7 @@ func (v *venue) beat(node int) {
 		for _, b := range v.queued[min(10, len(v.queued)):] {
 			aim -= float32(b.Header().CallCount()) * float32(step.Seconds())
 		}
-		part := min(max(1-1.1*aim/float32(max(v.offered, 1)), 0), 1)
-		v.say(node, &protocol.Cutback{Usual: part, Rest: part})
+		v.say(node, &protocol.Allowance{Rate: max(aim, 0.1) / float32(step.Seconds())})
 	}
 }
 

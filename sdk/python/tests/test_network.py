@@ -224,7 +224,7 @@ class ProxiedTest(NetworkCase):
         for proxy in self.proxies:
             proxy.reply = lambda frame: [bytes([Kind.ADVICE]) + struct.pack(">f", 20_000), *refusing(frame)]
         tickets = [sent(self.stream) for _ in range(20)]
-        await eventually(lambda: tickets[-1]._flight.tries > 1 and self.stream._chain.missing)
+        await eventually(lambda: tickets[-1]._flight.tries > 1 and self.stream._chain.holes)
         self.assertRaisesRegex(NotSentError, "overdue", sent, self.stream)
         self.heal()
         await self.in_order(tickets)

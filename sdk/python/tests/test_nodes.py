@@ -2,14 +2,13 @@
 
 import asyncio
 import json
-from math import inf
 from unittest import IsolatedAsyncioTestCase
 from unittest.mock import Mock, patch
 
 from yarl import URL
 
 from tidewater import Genesis, TidewaterError
-from tidewater._frames import Advice, Cutback, Head
+from tidewater._frames import Advice, Allowance, Head
 from tidewater._json import Value
 from tidewater._nodes import Nodes
 from tidewater._restraint import Restraint
@@ -27,10 +26,10 @@ class NodesTest(IsolatedAsyncioTestCase):
         nodes = Nodes(self.genesis, Mock(), ["http://a", "http://b"])
         for link in nodes.links:
             link._hear(Head(0, 0, 0, 0, True))
-        for link, wanted in zip(nodes.links, [(inf, Cutback()), (1, Cutback(1, 1))], strict=True):
+        for link, wanted in zip(nodes.links, [(False, 0), (True, 1)], strict=True):
             link._hear(Advice(1))
-            link._hear(Cutback(1, 1))
-            self.assertEqual((nodes.advice(), nodes.cutback()), wanted)
+            link._hear(Allowance(1))
+            self.assertEqual((nodes.shedding(), nodes.allowance()), wanted)
 
     async def test_a_stranded_client_asks_former_addresses_for_handovers(self) -> None:
         nodes = Nodes(self.genesis, Mock(), [])

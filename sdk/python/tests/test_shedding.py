@@ -6,9 +6,9 @@ from math import inf
 from unittest import TestCase
 from unittest.mock import Mock, patch
 
-from tidewater import Genesis
+from tidewater import Genesis, NotSentError
 from tidewater._flight import Chain, Flight
-from tidewater._frames import Advice, Cutback, Frame, Head
+from tidewater._frames import Advice, Allowance, Frame, Head
 from tidewater._link import BEAT_MS
 from tidewater._never import Statement
 from tidewater._nodes import Nodes
@@ -30,12 +30,15 @@ class SheddingTest(TestCase):
             for frame in (Head(0, 0, self.now, self.now - lag_ms, ready), *frames):
                 link._hear(frame)
 
-    def test_a_cutback_lapses_once_its_nodes_are_silent(self) -> None:
-        self.hear(Advice(10_000), Cutback(0.9, 0.9))
-        self.now = 1000
-        self.assertEqual(self.nodes.cutback(), Cutback(0.9, 0.9))
-        self.now = 2000
-        self.assertEqual((self.nodes.cutback(), self.nodes.advice()), (Cutback(), 10_000))
+    def test_a_stream_keeps_to_the_allowance_and_cancels_pass_it(self) -> None:
+        admit = partial(self.sender.restraint.admit, Chain(2000), 1, 100, 100)
+        self.hear(Allowance(100))
+        admit(urgent=False)
+        admit(urgent=True)
+        self.now = 1700
+        self.assertRaises(NotSentError, admit, urgent=False)
+        self.now = 1750
+        admit(urgent=False)
 
     def test_only_a_cancel_goes_to_nodes_that_are_behind_and_it_goes_again_in_its_turn(self) -> None:
         outbox, chain = self.sender.outbox, Chain(2000)

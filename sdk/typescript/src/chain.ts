@@ -1,6 +1,6 @@
 // Bundles that each come after the one before. The twin of client/sender/chain.go.
-// A bundle is listed only once the one before it is listed or decided. So all that follows a hole waits until that
-// has expired, and much of it expires too. A chain therefore signs nothing behind one that it knows of.
+// A hole is a bundle that nearly all nodes have refused. All that follows it would wait until it has expired, so a
+// chain signs nothing until an honest node has confirmed another copy. See client/sender/hole.go.
 import { Draft } from "./bundle/draft.js";
 import { toHex } from "./bytes.js";
 import { MAX_SKEW_MS } from "./clock.js";
@@ -8,17 +8,12 @@ import { type ErrorCode, messageOf, notSent, type TidewaterError } from "./error
 import { Key } from "./keys.js";
 import { ADVICE_LIFE_MS, type Nodes } from "./nodes.js";
 import type { Outcome, Parcel } from "./parcel.js";
-import type { Outlook } from "./restraint.js";
+import { MAX_LAG_MS } from "./restraint.js";
 import type { Sender } from "./sender.js";
-import type { Share } from "./throttle.js";
-import { WINDOW_FLOOR } from "./window.js";
+import type { Share } from "./allowance.js";
 
 /** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
 const LOOK_MS = 1;
-/** Operators admit nothing once the agreed time trails by about so much. */
-const MAX_LAG_MS = 2000;
-/** The time in which a bundle's refusals have come. */
-export const REFUSALS_MS = 500;
 
 export class Chain {
   /** The bundles that are not known to be decided, in order. */
@@ -26,36 +21,34 @@ export class Chain {
   #last: Parcel | undefined;
   /** One has died, and those that are open may follow it. */
   #broken = false;
-  /** Those whose last copy nearly all nodes have refused for load while they advised, and the first even if they did not. */
-  readonly #missing = new Set<Parcel>();
-  #spurned: Parcel | undefined;
+  /** Those that were refused, and may not be filled. */
+  readonly #holes = new Set<Parcel>();
   /** Until when operators are taken to refuse all bundles. */
   #disabledUntil = 0;
   /** When calls were last offered. */
   #askedAt = 0;
   #linking: Promise<void> = Promise.resolve();
-  #look: { at: number; outlook: Outlook; reachable: boolean; doubt: TidewaterError | undefined; lagMs: number } | undefined;
+  #look: { at: number; reachable: boolean; doubt: TidewaterError | undefined; lagMs: number } | undefined;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Sender, readonly lifetimeMs: number) {}
 
-  /** Counts calls as open, or throws why none of them may be sent. `urgent` ones pass the advice and a chain that is behind. */
+  /** Counts calls as open, or throws why none of them may be sent. `urgent` ones pass the allowance and a chain that is behind. */
   admit(shares: readonly Share[], size: number, urgent: boolean): void {
     const { nodes, sender } = this, now = performance.now();
     if (nodes.closed) throw notSent("closed", "the client was closed");
-    const { outlook, reachable, doubt, lagMs } = this.#lookAround(now);
+    const { reachable, doubt, lagMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!reachable) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
     const [first] = this.#open;
     if (now < this.#disabledUntil || first?.refusal === "not_enabled") throw notSent("not_enabled", "the network takes no calls until its operators approve new rules");
     if (doubt) throw doubt;
     if (!urgent) {
-      const { restraint } = sender;
       this.#askedAt = now;
-      if (first && !restraint.ignoreAdvice && this.#blocked(first, now - first.linkedAt, lagMs)) {
-        throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
+      if (this.#holed() || (first && this.#overdue(first, now, lagMs))) {
+        throw notSent("busy", "earlier calls of the stream are refused or overdue, and new ones would expire behind them");
       }
-      if (!restraint.admits(outlook, shares)) throw notSent("busy", "the network is overloaded or stalled; try again later");
     }
+    if (!sender.restraint.admits(shares, urgent)) throw notSent("busy", "the network is overloaded or stalled; try again later");
     sender.reserve(shares.length, size);
   }
 
@@ -78,9 +71,14 @@ export class Chain {
     return this.#open.values().next().value === parcel;
   }
 
-  /** It is urgent, others follow it, or calls were offered since its last copy. Only then is another copy worth its cost in an overload. */
-  needs(parcel: Parcel, sentAt: number): boolean {
-    return parcel.alone !== undefined || (this.#open.has(parcel) && (this.#last !== parcel || this.#askedAt > sentAt));
+  /** Calls were offered since its last copy. */
+  wants(parcel: Parcel, sentAt: number): boolean {
+    return this.#open.has(parcel) && this.#askedAt > sentAt;
+  }
+
+  /** It is urgent, or others follow it. Unless it is wanted, only then is another copy worth its cost in an overload. */
+  needs(parcel: Parcel): boolean {
+    return parcel.alone !== undefined || (this.#open.has(parcel) && this.#last !== parcel);
   }
 
   /** Notes why more nodes than can lie refuse a bundle. That ends nothing, since another may have taken it. */
@@ -89,24 +87,13 @@ export class Chain {
     if (code === "not_enabled") this.#disabledUntil = performance.now() + ADVICE_LIFE_MS;
   }
 
-  /** Notes that nearly all nodes have refused the last copy of a bundle for load. */
+  /** Notes that nearly all nodes have refused the last copy of a bundle. */
   noteHole(parcel: Parcel): void {
-    if (this.leads(parcel)) this.#spurned = parcel;
-    if (this.#open.has(parcel) && this.nodes.shedding()) this.#missing.add(parcel);
+    if (this.#open.has(parcel)) this.#holes.add(parcel);
   }
 
-  /**
-   * Returns the bundles to send again, if this is the first that is missing and the last has had time to be refused too. Each such try draws a new lot.
-   * A chain that goes on growing would be sent many times over, and so would a crowd's.
-   */
-  mend(parcel: Parcel, sentAt: number): Parcel[] {
-    const missing = this.#missing, last = this.#last;
-    if (!missing.has(parcel) || (parcel.before && missing.has(parcel.before)) || !this.nodes.pace.busy || this.sender.restraint.ignoreAdvice) return [];
-    if (last && !missing.has(last) && performance.now() - last.linkedAt < REFUSALS_MS) return [];
-    if (!this.needs(parcel, sentAt)) return [];
-    const again = [...missing];
-    missing.clear();
-    return again;
+  isHole(parcel: Parcel): boolean {
+    return this.#holes.has(parcel);
   }
 
   /** A receipt or a proof shows that all before the bundle are decided too. */
@@ -117,7 +104,7 @@ export class Chain {
     if (!this.#open.has(parcel)) return;
     for (const other of parcel.decided ? this.#open : [parcel]) {
       this.#open.delete(other);
-      this.#missing.delete(other);
+      this.#holes.delete(other);
       if (other === parcel) break;
     }
     this.#broken = outcome instanceof Error && this.#open.size > 0;
@@ -129,7 +116,7 @@ export class Chain {
     nodes.attend();
     queueMicrotask(() => (this.#look = undefined));
     const reachable = nodes.links.some((link) => link.reachable), lagMs = nodes.now() + nodes.roundTripMs() - nodes.time();
-    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), reachable, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs });
+    return (this.#look = { at: now, reachable, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs });
   }
 
   /** Returns an error unless the nodes have confirmed the clock that sets expiries. */
@@ -141,11 +128,18 @@ export class Chain {
     return notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
   }
 
-  /** It waits for a bundle that is not listed: that has died or is refused, or the agreed time has long passed it, or stands still. */
-  #blocked(first: Parcel, waitedMs: number, lagMs: number): boolean {
+  #holed(): boolean {
+    for (const hole of this.#holes) {
+      if ((hole.reach?.takers() ?? 0) <= this.nodes.faulty) return true;
+      this.#holes.delete(hole);
+    }
+    return false;
+  }
+
+  /** It waits for a bundle that is not listed: that has died, or the agreed time has long passed it, or stands still. */
+  #overdue({ linkedAt, awaitedAt }: Parcel, now: number, lagMs: number): boolean {
     const { lifetimeMs, nodes } = this;
-    const refused = (this.#missing.size > 0 && nodes.pace.busy) || (this.sender.open >= WINDOW_FLOOR && first === this.#spurned);
-    return this.#broken || refused || waitedMs - lagMs > Math.max(lifetimeMs / 3, 3 * nodes.genesis.latest.deadlineMs) || waitedMs > lifetimeMs + MAX_LAG_MS;
+    return this.#broken || now - awaitedAt - lagMs > Math.max(lifetimeMs / 3, 3 * nodes.genesis.latest.deadlineMs) || now - linkedAt > lifetimeMs + MAX_LAG_MS;
   }
 
   #link(parcel: Parcel): void {
@@ -154,7 +148,7 @@ export class Chain {
     // The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
     const lifeMs = Math.min(this.lifetimeMs + (alone ? URGENT_MS : 0) + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs);
     const draft = new Draft(nodes.genesis, calls), header = draft.link(Math.max(markedExpiry(nodes.now() + lifeMs, alone !== undefined), before?.expiry ?? 0), before?.id);
-    Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), before, calls: [] });
+    Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), awaitedAt: performance.now(), before, calls: [] });
     if (alone) alone.order = undefined;
     else {
       this.#open.add((this.#last = parcel));

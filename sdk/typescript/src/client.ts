@@ -41,9 +41,7 @@ export interface ClientOptions extends CallOptions {
   patienceMs?: number;
   /** How many calls may await an outcome at once. The default is 100,000. */
   maxPending?: number;
-  /**
-   * Sends everything, even in an overload. Use it for accounts with a reserved rate, which the client cannot detect.
-   */
+  /** Sends past the allowance in an overload, so that the operators must refuse the excess. Use it only in load tests. */
   ignoreAdvice?: boolean;
   /**
    * Ends a `submit` as soon as operators refuse it, although it may still be ordered. It is off because that is no outcome:
@@ -76,8 +74,10 @@ export interface NodeStatus {
   ready: boolean;
   /** The positions that it says are final. */
   size: number;
-  /** The transactions a second that it asks of each account in an overload. Infinity if it asks nothing, or its heartbeats have stopped. */
+  /** It is finite while the node sheds load. Clients of release 0.6.0 keep each account to so many transactions a second. */
   advice: number;
+  /** The calls a second that it lets this client send in an overload, or Infinity. */
+  allowance: number;
   /** It failed lately, and is asked for proofs last. */
   avoided: boolean;
   /** Why its last connection ended. */
@@ -172,7 +172,7 @@ export class Client {
    * rejects with `busy` and `notSent`. To send faster, use a stream.
    * If operators refuse it, the call stays open until it has a receipt or a `NeverError`.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
-   * In an overload, a call beyond the client's window or the operators' advice rejects at once with `busy` and `notSent`.
+   * In an overload, a call beyond the client's allowance rejects at once with `busy` and `notSent`.
    */
   async submit(transaction: Transaction | Uint8Array, options: CallOptions = {}): Promise<Receipt> {
     if (transaction instanceof Uint8Array) transaction = Transaction.parse(this.genesis, transaction);
@@ -223,9 +223,9 @@ export class Client {
    */
   status(): NodeStatus[] {
     this.#nodes.refresh();
-    return this.#nodes.links.map(({ doors, head, advised, avoidedUntil, problem }) => ({
+    return this.#nodes.links.map(({ doors, head, advised, allowance, avoidedUntil, problem }) => ({
       url: doors.home.url, door: doors.current.url, connected: head !== undefined, ready: head?.ready ?? false, size: head?.size ?? 0,
-      advice: advised, avoided: avoidedUntil > performance.now(), problem,
+      advice: advised, allowance: allowance || Infinity, avoided: avoidedUntil > performance.now(), problem,
     }));
   }
 

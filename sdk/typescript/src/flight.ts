@@ -6,7 +6,7 @@ import type { Parcel } from "./parcel.js";
 import type { Receipt } from "./proof.js";
 import type { Quest } from "./quest.js";
 import type { Reach } from "./reach.js";
-import { type Share, shareOf } from "./throttle.js";
+import { type Share, shareOf } from "./allowance.js";
 import type { Transaction } from "./transaction.js";
 
 export interface Caller {
@@ -43,8 +43,6 @@ export interface Pending {
   reach?: Reach;
   /** What each node said of the last copy that it was sent. */
   refusals?: Map<Link, ErrorCode>;
-  /** The window has been told that it was refused as busy. */
-  busy?: boolean;
   /** The nodes that did not refuse an earlier copy. With more than f, it may be ordered whatever later copies are told. */
   takers?: Set<Link>;
   /** The last answer of a node that could not tell whether it is ordered. */
@@ -72,8 +70,6 @@ export class Flight {
   resendable = false;
   readonly pending = new Set<Pending>();
   readonly madeAt = performance.now();
-  /** Since when its receipts are expected: it may have waited out an outage. */
-  awaitedAt = this.madeAt;
   bytes = 0;
   firstExpiry = Infinity;
   firstDeadline = Infinity;
@@ -103,7 +99,7 @@ export class Flight {
   /** The nodes that have had a copy. */
   readonly wrote = new Set<Link>();
 
-  /** How many calls it has open, as the window counts them. */
+  /** How many calls it has open. */
   get calls(): number {
     return this.awaiting ? 0 : this.bundle?.parcel.count ?? this.pending.size;
   }

@@ -13,7 +13,7 @@ export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, SUBMIT_BUNDLE = 5;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, CUTBACK = 142, TALLY = 144, LATE = 145;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, TALLY = 144, LATE = 145, ALLOWANCE = 146;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -41,7 +41,7 @@ export type NodeFrame =
   | { kind: "late"; ids: string[] }
   | { kind: "never"; statement: NeverStatement }
   | { kind: "advice"; rate: number }
-  | { kind: "cutback"; usual: number; rest: number }
+  | { kind: "allowance"; rate: number }
   | { kind: "doors"; urls: string[] }
   | { kind: "moved"; epoch: number }
   /** Of a later version. */
@@ -121,15 +121,11 @@ export class Decoder {
         const fields = { height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp() }, flags = reader.number(1);
         return { kind: "head", ...fields, ready: (flags & 1) !== 0, slow: (flags & 2) !== 0 };
       }
-      case ADVICE: {
+      case ADVICE:
+      case ALLOWANCE: {
         const rate = reader.float32();
         if (!(rate >= 0)) throw new TidewaterError("malformed", "an advised rate is negative or not a number");
-        return { kind: "advice", rate };
-      }
-      case CUTBACK: {
-        const usual = reader.float32(), rest = reader.float32();
-        if (!(Math.min(usual, rest) >= 0 && Math.max(usual, rest) <= 1)) throw new TidewaterError("malformed", "a cutback must be from 0 to 1");
-        return { kind: "cutback", usual, rest };
+        return { kind: kind === ADVICE ? "advice" : "allowance", rate };
       }
       case ERROR:
         return { kind: "error", code: nodeCode(reader.number(1)), message: new TextDecoder().decode(reader.bytes(reader.remaining)) };

@@ -7,7 +7,6 @@ import type { Genesis } from "./genesis.js";
 import type { Copy } from "./reach.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
-import { type Cutback, NO_CUTBACK } from "./throttle.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -22,10 +21,8 @@ const BUSY_GAP_MS = 125, IDLE_GAP_MS = 1000;
 const MOVE_MS = 300, DEAD_MS = 3000;
 /** A node cannot delay receipts by seeming further away than this. */
 const MAX_TRIP_MS = 1000;
-/** Advice lapses, or one that was lifted unheard could hold a client back for ever. */
+/** Advice lapses, or one that was lifted unheard would keep a client waiting as in an overload. */
 export const ADVICE_LIFE_MS = 3000;
-/** A node that has been silent for so long sends this client no heartbeats, so its cutback may have ended. */
-const CUTBACK_LIFE_MS = 1500;
 const FIRST_PENALTY_MS = 5000, LAST_PENALTY_MS = 300_000;
 /** How long a refusal as `behind` stands, which is the time between two Heads. */
 const REST_MS = 250;
@@ -57,9 +54,10 @@ export class Link {
   /** When a Head last came, and when a Head or advice did. */
   headAt = 0;
   heardAt = 0;
-  /** The transactions a second that it asks of each account, on this connection. */
+  /** It is finite while the node sheds load. */
   advice = Infinity;
-  cutback = NO_CUTBACK;
+  /** The weight a second that this connection may send, or zero for no limit. */
+  allowance = 0;
   readonly clock = new Reading(() => { this.refresh(); });
   /** When its Heads last began to say that it is ready. */
   readyAt = 0;
@@ -125,11 +123,6 @@ export class Link {
   /** The advice that is in force, or infinity. */
   get advised(): number {
     return this.speaking && this.advising ? this.advice : Infinity;
-  }
-
-  /** Its cutback is still in force. */
-  get cuttingBack(): boolean {
-    return this.advising && (this.connection?.silenceMs ?? Infinity) < CUTBACK_LIFE_MS;
   }
 
   hear(head: Head): void {
@@ -227,6 +220,8 @@ export class Nodes {
   readonly relayed: boolean;
   /** How many of them may lie. Nothing is known of relays, so each one's word counts. */
   readonly faulty: number;
+  /** The weight a second that the client may send, or zero for no limit. */
+  allowance = 0;
   readonly seats: Seats;
   readonly pace = new Pace();
   readonly clock: Clock = new Clock(this);
@@ -294,9 +289,6 @@ export class Nodes {
   attend(): void {
     this.seats.seekHandovers();
     for (const link of this.links) if (!link.connection || (!link.head?.ready && !link.strained)) link.refresh();
-    if (!this.pace.busy || this.links.every(({ advised }) => advised === Infinity)) return;
-    // It takes f+1 to advise, and only two speak unasked.
-    for (const [index, link] of this.ranked().entries()) if (this.relayed || index <= 2 * this.faulty || link.advised < Infinity) link.refresh();
   }
 
   /** More nodes than can lie have lately said that they shed load. They advise for as long as they do. */
@@ -328,23 +320,11 @@ export class Nodes {
     return this.links.map(({ head }) => Number(head?.time ?? 0) / STAMPS_PER_MS).sort((a, b) => b - a)[this.faulty] ?? 0;
   }
 
-  /**
-   * The transactions a second to keep each account to, or infinity. Operators must be f+1 to lower it, so that liars
-   * cannot hold the client back. Relays come with no such bound, and must all agree.
-   */
-  advice(): number {
-    return this.#advised(({ advised }) => advised);
-  }
-
-  /** What the nodes ask of the client's chains. */
-  cutback(): Cutback {
-    const part = (name: keyof Cutback) => Math.max(-this.#advised((link) => link.cuttingBack ? -link.cutback[name] : 0), 0);
-    return { usual: part("usual"), rest: part("rest") };
-  }
-
-  #advised(limit: (link: Link) => number): number {
-    const rates = this.links.filter(({ speaking }) => speaking).map(limit).sort((a, b) => a - b || 0);
-    return rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
+  /** Operators must be f+1 to lower the allowance, so that liars cannot hold the client back. Relays come with no such bound, and must all agree. */
+  #reviewAllowance(): void {
+    const rates = this.links.filter(({ connection }) => connection).map(({ allowance }) => allowance || Infinity).sort((a, b) => a - b || 0);
+    const rate = rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
+    this.allowance = rate < Infinity ? rate : 0;
   }
 
   /** Unix milliseconds by the operators' clocks. */
@@ -372,7 +352,8 @@ export class Nodes {
   #forget(link: Link, listener: Listener): void {
     link.clock.endDoubt();
     link.connection = link.head = undefined;
-    [link.advice, link.cutback] = [Infinity, NO_CUTBACK];
+    [link.advice, link.allowance] = [Infinity, 0];
+    this.#reviewAllowance();
     listener.lost(link);
   }
 
@@ -426,13 +407,15 @@ export class Nodes {
         if (link.connection !== connection && connection.ageMs > BREAK_MS) connection.probe(link.patienceMs);
         link.connection = connection;
         link.hear(frame);
+        if (this.allowance > 0) this.#reviewAllowance();
         this.clock.measure();
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {
         link.doors.relist(frame.urls);
-      } else if (frame.kind === "cutback") {
-        link.cutback = frame;
+      } else if (frame.kind === "allowance") {
+        link.allowance = frame.rate;
+        this.#reviewAllowance();
       } else if (frame.kind === "advice") {
         [link.advice, link.heardAt] = [frame.rate || Infinity, performance.now()];
       } else {

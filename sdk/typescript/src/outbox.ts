@@ -27,6 +27,8 @@ export class Outbox {
   readonly #allowances = new Map<Link, Budget>();
   /** The IDs to ask each node about, at the end of the next sweep. */
   readonly #gathered = new Map<Link, Set<string>>();
+  /** The last copy of a hole that each node has been sent in this flush. */
+  readonly #unconfirmed = new Map<Link, number>();
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
@@ -102,7 +104,6 @@ export class Outbox {
         }
         if (!link.connection?.writable) break;
         const replayed = link.readyAt > flight.attemptAt && flight.carriers.size <= this.nodes.faulty;
-        if (flight.attempts === 0 || replayed) flight.awaitedAt = performance.now();
         if (flight.attempts === 0) this.#attempt(flight, open);
         else if (replayed && !relayed) flight.attemptAt = performance.now(); // The last f operators get their time to answer.
         if (relayed) flight.watchers.add(link);
@@ -116,6 +117,8 @@ export class Outbox {
         this.#copy(flight, link, frames, flight.watchers.has(link) || flight.asking.has(link) || flight.firstExpiry < clock);
       }
     }
+    for (const [link, number] of this.#unconfirmed) link.askForTally(number);
+    this.#unconfirmed.clear();
   }
 
   /**
@@ -186,6 +189,10 @@ export class Outbox {
     if (!frames) return;
     made.set(flight, frames);
     const copy = link.submit(asks ? frames.asking : frames.plain, !this.nodes.relayed);
+    if (copy && flight.bundle?.chain.isHole(flight.bundle.parcel)) {
+      flight.bundle.parcel.awaitedAt = performance.now();
+      this.#unconfirmed.set(link, copy.number);
+    }
     flight.looked[asks ? "add" : "delete"](link);
     flight.wrote.add(link);
     for (const { reach, refusals, refusers } of flight.pending) {

@@ -2,7 +2,7 @@ import type { CheckedCall } from "./bundle/draft.js";
 import type { ErrorCode, TidewaterError } from "./errors.js";
 import type { Receipt } from "./proof.js";
 import type { Reach } from "./reach.js";
-import type { Share } from "./throttle.js";
+import type { Share } from "./allowance.js";
 
 /** The receipt of each call, or why there are none. */
 export type Outcome = Receipt[] | TidewaterError;
@@ -19,6 +19,8 @@ export class Parcel {
   id = "";
   expiry = 0;
   linkedAt = 0;
+  /** Since when its receipts are expected: its linking, or its last try as a hole. */
+  awaitedAt = 0;
   linked: Promise<void> | undefined;
   /** The predecessor. It is kept while a later bundle may have to name it instead of this bundle. */
   before: Parcel | undefined;

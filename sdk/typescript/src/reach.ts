@@ -68,6 +68,11 @@ export class Reach {
     return { sure, unsure };
   }
 
+  /** Counts the nodes that have confirmed a copy. */
+  takers(): number {
+    return new Set(this.#copies.filter(counted).map(({ link }) => link)).size;
+  }
+
   /** Counts the connected operators that have not been sent a copy. */
   unwritten(links: readonly Link[]): number {
     return links.filter((link) => link.connection && !this.#refusers?.has(link) && !this.#copies.some((copy) => copy.link === link)).length;

@@ -411,7 +411,6 @@ export class Sender implements Listener, Swept {
     }
     (pending.refusals ??= new Map()).set(link, code);
     [flight.refused, flight.rest] = [true, 0];
-    if (code === "busy") this.restraint.busy(pending);
     if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;
     else if (code !== "expired" && flight.wrote.has(link)) (pending.refusers ??= new Set()).add(link);
     if (code === "busy") link.shedAt = performance.now();
@@ -432,7 +431,7 @@ export class Sender implements Listener, Swept {
     if (flight.looked.delete(link) && (link.advising || !this.outbox.ask(flight, link, flight.bundle !== undefined))) flight.watchers.delete(link);
     const vouched = [...refusals?.values() ?? []].filter((other) => other === code).length > this.nodes.faulty;
     if (vouched && !isFinal(code) && !cannotKnow(code)) chain.refused(parcel, code);
-    if (parcel.shed && widelyRefused(this.nodes, pending)) chain.noteHole(parcel);
+    if (widelyRefused(this.nodes, pending)) chain.noteHole(parcel);
   }
 
   #forget(pending: Pending): void {

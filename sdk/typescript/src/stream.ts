@@ -10,7 +10,7 @@ import type { Signer } from "./keys.js";
 import { nextNonce } from "./nonce.js";
 import { type Outcome, Parcel } from "./parcel.js";
 import type { Receipt } from "./proof.js";
-import { shareOfCall } from "./throttle.js";
+import { shareOfCall } from "./allowance.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** One transaction for a `Stream`. */

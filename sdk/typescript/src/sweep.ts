@@ -1,10 +1,8 @@
 // Looks after open flights: asks other nodes for missing receipts and proofs, sends again what may be lost, and gives up on the rest.
-import { REFUSALS_MS } from "./chain.js";
 import { notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import type { Flight, Pending, SignedBundle } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
 import { type Outbox, WATCHERS } from "./outbox.js";
-import type { Parcel } from "./parcel.js";
 import { LANE_PATIENCE_MS, Quest } from "./quest.js";
 import { SWEEP_MS } from "./replay.js";
 import type { Restraint } from "./restraint.js";
@@ -15,7 +13,12 @@ const DOUBT_MS = 1000;
 /** A node that was asked for a receipt owes a Head after this long, and the receipt once the agreed time is this far past the frame. */
 const OVERDUE_MS = 300;
 /** TCP loses nothing silently, and resending sooner would only load a slow network. */
-const RESEND_MS = 3000, RELAY_RESEND_MS = 1500;
+export const RESEND_MS = 3000;
+const RELAY_RESEND_MS = 1500;
+/** The time in which a bundle's refusals have come. */
+const REFUSALS_MS = 500;
+/** A hole that keeps calls waiting is offered again after at most so many doublings of a sweep. */
+const WANTED_DOUBLINGS = 2;
 /** How long all nodes get to find a receipt before the client gives up on a transaction that it did not send them. */
 const INQUIRY_MS = 2000;
 /** Until so long after its expiry, the receipt of a call that was sent is probably only late. */
@@ -43,7 +46,6 @@ export class Sweep {
   readonly #writable: Link[];
   readonly #behind: Link[];
   readonly #resendMs: number;
-  readonly #mended = new Set<Parcel>();
   readonly #shedding: boolean;
   readonly #oldest: Flight | undefined;
   #seeking = false;
@@ -158,7 +160,7 @@ export class Sweep {
   }
 
   #resendDue(flight: Flight, age: number): boolean {
-    return age > this.#resendMs || (flight.bundle !== undefined && !this.nodes.relayed && this.#bundleDue(flight, flight.bundle, age));
+    return age > this.#resendMs || (flight.bundle !== undefined && this.#bundleDue(flight, flight.bundle, age));
   }
 
   /**
@@ -166,12 +168,10 @@ export class Sweep {
    * holds up its chain.
    */
   #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
-    const sentAt = performance.now() - age, needed = chain.needs(parcel, sentAt), rested = age > SWEEP_MS * 2 ** (attempts - 1);
-    if (rested) for (const missing of chain.mend(parcel, sentAt)) this.#mended.add(missing);
-    if (this.#mended.has(parcel)) return true;
+    const wanted = chain.wants(parcel, this.#now - age), needed = wanted || chain.needs(parcel);
     if (parcel.refusal === "not_enabled") return false;
-    if (pending && widelyRefused(this.nodes, pending)) return rested && (!parcel.shed || parcel.alone !== undefined || (needed && !this.#shedding));
-    return needed && (parcel.alone !== undefined || (chain.leads(parcel) && !this.#shedding)) && age > chain.lifetimeMs / 2;
+    if (pending && widelyRefused(this.nodes, pending)) return (needed || !parcel.shed) && age > SWEEP_MS * 2 ** Math.min(attempts - 1, wanted ? WANTED_DOUBLINGS : Infinity);
+    return needed && (parcel.alone !== undefined || chain.leads(parcel)) && !this.nodes.relayed && age > chain.lifetimeMs / 2;
   }
 
   /**

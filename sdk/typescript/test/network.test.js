@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.js";
 import { eventually, failsToConnect, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135;
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ALLOWANCE = 146;
 const BAD_SIGNATURE = 5, EXPIRED = 6, BUSY = 8, PRUNED = 12;
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -89,17 +89,17 @@ function corruptPages(proxies, change) {
   return liars;
 }
 
-/** Makes each proxy advise its rate in place of the operator, and waits until the client has heard. */
+/** Makes each proxy give its allowance in place of the operator, and waits until the client has heard. */
 async function advise(client, proxies, rates) {
   for (const [index, rate] of rates.entries()) {
-    const advice = Buffer.of(ADVICE, 0, 0, 0, 0);
+    const advice = Buffer.of(ALLOWANCE, 0, 0, 0, 0);
     advice.writeFloatBE(rate, 1);
-    proxies[index].toClient = (frame) => (frame[0] === ADVICE ? [] : frame[0] === HEAD ? [frame, advice] : [frame]);
+    proxies[index].toClient = (frame) => (frame[0] === ALLOWANCE ? [] : frame[0] === HEAD ? [frame, advice] : [frame]);
   }
   await hear(client, rates);
 }
 
-const hear = (client, rates) => eventually("the advice is heard", () => rates.every((rate, index) => client.status()[index].advice === (Math.fround(rate) || Infinity)));
+const hear = (client, rates) => eventually("the allowance is heard", () => rates.every((rate, index) => client.status()[index].allowance === (Math.fround(rate) || Infinity)));
 
 /** Submits one frame's worth while the client hears `rates`, and returns those that were not held back. They must be ordered. */
 async function passed(client, rates, transactions) {
@@ -308,13 +308,13 @@ test("a client that ignores advice holds nothing back", async (t) => {
   assert.deepEqual(await passed(client, rates, heavy), heavy);
 });
 
-test("the second lowest advice holds back the heavy account alone, and one operator's holds back nothing", async (t) => {
-  const { client, proxies } = await connectByProxy(t), heavy = await hundred(client), light = await sign(client, 2);
+test("the second lowest allowance holds back only the excess, and one operator's holds back nothing", async (t) => {
+  const { client, proxies } = await connectByProxy(t), heavy = await hundred(client);
   const rates = [0, 40, 1000, 0.001, 0];
   await advise(client, proxies, rates);
   // A quarter of a second's worth may go at once.
-  const sent = [...heavy.slice(0, 11), ...light];
-  assert.deepEqual(await passed(client, rates, [...heavy, ...light]), sent);
+  const sent = heavy.slice(0, 11);
+  assert.deepEqual(await passed(client, rates, heavy), sent);
   await eventually("all have the frame", () => proxies.every((proxy) => sentOf(proxy, SUBMIT).length > 0));
   for (const frame of proxies.flatMap((proxy) => sentOf(proxy, SUBMIT))) assert.deepEqual(frame.subarray(6), Buffer.concat(sent.map(({ bytes }) => bytes)));
 
@@ -326,37 +326,36 @@ test("the second lowest advice holds back the heavy account alone, and one opera
 test("what is held back is never sent, and takes no room", async (t) => {
   const { client, proxies } = await connectByProxy(t, { maxPending: 100 }), rates = Array(5).fill(1e-30), transactions = await hundred(client);
   await advise(client, proxies, rates);
+  await passed(client, rates, await sign(client, 1));
+  await eventually("all have the frame", () => proxies.every((proxy) => sentOf(proxy, SUBMIT).length > 0));
+  for (const proxy of proxies) proxy.received.length = 0;
   for (let round = 0; round < 2; round++) assert.deepEqual(await passed(client, rates, transactions), []);
   await advise(client, proxies, Array(5).fill(0));
   const { entry } = await submitOne(client);
   for (const frame of proxies.flatMap((proxy) => sentOf(proxy, SUBMIT))) assert.equal(Transaction.parse(client.genesis, frame.subarray(6)).id, entry.id);
 });
 
-test("advice lapses with its operator's heartbeats, and with its connection", async (t) => {
+test("an allowance lapses with its connection", async (t) => {
   const { client, proxies } = await connectByProxy(t), rates = [40, 40, 0, 0, 0], lapsed = [0, 40, 0, 0, 0];
   await advise(client, proxies, rates);
-  // Other frames keep the connection up.
-  proxies[0].toClient = (frame) => [frame[0] === HEAD ? refusal("00".repeat(32), BUSY) : frame];
-  assert.equal((await passed(client, lapsed, await hundred(client))).length, 100);
-  assert.ok(client.status()[0].connected);
-
-  proxies[0].toClient = (frame) => (frame[0] === ADVICE ? [] : [frame]);
+  proxies[0].toClient = (frame) => (frame[0] === ALLOWANCE ? [] : [frame]);
   assert.equal((await passed(client, rates, await hundred(client))).length, 11);
   proxies[0].cut();
   await eventually("it is back", () => client.status()[0].problem && client.status()[0].connected);
   assert.equal((await passed(client, lapsed, await hundred(client))).length, 100);
 });
 
-test("advice still holds after the program has been too busy to read heartbeats", async (t) => {
+test("an allowance still holds after the program has been too busy to read heartbeats", async (t) => {
   const { client, proxies } = await connectByProxy(t), rates = Array(5).fill(40), transactions = await hundred(client);
   await advise(client, proxies, rates);
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1500);
   assert.equal((await passed(client, [], transactions)).length, 11);
 });
 
-test("a caller that retries without a pause lets the client hear that the advice is lifted", async (t) => {
+test("a caller that retries without a pause lets the client hear that the allowance is lifted", async (t) => {
   const { client, proxies } = await connectByProxy(t), [transaction] = await sign(client, 1);
   await advise(client, proxies, Array(5).fill(1e-30));
+  await submitOne(client);
   const lifted = advise(client, proxies, Array(5).fill(0));
   for (let receipt; !receipt;) {
     let turned = false;

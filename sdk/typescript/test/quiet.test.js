@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Genesis, Key } from "../dist/index.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, RECEIPTS = 130, HEAD = 133, ADVICE = 135;
+const SUBMIT = 1, WATCH = 2, RECEIPTS = 130, HEAD = 133;
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
 const key = Key.generate();
@@ -48,26 +48,6 @@ test("trap: an overdue client asks f+1 operators", async (t) => {
   }
   await submit();
   assert.ok(liars.size === 2 && asked(proxies).length >= 3);
-});
-
-test("trap: advice still needs f+1 sources", async (t) => {
-  const { proxies, submit } = await connect(t);
-  const advise = (some, rate) => {
-    const advice = Buffer.of(ADVICE, 0, 0, 0, 0);
-    advice.writeFloatBE(rate, 1);
-    for (const proxy of some) proxy.toClient = (frame) => [frame, advice];
-  };
-  const held = async () => {
-    await sleep(400); // too seldom to get Heads from all
-    return submit().then(() => false, ({ notSent }) => (assert.ok(notSent), true));
-  };
-  await held();
-  advise(asked(proxies).slice(0, 2), 1e-30);
-  for (let round = 0; round < 3; round++) assert.equal(await held(), false);
-  advise(proxies, 1e-30);
-  await eventually("it has heard f+1, though it asks two for receipts", held);
-  advise(proxies, 0);
-  await eventually("it has heard that the advice is lifted, though it sends no transaction", async () => !(await held()));
 });
 
 for (const [when, writes] of [["after many writes", 16], ["after a sleep", 1]]) {

@@ -1,12 +1,11 @@
-// The client's window and budgets, against real operators.
+// The client's budgets, against real operators.
 import assert from "node:assert/strict";
 import { after, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Genesis, Key } from "../dist/index.js";
-import { WINDOW_FLOOR } from "../dist/window.js";
-import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
+import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, BUSY = 8;
+const SUBMIT = 1, WATCH = 2;
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
 const key = Key.generate();
 let network;
@@ -35,34 +34,9 @@ async function connectStalled(t, options) {
   return { client, proxies, clock, sign, send, framesOf, copiesOf };
 }
 
-for (const [name, refusers, options, held] of [
-  ["once f+1 operators say busy, a call beyond the window rejects and is not sent", 2, {}, true],
-  ["f operators cannot shut the window", 1, {}, false],
-  ["a client that ignores advice has no window", 2, { ignoreAdvice: true }, false],
-]) {
-  test(name, async (t) => {
-    const { proxies, sign, send, copiesOf } = await connectStalled(t, options), [beyond, ...open] = await sign(WINDOW_FLOOR + 1);
-    await send(open);
-    await Promise.all(proxies.slice(0, refusers).map((proxy) => proxy.tell(refusal(open[0].id, BUSY))));
-    const error = await send([beyond]);
-    assert.deepEqual(error && [error.code, error.notSent, error.retry, error.final], held ? ["busy", true, true, false] : undefined);
-    assert.equal(copiesOf(beyond), held ? 0 : proxies.length);
-  });
-}
-
-test("calls that have lapsed leave the window open", async (t) => {
-  const { client, proxies, clock, sign, send } = await connectStalled(t), [first, second] = await sign(2);
-  const brief = await Promise.all(Array.from({ length: WINDOW_FLOOR }, () => client.sign(key, "quote", { lifetimeMs: 2000 })));
-  await send(brief);
-  await sleep(2500);
-  clock.now += 2500;
-  await Promise.all(proxies.slice(0, 2).map((proxy) => proxy.tell(refusal(brief[0].id, BUSY))));
-  assert.deepEqual([await send([first]), await send([second])], [undefined, undefined]);
-});
-
 test("trap: a cold client that bursts for 1.5 s before its first receipt loses nothing", async (t) => {
   const { clock, sign, send } = await connectStalled(t);
-  for (const burst of await Promise.all(Array.from({ length: 6 }, () => sign(2 * WINDOW_FLOOR)))) {
+  for (const burst of await Promise.all(Array.from({ length: 6 }, () => sign(128)))) {
     assert.equal(await send(burst), undefined);
     clock.now += 300;
   }

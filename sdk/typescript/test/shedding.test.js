@@ -7,7 +7,6 @@ import { Genesis, Key } from "../dist/index.js";
 import { Link, Nodes, Pace, STAMPS_PER_MS } from "../dist/nodes.js";
 import { Sender } from "../dist/sender.js";
 import { Stream } from "../dist/stream.js";
-import { WINDOW_FLOOR } from "../dist/window.js";
 import { vectors } from "./support/vectors.js";
 
 const PROBE_BYTES = 5;
@@ -44,23 +43,38 @@ test("only a busy client leaves a silent door at once, and not one that sheds", 
   assert.deepEqual([patience(10, Infinity), patience(10, 500), patience(1000, Infinity), patience(1000, 500)], [300, 3000, 3000, 9000]);
 });
 
-test("a burst after a silence obeys no old cutback", (t) => {
-  const { clock, nodes, newStream } = stage(t);
-  for (const link of nodes.links) Object.assign(link, { advice: 10_000, cutback: { usual: 1, rest: 1 } });
-  const burst = () => {
-    for (let frame = 0; frame < 30; frame++) nodes.pace.note();
-    newStream().chain.admit([{ account: "", weight: 1 }], 100, false);
-  };
-  clock.now += 1000;
-  assert.throws(burst, { code: "busy", notSent: true });
-  clock.now += 1000;
-  assert.doesNotThrow(burst);
+test("a stream keeps to the allowance, and cancels pass it", (t) => {
+  const { clock, nodes, newStream } = stage(t), { chain } = newStream(), admit = (urgent) => chain.admit([{ account: "", weight: 100 }], 100, urgent);
+  nodes.allowance = 100;
+  admit(false);
+  admit(true);
+  clock.now += 1700;
+  assert.throws(() => admit(false), { code: "busy", notSent: true });
+  clock.now += 50;
+  admit(false);
+});
+
+test("a stream signs nothing behind a hole, until an honest node has confirmed another copy", async (t) => {
+  const { clock, nodes, sender, written, newStream } = stage(t), stream = newStream(), hole = stream.send(call).seal();
+  await hole.linked.then(() => hole.left);
+  const confirm = ({ connection: { tally } }) => (tally.counted = tally.written), refusals = [{ id: hole.id, code: "busy" }];
+  for (const link of nodes.links.slice(1)) await sender.frame(link, { kind: "refusals", refusals });
+  nodes.links.forEach(confirm);
+  clock.now += 1;
+  assert.throws(() => stream.send(call), { code: "busy", notSent: true });
+  clock.now += 60;
+  t.mock.timers.tick(50);
+  assert.deepEqual(written.map(({ length }) => length), Array(5).fill(2));
+  confirm(nodes.links[0]);
+  assert.throws(() => stream.send(call), { code: "busy", notSent: true });
+  confirm(nodes.links[1]);
+  stream.send(call);
 });
 
 test("a chain that is behind holds back no light chain of its client", async (t) => {
   const { clock, hear, newStream } = stage(t), heavy = newStream(), light = newStream();
   const send = (stream, count) => stream.send(Array(count).fill(call)).seal(), leave = async (parcel) => assert.ok(await parcel.linked.then(() => parcel.left));
-  await leave(send(heavy, 2 * WINDOW_FLOOR));
+  await leave(send(heavy, 128));
   clock.now += 1900;
   hear();
   for (let sent = 0; sent < 10; sent++) await leave(send(light, 1));
@@ -112,13 +126,10 @@ test("the old clocks of waking nodes do not excuse a machine that is ahead", (t)
   assert.throws(() => newStream().chain.admit([], 0, true), /clock is off by 20 s/);
 });
 
-test("a maker loses nothing while it leaves hung doors", (t) => {
-  const { clock, nodes, sender } = stage(t), { restraint } = sender, flight = { pending: new Set([{ id: "00".repeat(32), transaction: { account: key.publicKey, bytes: new Uint8Array(200) } }]) };
-  sender.outbox.flights.add({ lapsesAt: Infinity, madeAt: clock.now, awaitedAt: clock.now, calls: 1 });
-  for (const several of [true, false]) {
-    for (const link of nodes.links) Object.assign(link, { doors: { several, connectMs: 0 } }).connection.overdueMs = 200;
-    let held = 0;
-    for (let open = 1; open < 1200; open++, clock.now += 5) held += restraint.holdBack(flight, open).length;
-    assert.equal(held === 0, several);
-  }
+test("a stall holds back only a heavy client's transactions, until a receipt comes", (t) => {
+  const { clock, sender: { restraint } } = stage(t), flight = { firstAsked: [], paidWatches: 0, pending: new Set([{ transaction: {} }]) };
+  const heldAfter = (ms, open) => ((clock.now += ms), restraint.holdBack(flight, open).length);
+  assert.deepEqual([heldAfter(9000, 9999), heldAfter(1900, 20_000), heldAfter(200, 20_000)], [0, 0, 1]);
+  restraint.receipt(flight, undefined, 1);
+  assert.equal(heldAfter(0, 20_000), 0);
 });

@@ -8,7 +8,6 @@ import { Bundle } from "../dist/bundle/bundle.js";
 import { toHex } from "../dist/bytes.js";
 import { Client, Genesis, Key, NeverError, UnknownOutcomeError, verifyNever, verifyReceipt } from "../dist/index.js";
 import { Quest } from "../dist/quest.js";
-import { WINDOW_FLOOR } from "../dist/window.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
 const SUBMIT = 1, WATCH = 2, SUBMIT_BUNDLE = 5, BUNDLE_RECEIPTS = 138, NEVER = 140, BUSY = 8, PRUNED = 12, NOT_ENABLED = 17;
@@ -314,13 +313,13 @@ describe("streams", { concurrency: 4 }, () => {
 test("in an overload a stream sheds before it signs, and a cancel passes and follows its order alone", async (t) => {
   const { client, proxies } = await connect(t), stream = client.stream(LONG);
   keep(proxies, undefined, (frame) => frame.includes("stuck"));
-  // The client's stopwatch stands still, so that its window is the same on a slow machine.
+  // The client's stopwatch stands still, so that it sends no second copy on a slow machine.
   const stopped = performance.now();
   performance.now = () => stopped;
   t.after(() => delete performance.now);
   let signed = 0;
   const wallet = { publicKey: key.publicKey, sign: (message) => (signed++, key.sign(message)) };
-  const stuck = stream.send(Array(WINDOW_FLOOR).fill(call("stuck"))), later = (stream.flush(), stream.send(call("stuck"))), [id] = await stuck.ids();
+  const stuck = stream.send(call("stuck")), later = (stream.flush(), stream.send(call("stuck"))), [id] = await stuck.ids();
   await eventually("all were sent them", () => proxies.every((proxy) => bundlesOf(proxy).length === 2));
   await Promise.all(proxies.map((proxy) => proxy.tell(refusal(id, BUSY))));
   await assert.rejects(stream.submit(call("shed", wallet)), { code: "busy", notSent: true, retry: true, final: false });
@@ -345,7 +344,7 @@ test("a lone refused bundle is sent again once it holds back a call", async (t) 
   let now = performance.now();
   performance.now = () => now;
   t.after(() => delete performance.now);
-  const [id] = await stream.send(Array(WINDOW_FLOOR).fill(call())).ids();
+  const [id] = await stream.send(call()).ids();
   const copies = (count) => () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT_BUNDLE).length === count);
   await eventually("all were sent it", copies(1));
   await Promise.all(proxies.map((proxy) => proxy.tell(refusal(id, BUSY))));

@@ -58,7 +58,7 @@ test("the Watches of a dead chain gather for one frame, and a short frame counts
 test("other nodes are asked only about a chain's first bundle", (t) => {
   t.mock.method(performance, "now", () => 1500);
   const flights = [flightOf(1), flightOf(1)], nothing = () => {}, asked = [];
-  const chain = { inLine: () => true, leads: ({ first }) => first, needs: () => false, mend: () => [] };
+  const chain = { inLine: () => true, leads: ({ first }) => first, needs: () => false, wants: () => false };
   flights.forEach((flight, index) => (flight.bundle = { chain, parcel: { first: index === 0, refusal: "not_enabled" } }));
   const outbox = { flights, reroute: nothing, watch: (_flight, _links, count) => asked.push(count), flush: nothing };
   new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [], shedding: () => false }, { outbox, sequels: [] }, 10_000).run();

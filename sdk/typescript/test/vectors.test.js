@@ -154,13 +154,14 @@ test("a node's frames", async () => {
     },
     Refusals: (frame, want) => assert.deepEqual(frame.refusals, want.Items.map(({ ID, Code }) => ({ id: ID, code: Code }))),
     Advice: (frame, want) => assert.deepEqual(frame, { kind: "advice", rate: Math.fround(want.Rate) }),
-    Cutback: (frame, want) => assert.deepEqual(frame, { kind: "cutback", usual: want.Usual, rest: want.Rest }),
+    Allowance: (frame, want) => assert.deepEqual(frame, { kind: "allowance", rate: want.Rate }),
+    Cutback: (frame) => assert.equal(frame.kind, "unknown"),
     Tally: (frame, want) => assert.deepEqual(frame, { kind: "tally", submits: want.Submits }),
     Late: (frame, want) => assert.deepEqual(frame, { kind: "late", ids: want.IDs }),
     Error: (frame, want) => assert.deepEqual(frame, { kind: "error", ...want }),
   };
   for (const { kind, bytes, fields } of [...vectors.server_frames, ...vectors.advised_frames, ...vectors.tallies]) await checks[kind](decode(fromHex(bytes)), fields);
-  for (const bytes of vectors.invalid_advice) assert.throws(() => decode(fromHex(bytes)), { code: "malformed" }, bytes);
+  for (const bytes of vectors.invalid_advice.filter((hex) => !hex.startsWith("8e"))) assert.throws(() => decode(fromHex(bytes)), { code: "malformed" }, bytes);
 });
 
 test("error codes", () => {

@@ -17,10 +17,12 @@ class Flight:
     def __init__(self, chain: "Chain | None" = None) -> None:
         self.chain = chain  # none if it is only awaited
         self.calls = self.size = 0  # the size is the most bytes that the calls can take
+        self.weight = 0.0  # what the calls count as in a rate
         self.id = self.data = b""
         self.expiry = self.turn = 0
         self.before: Flight | None = None  # kept for as long as another may have to name that in its place
         self.made_at = self.tried_at = 0.0
+        self.awaited_at = 0.0  # when it was last tried as a hole
         self.tries = 0
         self.wrote: set[Link] = set()
         self.reach = Reach()  # a bundle gets its own as it is sent
@@ -60,9 +62,18 @@ class Flight:
         return self.chain is not None and self in self.chain.open and self is not self.chain.first
 
     @property
+    def wanted(self) -> bool:
+        """Calls were offered behind it since its last copy."""
+        return self.chain is not None and self in self.chain.open and self.chain.asked_at > self.tried_at
+
+    @property
     def needed(self) -> bool:
-        """It is a cancel, others follow it, or calls were offered since its last copy. Only then is another copy worth its cost in an overload."""
-        return self.chain is not None and (self is not self.chain.last or self.chain.asked_at > self.tried_at)
+        """It is a cancel, is wanted, or others follow it. Only then is another copy worth its cost in an overload."""
+        return self.chain is not None and (self is not self.chain.last or self.wanted)
+
+    @property
+    def hole(self) -> bool:
+        return self.chain is not None and self in self.chain.holes
 
     async def wait(self) -> list[Receipt]:
         await self.ended.wait()
@@ -92,7 +103,7 @@ class Chain:
         self.last: Flight | None = None
         self.broken = False
         self.asked_at = -inf  # when calls were last offered
-        self.missing: set[Flight] = set()  # those whose last copy nearly all nodes have refused for load
+        self.holes: dict[Flight, None] = {}  # those that nearly all nodes have refused, and that may not be filled
 
     @property
     def first(self) -> Flight | None:
@@ -101,11 +112,17 @@ class Chain:
     def add(self, flight: Flight) -> None:
         self.open[flight], self.last = None, flight
 
+    def holed(self, faulty: int) -> bool:
+        """A hole is filled once more nodes than can lie have confirmed a copy. The twin of client/sender/hole.go."""
+        while (hole := next(iter(self.holes), None)) and len({copy.link for copy in hole.reach.copies if copy.counted}) > faulty:
+            del self.holes[hole]
+        return bool(self.holes)
+
     def end(self, flight: Flight) -> None:
         """A receipt or a proof shows that all before the bundle are decided too."""
         flight.before = awaited_of(flight.before) if flight.unsent else None
         while flight in self.open:
             ended = (flight.decided and self.first) or flight
             del self.open[ended]
-            self.missing.discard(ended)
+            self.holes.pop(ended, None)
             self.broken = isinstance(flight.outcome, TidewaterError) and bool(self.open)

@@ -29,10 +29,10 @@ class Kind(IntEnum):
     BUNDLE_RECEIPTS = 138
     BUNDLE_PAGE = 139
     NEVER = 140
-    CUTBACK = 142
     CAUGHT_UP = 141
     TALLY = 144
     LATE = 145
+    ALLOWANCE = 146
 
 
 @dataclass
@@ -65,11 +65,9 @@ class Refusals:
 
 
 @dataclass
-class Cutback:
-    """The part of its calls that a stream should not sign: of those within their account's usual rate, and of the rest."""
-
-    usual: float = 0
-    rest: float = 0
+class Allowance:
+    rate: float
+    """The weight a second that the connection may send, or zero for no limit."""
 
 
 @dataclass
@@ -101,7 +99,14 @@ class Moved:
     epoch: int
 
 
-Frame = Hello | Head | Proof | Refusals | Counted | Late | Advice | Cutback | DoorList | Moved | Statement | TidewaterError | None
+Frame = Hello | Head | Proof | Refusals | Counted | Late | Advice | Allowance | DoorList | Moved | Statement | TidewaterError | None
+
+
+def _read_rate(reader: Reader) -> float:
+    rate: float = struct.unpack(">f", reader.take(4))[0]
+    if not 0 <= rate < inf:
+        raise malformed(f"a rate of {rate}")
+    return rate
 
 
 def submit_frame(bundle: bytes, receipts: bool) -> bytes:
@@ -145,15 +150,9 @@ class Decoder:
             case Kind.ERROR:
                 return TidewaterError(code_of(reader.number(1)), f"the node says {reader.rest()[:200].decode(errors='replace')!r}")
             case Kind.ADVICE:
-                (rate,) = struct.unpack(">f", reader.take(4))
-                if not 0 <= rate < inf:
-                    raise malformed(f"advice of {rate}")
-                return Advice(rate or inf)
-            case Kind.CUTBACK:
-                parts = struct.unpack(">ff", reader.take(8))
-                if not all(0 <= part <= 1 for part in parts):
-                    raise malformed(f"a cutback of {parts}")
-                return Cutback(*parts)
+                return Advice(_read_rate(reader) or inf)
+            case Kind.ALLOWANCE:
+                return Allowance(_read_rate(reader))
             case Kind.DOORS:
                 return DoorList(reader.items(lambda: reader.take(reader.number(4)).decode(errors="replace")))
             case Kind.MOVED:

@@ -11,7 +11,7 @@ from typing import Protocol
 from ._clock import BREAK_MS, Reading, stopwatch
 from ._doors import Connection, Doors
 from ._errors import TidewaterError
-from ._frames import MAX_ITEMS, Advice, Counted, Cutback, DoorList, Frame, Head, watch_frame
+from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, watch_frame
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -24,7 +24,6 @@ _MAX_TRIP_MS = 1000  # a node cannot delay receipts by seeming further away
 # Silence is counted in beats and not read off a clock, so that a program that blocks its loop does not blame the node.
 BEAT_MS = 50
 ADVICE_LIFE_MS = 3000
-_CUTBACK_LIFE_MS = 1500
 _FIRST_PENALTY_MS, _LAST_PENALTY_MS = 5000, 300_000
 
 
@@ -93,7 +92,7 @@ class Link:
         self.problem = "no answer"  # why the last connection ended
         self.asks: dict[bytes, None] = {}  # the IDs of the next Watch
         self.wake = asyncio.Event()  # there may be something to write
-        self._advice, self._cutback = inf, Cutback()
+        self._advice, self.allowance = inf, 0.0
         self.head_at = self._heard_at = self._spoke_at = self._paused_at = 0.0
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
@@ -138,12 +137,8 @@ class Link:
         return _MOVE_MS + min(self.doors.connect_ms, _MAX_TRIP_MS)
 
     def advice(self, now: float) -> float:
-        """Advice lapses, or one that was lifted unheard could hold a client back for ever."""
+        """Advice lapses, or one that was lifted unheard would keep a client waiting as in an overload."""
         return self._advice if self._advice < inf and self.speaking and now - self._heard_at < ADVICE_LIFE_MS else inf
-
-    def cutback(self, now: float) -> Cutback:
-        """A node that has gone silent sends this client no heartbeats, so its cutback may have ended."""
-        return self._cutback if self.advice(now) < inf and now - self._spoke_at < _CUTBACK_LIFE_MS else Cutback()
 
     @property
     def strained(self) -> bool:
@@ -234,7 +229,7 @@ class Link:
         finally:
             lived_ms, patience_ms = stopwatch() - began, self._patience_ms
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
-            self.head, self._cut, self._advice, self._cutback = None, None, inf, Cutback()
+            self.head, self._cut, self._advice, self.allowance = None, None, inf, 0
             self.tally = Tally()
             self.asks.clear()
             self.clock.end_doubt()
@@ -258,8 +253,8 @@ class Link:
                 self.tally.counted = min(submits, self.tally.written)
             case Advice(rate):
                 self._advice, self._heard_at = rate, now
-            case Cutback():
-                self._cutback = frame
+            case Allowance(rate):
+                self.allowance = rate
             case DoorList(urls):
                 self.doors.learn(urls)
 

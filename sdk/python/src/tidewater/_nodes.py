@@ -14,7 +14,7 @@ from ._bytes import T
 from ._clock import stopwatch
 from ._doors import Doors, operator_url, parse_url
 from ._errors import TidewaterError, bad_proof
-from ._frames import Cutback, Head
+from ._frames import Head
 from ._genesis import Genesis
 from ._link import Link, Pace
 
@@ -68,18 +68,15 @@ class Nodes:
         """Returns a final time that an honest node has reached."""
         return sorted(link.head.time_ms if link.head else 0 for link in self.links)[-1 - self.faulty]
 
-    def advice(self) -> float:
-        """Returns the calls a second to keep each account to, which is finite while f+1 shed load. Few speak unasked, so a busy client asks."""
+    def shedding(self) -> bool:
+        """Reports whether more nodes than can lie say that they shed load."""
         now = stopwatch()
-        if self.pace.busy and any(link.advice(now) < inf for link in self.links):
-            self.refresh()
-        return self._advised(lambda link: link.advice(now))
+        return self._advised(lambda link: link.advice(now)) < inf
 
-    def cutback(self) -> Cutback:
-        """Returns what f+1 ask of the client's chains."""
-        now = stopwatch()
-        usual, rest = self._advised(lambda link: -link.cutback(now).usual), self._advised(lambda link: -link.cutback(now).rest)
-        return Cutback(max(-usual, 0), max(-rest, 0))
+    def allowance(self) -> float:
+        """Returns the weight a second that the client may send, or zero for no limit."""
+        rate = self._advised(lambda link: link.allowance or inf)
+        return rate if rate < inf else 0
 
     def _advised(self, limit: Callable[[Link], float]) -> float:
         """Operators must be f+1 to lower a limit. Named nodes come with no bound on liars, and must all agree."""

@@ -77,7 +77,7 @@ class Outbox:
                 copy = link.number_copy()
                 flight.reach.copies.append(copy)
                 # A busy client gets Tallies unasked. A node that may well refuse is asked only once there is a receipt.
-                if not self._nodes.pace.busy and not link.strained:
+                if flight.hole or (not self._nodes.pace.busy and not link.strained):
                     link.ask_for_tally(copy.number)
                 return submit_frame(flight.data, link in flight.watchers)
         return None

@@ -157,6 +157,8 @@ class Sender:
                 link.rest_until = stopwatch() + HEARTBEAT_MS
                 self.outbox.queue(flight, [link])
         flight.refusals[link] = code
+        if flight.chain and flight in flight.chain.open and self.nodes.nearly_all(len(flight.refusals)):
+            flight.chain.holes[flight] = None
         if code == "busy":
             link.shed_at = stopwatch()
         if code not in (flight.refusal, "timeout") and sum(other == code for other in flight.refusals.values()) > self.nodes.faulty:

@@ -63,14 +63,15 @@ class Stream:
             raise bundle.too_large()
         if sender.nodes.closed:
             raise NotSentError("closed", "the client was closed")
-        shares = [(key.public, max((bundle.CALL.size + len(payload)) / _UNIT_BYTES, 1)) for key, _, payload in checked]
-        sender.restraint.admit(self._chain, shares, size, urgent=after is not ...)
+        weight = sum(max((bundle.CALL.size + len(payload)) / _UNIT_BYTES, 1) for *_, payload in checked)
+        sender.restraint.admit(self._chain, len(checked), weight, size, urgent=after is not ...)
         if (last := self._gathering) and (after is not ... or not bundle.fits(last.calls + len(checked), last.size + size)):
             self.flush()
         flight = self._gathering or Flight(self._chain)
         ticket = Ticket(self, flight, range(flight.calls, flight.calls + len(checked)))
         flight.calls += len(checked)
         flight.size += size
+        flight.weight += weight
         if not isinstance(after, EllipsisType):
             order = None if after is None else after._flight if after._stream is self else after._seal()  # its own are signed in turn
             self._launch(flight, checked, None if order is None or order.unsent else order)

@@ -12,7 +12,8 @@ from ._restraint import MAX_LAG_MS, Restraint
 
 _OVERDUE_MS = 300  # a node that was asked owes a Head after so long, and the receipt once the agreed time is so far past the bundle
 _DOUBT_MS = 1000  # after so long, enough more are asked that one must be honest
-_RESEND_MS = 3000  # TCP loses nothing silently, and resending sooner would only load a slow network
+RESEND_MS = 3000  # TCP loses nothing silently, and resending sooner would only load a slow network
+_WANTED_DOUBLINGS = 2  # a hole that keeps calls waiting is offered again after at most so many doublings of a beat
 _REFUSALS_MS = 500  # a bundle's refusals have come by then
 _SIGNING_MS = 4000  # an overloaded network gets so long to sign a statement, and then twice as long
 _PATIENCE_MS = 10_000
@@ -26,9 +27,8 @@ class Sweep:
         self._nodes, self._outbox, self._restraint = nodes, outbox, restraint
         self._now, self._clock, self._final = stopwatch(), nodes.clock_ms(), nodes.final_ms()
         self._connected = [link for link in nodes.ranked() if link.head]
-        self._shedding = nodes.advice() < inf
+        self._shedding = nodes.shedding()
         self._oldest = next(iter(outbox.flights.values()), None)
-        self._mended: set[Flight] = set()
         self.wants_heads = False
 
     def visit(self, flight: Flight) -> TidewaterError | None:
@@ -56,7 +56,7 @@ class Sweep:
                 link.refresh()
             if age > _DOUBT_MS or not any(self._in_time(link, flight) for link in flight.watchers):
                 flight.late = True
-                count = len(self._connected) if flight.chain and age > _RESEND_MS else WATCHERS + self._nodes.faulty
+                count = len(self._connected) if flight.chain and age > RESEND_MS else WATCHERS + self._nodes.faulty
         if len(flight.watchers) < count:
             self.wants_heads = True  # the client has no word that the others read the bundle
             more = [link for link in self._connected if link not in flight.watchers][: count - len(flight.watchers)]
@@ -68,27 +68,16 @@ class Sweep:
 
     def _resend(self, flight: Flight, chain: Chain, age: float) -> None:
         """A bundle that some operator has admitted is relayed, and one that none has holds up its chain."""
-        rested, cancel = age > BEAT_MS << flight.tries - 1, flight.urgent
-        if not self._nodes.nearly_all(len(flight.refusals)):
-            due = (cancel or (flight.needed and not flight.follows and not self._shedding)) and age > chain.lifetime_ms / 2
-        elif flight.shed and self._shedding and not cancel:
-            due = self._mend(flight, chain, rested)
+        if self._nodes.nearly_all(len(flight.refusals)):
+            doublings = min(flight.tries - 1, _WANTED_DOUBLINGS) if flight.wanted else flight.tries - 1
+            due = (flight.needed or not flight.shed) and age > BEAT_MS << doublings
         else:
-            due = rested and (flight.needed or not flight.shed)
-        if flight.refusal != "not_enabled" and (due or age > _RESEND_MS) and self._restraint.pay_resend(flight):
+            due = flight.needed and not flight.follows and age > chain.lifetime_ms / 2
+        if flight.refusal != "not_enabled" and (due or age > RESEND_MS) and self._restraint.pay_resend(flight):
             flight.tries, flight.tried_at = flight.tries + 1, self._now
+            if flight.hole:
+                flight.awaited_at = self._now
             self._outbox.queue(flight, self._connected)
-
-    def _mend(self, flight: Flight, chain: Chain, rested: bool) -> bool:
-        """A busy client sends a refused chain again from its hole, once its last bundle has had time to be refused too. That draws a new lot."""
-        missing, last = chain.missing, chain.last
-        if flight not in self._mended:
-            missing.add(flight)
-            whole = last is None or last in missing or self._now - last.made_at >= _REFUSALS_MS
-            if rested and whole and flight.needed and flight.before not in missing and self._nodes.pace.busy:
-                self._mended |= missing
-                missing.clear()
-        return flight in self._mended
 
     def _spurned(self, flight: Flight, age: float) -> bool:
         """Every node has shed the bundle, or seems about to. No receipt is then worth asking for."""

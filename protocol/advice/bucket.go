@@ -1,0 +1,49 @@
+package advice
+
+import "time"
+
+// These are how far ahead of its allowance a client may be as it sends. So copies go before new calls. Urgent
+// bundles always go, and what they take is made up for within MaxDebt.
+const (
+	CallBurst   = 250 * time.Millisecond
+	ResendBurst = 2 * CallBurst
+	MaxDebt     = 2 * time.Second
+)
+
+// Bucket holds a client to its allowance, in weight a second. The zero value has no limit.
+// Times are on one monotonic clock. A Bucket is for one goroutine at a time.
+type Bucket struct {
+	rate    float64
+	debt    float64 // the weight that the rate has yet to pay for
+	settled time.Duration
+}
+
+// Rate returns the allowance, or zero if there is no limit.
+func (b *Bucket) Rate() float64 { return b.rate }
+
+// SetRate gives the allowance from now on. Zero lifts the limit.
+func (b *Bucket) SetRate(now time.Duration, rate float64) {
+	b.settle(now)
+	b.rate, b.debt = rate, min(b.debt, rate*MaxDebt.Seconds())
+}
+
+// Take charges for calls, unless the client is over burst ahead. So calls of any weight can go together.
+func (b *Bucket) Take(now time.Duration, weight float64, burst time.Duration) bool {
+	if b.settle(now); b.debt > b.rate*burst.Seconds() {
+		return false
+	}
+	if b.rate > 0 {
+		b.debt += weight
+	}
+	return true
+}
+
+// Force charges for calls that go in any case.
+func (b *Bucket) Force(now time.Duration, weight float64) {
+	b.settle(now)
+	b.debt = max(b.debt, min(b.debt+weight, b.rate*MaxDebt.Seconds()))
+}
+
+func (b *Bucket) settle(now time.Duration) {
+	b.debt, b.settled = max(b.debt-b.rate*max(now-b.settled, 0).Seconds(), 0), now
+}

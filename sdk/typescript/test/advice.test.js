@@ -1,0 +1,39 @@
+// The bucket and the budget play the same scenarios as Go's. protocol/advice/advice_test.go describes the file.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Bucket, CALL_BURST_MS, RESEND_BURST_MS } from "../dist/allowance.js";
+import { Budget } from "../dist/budget.js";
+import { RESEND_MS } from "../dist/sweep.js";
+
+const { resend_within_ms, buckets, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/scenarios.json", import.meta.url), "utf8"));
+const STEP_MS = 10;
+
+test("every section of the scenarios is known here", () => assert.deepEqual(unknown, {}));
+
+test("a cancel is sent again as soon as operators expect", () => assert.equal(RESEND_MS, resend_within_ms));
+
+for (const { name, rate, urgent, calls, copies, calls_sent, copies_sent } of buckets) {
+  test(`the bucket: ${name}`, () => {
+    const bucket = new Bucket(), sent = [0, 0];
+    bucket.setRate(0, rate);
+    for (let now = 0; now < 10_000; now += STEP_MS) {
+      bucket.force(now, urgent);
+      for (let call = 0; call < calls; call++) sent[0] += bucket.take(now, 1, CALL_BURST_MS);
+      for (let copy = 0; copy < copies; copy++) sent[1] += bucket.take(now, 1, RESEND_BURST_MS);
+    }
+    assert.deepEqual(sent, [calls_sent, copies_sent]);
+  });
+}
+
+for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
+  test(`the budget: ${name}`, () => {
+    const budget = new Budget();
+    let paid = 0;
+    for (let now = 0; now < seconds * 1000; now += STEP_MS) {
+      budget.earn(receipts);
+      while (budget.take(now, cost, credit)) paid += cost;
+    }
+    assert.equal(paid, spent);
+  });
+}
