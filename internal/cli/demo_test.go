@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -17,14 +18,14 @@ func TestTheDemoSendsARefusedOrderAgain(t *testing.T) {
 	shedding := make(chan struct{}, protocol.MinOperators)
 	network := doortest.Start(t, func(_ *door.Config, config *desk.Config) {
 		looks := 0
-		config.Admission.Agree = func(level admit.Level) admit.Level {
+		config.Admission.Level = func() admit.Level {
 			if looks++; looks == 2 { // the first level is in force
 				shedding <- struct{}{}
 			}
 			if d.refusals.Load() == 0 {
-				level.Usual, level.Rest = 0, 0
+				return admit.Level{}
 			}
-			return level
+			return admit.Level{Usual: 1, Share: math.Inf(1)}
 		}
 	})
 	for range protocol.MinOperators {

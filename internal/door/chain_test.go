@@ -3,6 +3,7 @@ package door_test
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // shedder is a rig whose level a test sets.
@@ -22,15 +23,16 @@ type shedder struct {
 }
 
 var (
-	calm = admit.Level{Usual: 1, Rest: 1, Advice: admit.AccountLimit, Salt: 7}
-	// flooded keeps usual rates, and admits a fifth of the rest.
-	flooded = admit.Level{Usual: 1, Rest: 0.2, Advice: admit.AccountLimit, Salt: 7}
+	calm = admit.Level{Usual: 1, Share: math.Inf(1)}
+	// These keep usual rates, and admit a fifth or a half of what else light connections send.
+	flooded = admit.Level{Usual: 1, Share: advice.LightRate / 5.0}
+	halved  = admit.Level{Usual: 1, Share: advice.LightRate / 2}
 )
 
 func newShedder(t testing.TB, level admit.Level) *shedder {
 	s := &shedder{level: level}
 	s.rig = newRig(t, func(_ *door.Config, c *desk.Config) {
-		c.Admission = admit.Config{Seed: 1, Agree: func(admit.Level) admit.Level { return s.level }}
+		c.Admission = admit.Config{Seed: 1, Level: func() admit.Level { return s.level }}
 	})
 	s.pass(time.Second)
 	return s
@@ -57,7 +59,7 @@ func (s *shedder) sign(account uint64, calls int, after protocol.Bundle) protoco
 		account = 1<<32 + s.nonce
 	}
 	unsigned := slices.Repeat([]protocol.UnsignedCall{{Key: keyOf(account), Nonce: s.nonce}}, calls)
-	b, err := protocol.SignBundle(s.Genesis.Network(), s.clock()+2*protocol.Second, idOf(after), unsigned)
+	b, err := protocol.SignBundle(s.Genesis.Network(), advice.Expiry(s.clock()+2*protocol.Second, false), idOf(after), unsigned)
 	if err != nil {
 		s.Fatal(err)
 	}
@@ -160,71 +162,49 @@ func TestABundlesCallsCountAgainstItsAccountsLimit(t *testing.T) {
 	}
 }
 
-func TestABundleThatLosesItsLotIsRefusedOnceAndLeavesNothing(t *testing.T) {
+func TestABundlePastItsAllowanceIsRefusedOnceAndLeavesNothing(t *testing.T) {
 	backend, reads := new(counting), 0
 	r := newRig(t, func(outer *door.Config, c *desk.Config) {
 		halving(outer, c)
 		backend.Backend, c.Backend, c.Go = c.Backend, backend, func(func()) { reads++ }
 	})
 	r.wait(5 * time.Second)
-	w, lost := r.dial(1), 0
-	for nonce := uint64(1); lost < 10; nonce += 251 {
-		if b := r.bundle(nonce, 50, nil); lotOf(b) > 0.6 {
-			w.send(altered(b, -1)) // no check would pass it
-			lost++
-		}
+	const lost = 10
+	w := r.spent(1)
+	backend.asked = 0
+	for nonce := range uint64(lost) {
+		w.send(altered(r.bundle(1+251*nonce, 50, nil), -1)) // no check would pass it
 	}
 	r.wait(time.Second)
 	if w.refused(protocol.CodeBusy) != lost || backend.asked > 0 || reads > 0 || len(r.drafted) > 0 || w.closed {
 		t.Errorf("%d IDs were looked for, the archive was read %d times, and the client heard %v", backend.asked, reads, w.heard)
 	}
 	tx := r.call(0)
-	w.submit(tx)
+	r.dial(1).submit(tx)
 	r.expectAdmitted(tx)
-}
-
-func lotOf(b protocol.Bundle) float32 {
-	lot, _ := admit.NewChains(1, 1).Sift(&deskapi.Sieve{Salt: 7}, new(admit.Purse), b, new(idOf(b)), true)
-	return lot
 }
 
 // BenchmarkBundleRefusal is BenchmarkRefusal for bundles of eight accounts at most.
 func BenchmarkBundleRefusal(b *testing.B) {
 	for _, size := range []int{1, 16, 256} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			r := newRig(b, halving)
-			r.discard = true
-			r.wait(5 * time.Second)
-			w, nonce := r.dial(1), uint64(0)
+			nonce := uint64(0)
 			var keys []*protocol.PrivateKey
 			for account := range 250 {
 				keys = append(keys, keyOf(uint64(account)))
 			}
-			var admissions, refusals timed
-			for b.Loop() {
-				var admitted, refused [][]byte
-				for range 4096 / size {
+			timeRefusals(b, size, func(r *rig, _ int) (frames [][]byte) {
+				for range 2048 / size {
 					calls := make([]protocol.UnsignedCall, size)
 					nonce++
 					for i := range calls {
 						calls[i] = protocol.UnsignedCall{Key: keys[(int(nonce)+i%8)%len(keys)], Nonce: nonce, Payload: make([]byte, 72)}
 					}
-					bundle, _ := protocol.SignBundle(r.Genesis.Network(), r.clock()+10*protocol.Second, protocol.ID{}, calls)
-					switch frame := (&protocol.SubmitBundle{Receipts: true, Bundle: bundle}).AppendFrame(nil); {
-					case lotOf(bundle) < 0.4:
-						admitted = append(admitted, frame)
-					case lotOf(bundle) > 0.6:
-						refused = append(refused, frame)
-					}
+					bundle, _ := protocol.SignBundle(r.Genesis.Network(), advice.Expiry(r.clock()+10*protocol.Second, false), protocol.ID{}, calls)
+					frames = append(frames, (&protocol.SubmitBundle{Receipts: true, Bundle: bundle}).AppendFrame(nil))
 				}
-				admissions.read(w, admitted, size*len(admitted))
-				refusals.read(w, refused, size*len(refused))
-				r.wait(50 * time.Millisecond)
-			}
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(admissions.each(), "ns/admission")
-			b.ReportMetric(refusals.each(), "ns/refusal")
-			b.ReportMetric(refusals.each()/admissions.each(), "refusal/admission")
+				return frames
+			})
 		})
 	}
 }

@@ -56,7 +56,7 @@ const (
 	// All frames are refused while checking what is in hand would take maxWork, so that the lane's patience covers it.
 	maxWork = deskapi.MaxHold / 2
 	// A heavy stream's frames are refused from a wait of lateAll.
-	lateAll = maxWork * 3 / 5
+	lateAll = maxWork * 4 / 7
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048

@@ -72,7 +72,7 @@ func TestAdmissionIsSteeredWhileStatementsAreBeingSigned(t *testing.T) {
 	n, wished := slowNotary{&notary{remembers: true}, make(chan struct{}), ctx.Done()}, make(chan struct{})
 	n.rig = newRig(t, func(_ *door.Config, c *desk.Config) {
 		n.rig, c.Backend = c.Backend.(*rig), n
-		c.Admission.Agree = func(wish admit.Level) admit.Level {
+		c.Admission.Agree = func(wish admit.Wish) admit.Wish {
 			select {
 			case wished <- struct{}{}:
 			default:

@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -31,8 +30,8 @@ func TestAnUncheckedFrameIsRefusedWholeAndNothingOfItIsLookedUp(t *testing.T) {
 		backend.Backend, c.Backend, c.Go = c.Backend, backend, func(func()) { reads++ }
 	})
 	r.wait(5 * time.Second)
-	frame := append(r.caught(1), r.SignUntil(1, 8, r.clock()-protocol.Second), r.SignUntil(2, 8, r.clock()-60*protocol.Second), r.Sign(1000, 8))
-	w := r.dial(1)
+	frame := append(r.unreserved(1), r.SignUntil(1, 8, r.clock()-protocol.Second), r.SignUntil(2, 8, r.clock()-60*protocol.Second), r.Sign(1000, 8))
+	w := r.spent(1)
 	backend.asked = 0
 	w.ask(frame...)
 	r.wait(2 * time.Second)
@@ -43,7 +42,7 @@ func TestAnUncheckedFrameIsRefusedWholeAndNothingOfItIsLookedUp(t *testing.T) {
 
 func TestARefusedFrameThatOthersAdmitGetsAllItsReceipts(t *testing.T) {
 	r := overloaded(t)
-	frame, w := append(r.caught(1), signMany(r.sequencer, 1010, 9, 8)...), r.dial(1)
+	frame, w := append(r.unreserved(1), signMany(r.sequencer, 1010, 9, 8)...), r.spent(1)
 	w.ask(frame...)
 	r.run()
 	r.seal(frame[:4]...)
@@ -59,8 +58,8 @@ func TestARefusedFrameThatOthersAdmitGetsAllItsReceipts(t *testing.T) {
 
 func TestManyRefusalsDoNotWaitForTheHeartbeat(t *testing.T) {
 	r := overloaded(t)
-	w, rest := r.dial(1), signMany(r.sequencer, 1010, 199, 8)
-	for _, first := range r.caught(3) {
+	w, rest := r.spent(1), signMany(r.sequencer, 1010, 199, 8)
+	for _, first := range r.unreserved(3) {
 		w.submit(slices.Insert(slices.Clone(rest), 0, first)...)
 		r.run()
 	}
@@ -69,50 +68,44 @@ func TestManyRefusalsDoNotWaitForTheHeartbeat(t *testing.T) {
 	}
 }
 
-// BenchmarkRefusal times frames of a stream that asks for receipts, from the socket to the backend, when half
-// are refused. A refusal includes its answer. An admission leaves out the lane, the order and the receipt.
+// BenchmarkRefusal times frames of streams that ask for receipts, from the socket to the backend. One of them has spent
+// its allowance. A refusal includes its answer. An admission leaves out the lane, the order and the receipt.
 func BenchmarkRefusal(b *testing.B) {
 	const round = 2048
 	for _, size := range []int{1, 16, 256} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			r := newRig(b, halving)
-			r.discard = true
-			r.wait(5 * time.Second)
-			w := r.dial(1)
-			var admissions, refusals timed
-			for i := 0; b.Loop(); i++ {
-				admitted, refused := r.sort(size, round, func(at int) protocol.Tx {
-					return r.SignUntil(uint64(251*(i*round+at)+1+at%250), 72, r.clock()+10*protocol.Second)
-				})
-				admissions.read(w, admitted, size*len(admitted))
-				refusals.read(w, refused, size*len(refused))
-				r.wait(50 * time.Millisecond)
-			}
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(admissions.each(), "ns/admission")
-			b.ReportMetric(refusals.each(), "ns/refusal")
-			b.ReportMetric(refusals.each()/admissions.each(), "refusal/admission")
+			timeRefusals(b, size, func(r *rig, i int) (frames [][]byte) {
+				for at := 0; at < round; at += size {
+					submit := protocol.Submit{Receipts: true}
+					for k := at; k < at+size; k++ {
+						submit.Txs = append(submit.Txs, r.SignUntil(uint64(251*(i*round+k)+1+k%250), 72, r.clock()+10*protocol.Second))
+					}
+					frames = append(frames, submit.AppendFrame(nil))
+				}
+				return frames
+			})
 		})
 	}
 }
 
-// sort makes frames of count transactions in all, and sorts them by their lots under halving.
-// It leaves out those near the level, since a door checks a twentieth more than is admitted.
-func (r *rig) sort(size, count int, sign func(at int) protocol.Tx) (admitted, refused [][]byte) {
-	for at := 0; at < count; at += size {
-		submit := protocol.Submit{Receipts: true}
-		for i := range size {
-			submit.Txs = append(submit.Txs, sign(at+i))
-		}
-		frame := submit.AppendFrame(nil)
-		switch lot, _ := admit.Sift(&deskapi.Sieve{Salt: 7}, r.Genesis.Network(), frame[protocol.SubmitOverhead:]); {
-		case lot < 0.4:
-			admitted = append(admitted, frame)
-		case lot > 0.6:
-			refused = append(refused, frame)
-		}
+// timeRefusals has one door admit each round of frames, and another refuse it.
+func timeRefusals(b *testing.B, size int, round func(r *rig, i int) [][]byte) {
+	admitting := newRig(b, nil)
+	refusing := newRigOn(admitting.sequencer, b, halving)
+	refusing.wait(time.Second)
+	free, spent := admitting.dial(1), refusing.spent(1)
+	admitting.discard, refusing.discard = true, true
+	var admissions, refusals timed
+	for i := 0; b.Loop(); i++ {
+		frames := round(admitting, i)
+		admissions.read(free, frames, size*len(frames))
+		refusals.read(spent, frames, size*len(frames))
+		admitting.wait(admit.Interval)
 	}
-	return admitted, refused
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(admissions.each(), "ns/admission")
+	b.ReportMetric(refusals.each(), "ns/refusal")
+	b.ReportMetric(refusals.each()/admissions.each(), "refusal/admission")
 }
 
 type timed struct {

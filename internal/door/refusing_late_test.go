@@ -3,9 +3,9 @@ package door_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
-	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/knownbug"
 	"tidewater/protocol"
@@ -56,14 +56,12 @@ func TestAStarvedDoorShedsAsSoonAsItTrails(t *testing.T) {
 
 func TestNoSignatureIsCheckedInVain(t *testing.T) {
 	r := overloaded(t)
-	r.wait(admit.Interval)
-	w := r.dial(1)
 	for _, tx := range r.unreserved(1000) {
-		w.submit(tx)
+		r.dial(1).submit(tx)
 	}
-	r.wait(protocol.Heartbeat)
+	r.run()
 	var seen error
-	if inVain := len(r.admitted()) + w.refused(protocol.CodeBusy) - 1000; inVain > 0 {
+	if inVain := len(slices.DeleteFunc(r.admitted(), func(was bool) bool { return was })); inVain > 0 {
 		seen = fmt.Errorf("%d of 1,000 were checked and then refused", inVain)
 	}
 	knownbug.Always(t, seen)

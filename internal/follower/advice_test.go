@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
-	"tidewater/protocol"
 )
 
 func TestAFollowerPassesOnAdviceAndItsEnd(t *testing.T) {
@@ -14,14 +13,14 @@ func TestAFollowerPassesOnAdviceAndItsEnd(t *testing.T) {
 	network.KeepSealing()
 	first := start(t, Config{Genesis: network.Genesis})
 	second := start(t, Config{Genesis: network.Genesis, Upstreams: []string{first.url}})
-	for _, state := range []desk.State{{Advice: 500, Cutback: protocol.Cutback{Usual: 0.25, Rest: 0.5}}, {}} {
+	for _, state := range []desk.State{{Advice: 500}, {}} {
 		network.SetState(state)
 		doortest.Eventually(t, "a follower's client hears what the operators ask", func() bool {
 			second.client.Status() // an idle client hears nothing unless it asks
-			rate, cutback := second.client.Advice()
+			rate, _ := second.client.Advice()
 			var status desk.Status
 			second.ask(t, http.MethodGet, "/v1/status", "", &status)
-			return rate == state.Advice && cutback == state.Cutback && (status.AccountAdvice == 500) == (rate == 500)
+			return rate == state.Advice && (status.AccountAdvice == 500) == (rate == 500)
 		})
 	}
 }

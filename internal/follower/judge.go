@@ -42,7 +42,7 @@ type verdict struct {
 	closed  protocol.Periods
 	decided desk.Lingering
 	// These are what the upstream nodes ask of clients.
-	advice float32
+	advice, allowance float32
 }
 
 // State implements desk.Backend. It reports no lag, because only operators shed
@@ -70,7 +70,7 @@ func (v *verdict) state(now time.Duration) desk.State {
 	}
 	age := now - v.met.asOf
 	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed,
-		Advice: v.advice}
+		Advice: v.advice, Allowance: v.allowance}
 	switch {
 	case v.doubt != "" && now > v.backedUntil:
 		state.Behind = cmp.Or(v.reason, v.doubt)
@@ -128,6 +128,7 @@ func (j *judge) judge() error {
 	v := j.verdict.Load().meeting(j.pace.reach(next), now)
 	v.closed = j.vouchedClosed()
 	v.advice, _ = j.client.Advice()
+	v.allowance = j.client.Allowance()
 	// Just after a start, the upstreams' first answers about expiries are still
 	// on their way.
 	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -32,9 +33,10 @@ func TestWhatWaitedBehindAHoleIsListedNoFasterThanItBecomesFinal(t *testing.T) {
 		if waiting := int(c.counts.Listed) - final; waiting > max(final, 9) || round == 6 {
 			t.Fatalf("after %d blocks, %d bundles are final and %d more are listed", round, final, waiting)
 		}
-		final = int(c.counts.Listed)
 		c.commit()
 		c.sync()
+		c.listing.passWindow()
+		final = int(c.counts.Listed) - c.listing.window.State().Units
 	}
 }
 
@@ -72,7 +74,10 @@ func TestOneChainCatchesUpBeforeTheNextBegins(t *testing.T) {
 
 func TestAFullWindowRelaysOnlyWhatTheOrderNeeds(t *testing.T) {
 	c := newBench(t).onChain()
-	c.listing.window.List(c.listing.window.State().Room())
+	c.listing.window.List(backlog.Least, 1)
+	c.listing.window.Mark(c.now.Clock)
+	c.advance(time.Second)
+	c.listing.endPass()
 	item := c.chain("A")[0]
 	for author := 1; author <= c.Genesis.F()+1; author++ {
 		c.expectLane("")

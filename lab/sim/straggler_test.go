@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"tidewater/internal/knownbug"
-	"tidewater/internal/net/peer"
 )
 
 // straggle has a surge begin as one operator dies, and another keeps a ninth of its core. The rest have no queue,
@@ -53,31 +51,4 @@ func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 		}
 	}
 	knownbug.Sometimes(t, seen)
-}
-
-func TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare(t *testing.T) {
-	t.Parallel()
-	const from, to = 4 * second, 7 * second
-	const end = to + 2*second
-	s := story(end, Fault{Kind: Kill, Who: []int{4}, At: from, For: end - from}, Fault{Kind: Kill, Who: []int{3}, At: to, For: end - to})
-	direct(t, s, func(w *world) {
-		limitedBy := func(end time.Duration) (seen bool) {
-			for ; w.now < end; w.runUntil(w.now + 10*ms) {
-				seen = seen || w.machines[0].process.replica.Status().Window.Growth > 0
-			}
-			return seen
-		}
-		w.runUntil(from - second)
-		if healthy, bare := limitedBy(from), limitedBy(to); healthy || !bare {
-			t.Errorf("limited with all up: %v, and with one dead: %v", healthy, bare)
-		}
-		w.runUntil(to + 500*ms)
-		for _, class := range []peer.Class{peer.Urgent, peer.Lane} { // The model tells of only half the connections that end.
-			p := w.machines[0].process
-			p.post(p.replica.Disconnected(3, class))
-		}
-		if w.runUntil(to + second); limitedBy(end) {
-			t.Error("it is limited with no quorum")
-		}
-	})
 }

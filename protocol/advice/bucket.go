@@ -24,7 +24,10 @@ func (b *Bucket) Rate() float64 { return b.rate }
 // SetRate gives the allowance from now on. Zero lifts the limit.
 func (b *Bucket) SetRate(now time.Duration, rate float64) {
 	b.settle(now)
-	b.rate, b.debt = rate, min(b.debt, rate*MaxDebt.Seconds())
+	if b.rate > 0 { // a fall makes a long debt at most twice as long, as at a door
+		b.debt = min(b.debt, rate*max(MaxDebt.Seconds(), 2*b.debt/b.rate))
+	}
+	b.rate = rate
 }
 
 // Take charges for calls, unless the client is over burst ahead. So calls of any weight can go together.

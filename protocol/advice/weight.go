@@ -2,22 +2,15 @@
 // resends. It also has the measures of a rate that clients and operators share.
 package advice
 
-import (
-	"time"
-
-	"tidewater/protocol"
-)
+import "tidewater/protocol"
 
 const (
 	// UnitBytes is the longest transaction that counts as one. At about that size, a
 	// disk fills its bandwidth as the processors fill theirs.
 	UnitBytes = 256
-	// An account's usual rate is Headroom times its mean over about Memory.
-	Headroom = 1.25
-	Memory   = 15 * time.Second
-	// AccountLimit is the rate that one account may send, averaged over about a second.
+	// AccountLimit is the least rate that one account may send, averaged over about a second.
 	AccountLimit = 20_000
-	// LightRate is the rate up to which accounts count as equally light.
+	// LightRate is the rate up to which connections count as equally light.
 	LightRate = 8
 )
 

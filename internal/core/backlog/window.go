@@ -43,6 +43,7 @@ type Window struct {
 	waiting               fifo.Queue[tally] // listed, at each Mark that added any. The lane's room bounds it.
 
 	now, block protocol.Stamp // the last look, and when an entry last became final
+	lately     float64        // the weight that has become final, which fades over a second
 	took       protocol.Stamp
 	gap        protocol.Stamp // the longest between blocks of late, without stalls
 	// worked is a clock that moves at each block, but not for stalls. recent has final by that clock, for about span.
@@ -73,11 +74,12 @@ func (w *Window) Mark(now protocol.Stamp) {
 
 // Pass takes the final watermark, and the time.
 func (w *Window) Pass(watermark, now protocol.Stamp) {
-	w.now = now
+	w.now, w.lately = now, w.lately/(1+max(now-w.now, 0).Duration().Seconds())
 	if oldest := w.waiting.First(); oldest == nil || oldest.at > watermark {
 		return
 	}
 	for w.waiting.First() != nil && w.waiting.First().at <= watermark {
+		w.lately += w.waiting.First().weight - w.final.weight
 		w.final = w.waiting.Pop()
 	}
 	gap := min(max(now-w.block, 0), w.longestGap())
@@ -99,11 +101,8 @@ func (w *Window) HasRoom() bool {
 	return s.Wait < patience || s.Waiting < Least+s.Rate*depth.Seconds()
 }
 
-// Shallow reports whether less waits than becomes final in a second.
-func (w *Window) Shallow() bool {
-	s := w.State()
-	return s.Waiting < s.Rate
-}
+// Shallow reports whether less waits than became final in about the last second.
+func (w *Window) Shallow() bool { return w.listed.weight-w.final.weight < w.lately }
 
 // State returns the present one.
 func (w *Window) State() State {

@@ -119,7 +119,7 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 		waited = max(waited, backloggedWait)
 	}
 	c.checked, c.waited = c.checked+float64(offer.within), c.waited+float64(offer.within)*waited.Seconds()
-	urgent := first.Body.Bundle() != nil && advice.Urgent(first.Expiry()) && offer.weight <= urgentCalls
+	urgent := first.Body.Bundle() != nil && advice.Urgent(first.Expiry())
 	busy := loses(c.chance(f.From, offer, urgent)) || c.shut
 	for i := range claims {
 		switch claim := &claims[i]; {
@@ -155,7 +155,9 @@ func (o *offer) add(claim *claim, rate, usual float32, within bool) {
 //
 // A connection has as much of an account's rates as it has of the account's calls. So more connections gain nothing.
 func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
-	from.fade(c.accounts.last)
+	if from.fade(c.accounts.last); from.rate == 0 {
+		from.began = from.at
+	}
 	from.rate += o.weight
 	from.usual += o.usual - from.usual*o.weight/from.rate
 	from.reserved += o.reserved - from.reserved*o.weight/from.rate
@@ -164,13 +166,16 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	rate, weight := float64(from.rate), float64(o.within)
 	reserved := min(float64(from.reserved)/rate, 1)
 	usual := min(float64(from.usual)/rate, 1-reserved)
-	lots := 1 / max(rate, lightRate)
+	lots, loan := 1/max(rate, lightRate), float64(o.weight)
 	if urgent {
+		loan += urgentLoan
+	}
+	if urgent && o.weight <= urgentCalls {
 		lots *= urgentCalls
 	}
 	if from.busy != nil {
 		if from.sent += weight; from.grant > 0 {
-			return float32(max((overGrant*max(from.grant, from.granted)+float64(o.weight))/rate, c.level.allows(from)*lots))
+			return float32(max((overGrant*max(from.grant, from.granted)+loan)/rate, c.level.allows(from)*lots))
 		}
 	} else {
 		sent := &c.demand.sent

@@ -108,7 +108,7 @@ func (m *Meter) hurries(now time.Duration, allowance, weight float32) bool {
 	}
 	m.urgent += float64(weight)
 	cost := m.price(now, allowance, weight)
-	m.paid = max(m.paid, min(max(m.paid, now)+cost, now+2*burst))
+	m.paid = max(m.paid, min(max(m.paid, now)+cost, now+burst+advice.MaxDebt))
 	return true
 }
 

@@ -36,7 +36,7 @@ var open = Level{1, unlimited}
 func (l Level) Sheds() bool { return l.Share < unlimited }
 
 func (l Level) allows(c *Connection) float64 {
-	return float64(c.reserved) + l.Usual*float64(c.usual) + l.Share
+	return (float64(c.reserved)+l.Usual*float64(c.usual))*c.youth + l.Share
 }
 
 // Connection is what admission knows of one client's stream. It belongs to the Controller once it has been in a Frame.
@@ -45,10 +45,10 @@ type Connection struct {
 	Door   any
 	Stream deskapi.Stream
 
-	at              time.Duration
-	rate            float32 // what it offers, over about a second
-	usual, reserved float32 // its part of its accounts' rates
-	*busy                   // nil while it is light
+	began, at       time.Duration // of its first frame, and of its rate
+	rate            float32       // what it offers, over about a second
+	usual, reserved float32       // its part of its accounts' rates
+	*busy                         // nil while it is light
 }
 
 // busy is the state of a connection that is heavy enough for a grant.
@@ -57,7 +57,9 @@ type busy struct {
 	using float64 // the rate of that
 	// grant is what it was last told, or zero. granted is its mean, over the same time as the rate.
 	grant, granted float64
-	kept           float64 // see deskapi.Grant.Cutback
+	// youth makes up for a rate that has had under a second to build up.
+	youth float64
+	kept  float64 // see deskapi.Grant.Cutback
 }
 
 // uses returns what a connection would send of an allowance.
@@ -84,7 +86,7 @@ type demand struct {
 // note adds a connection to the busy ones, if it has become one and there is room.
 func (d *demand) note(c *Connection) {
 	if c.busy == nil && c.rate > lightRate && c.Door != nil && len(d.busy) < deskapi.MaxGrants {
-		c.busy, d.busy = &busy{kept: 1}, append(d.busy, c)
+		c.busy, d.busy = &busy{youth: 1, kept: 1}, append(d.busy, c)
 	}
 }
 
@@ -105,6 +107,7 @@ func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64
 			c.busy = nil
 			return true
 		}
+		c.youth = 1 / stride(max(now-c.began, Interval), time.Second)
 		offered, protected = offered+c.using, protected+min(c.using, float64(c.reserved+c.usual))
 		return false
 	})

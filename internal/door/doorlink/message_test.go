@@ -34,13 +34,12 @@ func genesisOf(t testing.TB, name string) *protocol.Genesis {
 // batchOf has one event of each kind, and then frames of three transactions of the usual size.
 func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *deskapi.Batch {
 	t.Helper()
-	b := &deskapi.Batch{Sent: time.Hour, Pending: 7, Flow: deskapi.Flow{Read: 9, Missed: 2}, IDs: []protocol.ID{{1}, {2}}, Events: []deskapi.Event{
+	b := &deskapi.Batch{Sent: time.Hour, Pending: 7, IDs: []protocol.ID{{1}, {2}}, Events: []deskapi.Event{
 		{Stream: 1, Kind: deskapi.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: deskapi.Follow, From: 1 << 40, Strand: protocol.Strand{Index: 3, Of: 32}}, {Stream: 3, Kind: deskapi.Drained}, {Stream: 4, Kind: deskapi.Closed},
 	}}
 	for i := range 3 * frames {
 		if i%3 == 0 {
-			b.Events = append(b.Events, deskapi.Event{Stream: deskapi.Stream(i), Age: time.Duration(i), Count: 3, Kind: deskapi.Submit, Flags: deskapi.Receipts | deskapi.Confirm,
-				Sifted: 0.5})
+			b.Events = append(b.Events, deskapi.Event{Stream: deskapi.Stream(i), Age: time.Duration(i), Count: 3, Kind: deskapi.Submit, Flags: deskapi.Receipts | deskapi.Confirm})
 		}
 		tx, err := protocol.SignTx(genesis.Network(), keyOf(9), uint64(i), protocol.Second, make([]byte, 87))
 		if err != nil {
@@ -70,7 +69,6 @@ func deliveryOf(sizes ...int) *deskapi.Delivery {
 	d := &deskapi.Delivery{Undecided: 7, Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
 		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Cutback: protocol.Cutback{Usual: 0.25, Rest: 0.75}, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
 		Waiting: []deskapi.Stream{8, 9}, Granting: true, Grants: []deskapi.Grant{{Stream: 8, Rate: 100, Cutback: 0.5}},
-		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
 	for i, size := range sizes {
 		frame := make([]byte, size)
@@ -148,7 +146,6 @@ func TestWhatBreaksTheDesksRulesIsRefused(t *testing.T) {
 		"to its lists":   batch(func(b *deskapi.Batch) { b.IDs = b.IDs[:1] }),
 		"no event has":   batch(func(b *deskapi.Batch) { b.Events[0].Kind = 0 }),
 		"out of range":   batch(func(b *deskapi.Batch) { b.Events[4].Age = -1 }),
-		"a share is":     batch(func(b *deskapi.Batch) { b.Events[4].Sifted = 1 }),
 		"shorter than":   batch(func(b *deskapi.Batch) { b.Items[2].Body, b.Items[3].Body = b.Items[2].Body[:130], nil }),
 		"more bodies":    batch(func(b *deskapi.Batch) { b.Items[2].Body = slices.Repeat(b.Items[2].Body, 2) }),
 		"shares its":     batch(func(b *deskapi.Batch) { b.Items[2], b.Items[3] = b.Items[3], b.Items[2] }),
