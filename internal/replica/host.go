@@ -22,6 +22,7 @@ func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
 		return nil, false
 	}
 	h.lanes.Synced(h.listing.syncedHeight())
+	h.lanes.SetWideCuts(h.Rules.WideCutsAfter(parent))
 	cut, ok := h.Author.Propose(h.lanes, parent.Cut)
 	if b := (&consensus.Block{Cut: cut}); !ok || !due(b.Watermark()) || h.awaitsLanes(b) {
 		return nil, false
@@ -42,6 +43,7 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 	if !h.requireRules(b) || b.Next != nil && !h.Takes(b.Next) {
 		return consensus.Wait
 	}
+	h.lanes.SetWideCuts(h.Rules.WideCutsAfter(parent))
 	verdict := h.lanes.Check(parent.Cut, b.Cut, consensus.Leader(h.Genesis, b.View))
 	if verdict == consensus.Valid && b.Watermark() <= parent.Watermark() && h.futile(parent, b.View) {
 		return consensus.Wait // for lanes that would give the leader a reason

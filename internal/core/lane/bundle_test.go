@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/pool/pooltest"
 	"tidewater/internal/core/standing"
@@ -40,8 +41,8 @@ func TestSegmentsAndCutsCountCalls(t *testing.T) {
 	var cut stretch
 	cut.take(full)
 	cut.take(w.writers[1].Seal(start, acks))
-	if cut.txs != overfull.Calls {
-		t.Errorf("a cut counts %d of %d calls", cut.txs, overfull.Calls)
+	if cut.calls != overfull.Calls {
+		t.Errorf("a cut counts %d of %d calls", cut.calls, overfull.Calls)
 	}
 }
 
@@ -90,5 +91,35 @@ func TestPeersStoreARestartThatKeepsOldStamps(t *testing.T) {
 	future.Height += uint64(time.Hour.Milliseconds())
 	if w.lanes.Wanted(&chain[0].Header, chain[0].Hash) || w.lanes.Wanted(&future, future.Sum()) {
 		t.Error("an old segment is stored long after its chain began, or long before")
+	}
+}
+
+func TestAWideCutTakesMoreCallsButNoMoreUnits(t *testing.T) {
+	for _, c := range []struct {
+		bundled, wide bool
+		segments      uint64
+	}{{true, false, 2}, {true, true, 8}, {false, true, 2}} {
+		w := newWorld(t)
+		w.round(nothing, all...)
+		parent, _ := w.lanes.Propose(consensus.GenesisBlock(5).Cut)
+		for nonce := uint64(0); w.writers[1].Height() < parent[1].Height+9; nonce++ {
+			var run *pool.Run
+			if !c.bundled {
+				run = w.run(pool.MaxRun)
+			} else {
+				run = w.pool.Adopt(pool.Draft(pool.VerifiedBundle(pooltest.Bundle(t, w.g, start+protocol.Second, protocol.ID{}, nonce, protocol.MaxBundleCalls))))
+			}
+			if w.writers[1].List(run, w.now.Clock); int(nonce+1)*run.Calls()%MaxSegmentTxs == 0 {
+				w.round(nothing, all...)
+			}
+		}
+		w.lanes.SetWideCuts(c.wide)
+		cut, ok := w.lanes.Propose(parent)
+		if taken := cut[1].Height - parent[1].Height; !ok || taken != c.segments || w.lanes.Check(parent, cut, 0) != consensus.Valid {
+			t.Errorf("%+v: the cut takes %d segments, or is not valid", c, taken)
+		}
+		if w.lanes.SetWideCuts(false); (w.lanes.Check(parent, cut, 0) == consensus.Invalid) != (c.segments > 2) {
+			t.Errorf("%+v: it is misjudged under the earlier cap", c)
+		}
 	}
 }

@@ -10,33 +10,41 @@ import (
 // A cut stops taking a lane's segments once it has this much of them. The caps
 // keep the first block after an outage as quick as any other.
 const (
-	maxCutTxs      = 2 * MaxSegmentTxs
+	maxCutTxs      = 2 * MaxSegmentTxs // units, and before edition 8 also calls
+	maxCutCalls    = 8 * MaxSegmentTxs
 	maxCutSegments = 256
 )
 
 // stretch is what one cut takes of one lane.
 type stretch struct {
-	start, tip    consensus.Tip
-	acks          []uint64 // of the tip; nil if it is too old to be held
-	segments, txs int
+	start, tip             consensus.Tip
+	acks                   []uint64 // of the tip; nil if it is too old to be held
+	segments, units, calls int
+	wide                   bool
 }
 
 func (l *Lanes) stretchAt(lane int, tip consensus.Tip) stretch {
 	if s := l.chains[lane].find(tip.Height, tip.Hash); s != nil {
-		return stretch{start: tip, tip: tip, acks: s.Acks}
+		return stretch{start: tip, tip: tip, acks: s.Acks, wide: l.wideCuts}
 	}
-	return stretch{start: tip, tip: tip}
+	return stretch{start: tip, tip: tip, wide: l.wideCuts}
 }
 
 func (t *stretch) take(s *Segment) {
 	if s.Restarts() {
 		// Voters trace a tip back to its restart and no further, so nothing before it counts.
-		*t = stretch{start: t.start, tip: t.start}
+		*t = stretch{start: t.start, tip: t.start, wide: t.wide}
 	}
-	t.tip, t.acks, t.segments, t.txs = s.after(t.tip), s.Acks, t.segments+1, t.txs+s.Calls
+	t.tip, t.acks = s.after(t.tip), s.Acks
+	t.segments, t.units, t.calls = t.segments+1, t.units+s.Txs, t.calls+s.Calls
 }
 
-func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCutSegments }
+func (t *stretch) full() bool {
+	return t.units >= maxCutTxs || t.calls >= maxCutCalls || t.calls >= maxCutTxs && !t.wide || t.segments >= maxCutSegments
+}
+
+// SetWideCuts says whether the cuts that are proposed and checked next may take maxCutCalls.
+func (l *Lanes) SetWideCuts(wide bool) { l.wideCuts = wide }
 
 // Propose returns the freshest valid cut after parent whose debts it can meet. It fails
 // while it lacks a segment that even the parent's tips would owe, or awaits a lane after an outage.

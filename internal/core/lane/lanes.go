@@ -45,6 +45,7 @@ type Lanes struct {
 
 	synced     uint64 // the height of the own lane that is durable
 	takesMarks bool
+	wideCuts   bool
 
 	now       Time
 	watermark protocol.Stamp // of the last final block

@@ -99,6 +99,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 	runtime.GC()
 	var ordering, sealing, orderPause, sealPause time.Duration
 	var outputs, units float64
+	var longest protocol.Stamp
 	for b.Loop() {
 		orderer, sealer, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
 		if err != nil {
@@ -120,7 +121,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 			}
 			if ordered.Watermark > start+warmUp {
 				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(sealed.Entries))
-				units += float64(len(ordered.Txs))
+				units, longest = units+float64(len(ordered.Txs)), max(longest, ordered.Watermark-orderer.rule.Settled())
 				if sealed.Checkpoint != nil {
 					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint, ordered.Pending).Hash() })
 					checkpoint = sealed.Result.Checkpoint
@@ -145,6 +146,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 	b.ReportMetric(float64(frames)/length.Duration().Seconds(), "frames/s")
 	b.ReportMetric(float64(ordering)/outputs, "order-ns/tx")
 	b.ReportMetric(float64(ordering)/units, "order-ns/unit")
+	b.ReportMetric(float64(longest)/float64(ms), "longest-wait-ms")
 	b.ReportMetric(float64(sealing)/outputs, "seal-ns/tx")
 	b.ReportMetric(orderPause.Seconds()*1e3, "checkpoint-order-ms")
 	b.ReportMetric(sealPause.Seconds()*1e3, "checkpoint-seal-ms")

@@ -82,6 +82,7 @@ func (m *model) run(step step) {
 	}
 	m.rule.SetOwesAll(m.idsFrom == 0)
 	m.rule.SetUncapped(step.block.Edition < marksEdition)
+	m.rule.SetFixedBudget(step.block.Edition <= marksEdition)
 	m.rule.SetHasty(step.block.Edition <= marksEdition)
 	m.outOfTurn = map[int][]protocol.Ref{}
 	for lane, listings := range step.listings {

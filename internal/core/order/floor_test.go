@@ -64,6 +64,7 @@ func slowRelays(delay Stamp) (stamps [][]Stamp) {
 func TestSlowRelaysLiftTheFloorToTheirDelayOrItsCap(t *testing.T) {
 	for _, delay := range []Stamp{10 * ms, 100 * ms, 1000 * ms} {
 		w, x := newWorld(defaults(21), slowRelays(delay)), newIndexed(defaults(21))
+		w.fixed = true // or each forced output would pay for its own steps
 		w.cutAt(delay + 10*ms + longestPatience)
 		if w.play(x, nil); x.Floor() != 64*ms/10 {
 			t.Errorf("a delay of %v gives a capped floor of %v", delay.Duration(), x.Floor().Duration())
@@ -80,6 +81,7 @@ type theft struct {
 	liars, listers int // of the thief
 	lead           Stamp
 	uncapped       bool
+	earns          bool // the valve, which slow relays then cannot open, so it is given the most debt
 }
 
 func (r theft) succeeds(t *testing.T, others [][]Stamp) bool {
@@ -95,7 +97,9 @@ func (r theft) succeeds(t *testing.T, others [][]Stamp) bool {
 	for lane := r.listers; lane < 21; lane++ {
 		w.stamps[thief][lane] = Missing
 	}
-	w.uncapped = r.uncapped
+	if w.uncapped, w.fixed = r.uncapped, !r.earns; r.earns && len(others) > 0 {
+		w.debts = map[int]Stamp{0: 2000*ms + longestPatience + maxDebt}
+	}
 	w.cutAt(2000*ms + longestPatience)
 	out := slices.DeleteFunc(w.play(newIndexed(w.Params), nil), func(p placed) bool { return txOf(p.ref) > thief })
 	if len(out) != 2 {
@@ -108,7 +112,8 @@ func (r theft) succeeds(t *testing.T, others [][]Stamp) bool {
 func TestAnOpenValveGivesLiarsNoMoreThanIsPublished(t *testing.T) {
 	for liars, published := range map[int]Stamp{1: 64 * ms / 10, 2: 256 * ms / 10, 3: 576 * ms / 10, 5: 96 * ms} {
 		for race, want := range map[theft]bool{
-			{liars, 21, published, false}: true, {liars, 21, published + 1, false}: false, {liars, 21, 140 * ms, true}: true,
+			{liars, 21, published, false, false}: true, {liars, 21, published + 1, false, false}: false, {liars, 21, 140 * ms, true, false}: true,
+			{liars, 21, published, false, true}: true, {liars, 21, published + 1, false, true}: false,
 		} {
 			if race.succeeds(t, nil) || race.succeeds(t, slowRelays(1000*ms)) != want {
 				t.Errorf("%+v should fail with the valve shut, and give %t with it open", race, want)

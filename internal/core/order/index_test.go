@@ -49,7 +49,7 @@ func TestASearchPassesOverWhatHasBeenOutput(t *testing.T) {
 }
 
 func TestAnOpenValveTakesAboutOneSearchForEachOutput(t *testing.T) {
-	q := queued{rate: 100_000, dead: 5, lost: 0.05, length: 600 * ms, most: 20 * ms, block: 20 * ms}
+	q := queued{rate: 100_000, dead: 5, fixed: true, lost: 0.05, length: 600 * ms, most: 20 * ms, block: 20 * ms}
 	if stats := q.play(q.lanes()).Stats(); stats.Floored < stats.Output/2 || stats.Searches > stats.Output*5/4 {
 		t.Errorf("%d searches for %d outputs, of which %d were under the valve", stats.Searches, stats.Output, stats.Floored)
 	}

@@ -20,6 +20,7 @@ type queued struct {
 	length, most Stamp
 	block        Stamp
 	uncapped     bool
+	fixed        bool // the valve's budget, as in edition 7
 }
 
 // lanes returns what each lists: stamps, and units in place of entries.
@@ -54,6 +55,7 @@ func (q queued) lanes() (listed [21][]keyed, count int) {
 func (q queued) play(listed [21][]keyed, count int) *Order {
 	o := New(defaults(len(listed)))
 	o.SetUncapped(q.uncapped)
+	o.SetFixedBudget(q.uncapped || q.fixed)
 	o.SetHasty(q.uncapped) // as edition 6 was
 	names, added := make([]Name, count), make([]bool, count)
 	var out []Output

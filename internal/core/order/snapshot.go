@@ -16,7 +16,7 @@ import (
 // A snapshot is
 //
 //	version, lanes          1 byte each
-//	valve debt              varint
+//	valve debt              varint, which may be negative from edition 8
 //	frontiers               a varint for each lane
 //	transactions            varint
 //
@@ -167,7 +167,7 @@ func (o *Order) restore(r *reader) error {
 		return fmt.Errorf("version %d with %d lanes, want version %d with %d", header[0], header[1], snapshotVersion, o.n)
 	}
 	o.SetUncapped(true) // as the snapshot's edition may have been
-	o.valve.set(r.number("valve debt", 0, maxDebt))
+	o.valve.set(r.number("valve debt", -mostCredit, maxDebt))
 	o.SetUncapped(false)
 	for lane := range o.frontiers {
 		o.frontiers[lane] = r.number("frontier", -1, Missing-1)

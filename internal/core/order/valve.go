@@ -16,6 +16,13 @@ const (
 	// mostHidden is the longest lead that the floor may hide, even from f dissenters.
 	mostHidden = 100 * protocol.Millisecond
 
+	// outputCredit is what each output takes off the debt. Honest clients' cycles grow faster than the rate, and need
+	// 1.2 steps a unit at 2,000,000 calls a second if their routes differ by 20 ms. See journal/a-valve-that-earns.md.
+	outputCredit = 2 * stepCost
+	// A debt below zero fades in creditLife, so what cycles can spend at once is in proportion to the rate.
+	creditLife = 250 * protocol.Millisecond
+	mostCredit = 1 << 19 * stepCost
+
 	// freeDepth is how long a path may grow before each step costs. Without it, blocks that leave the
 	// watermark where it is would run up a debt by walking the same short path again and again.
 	freeDepth = 256
@@ -27,7 +34,7 @@ const (
 )
 
 // valve bounds the costly steps of the rule: those that weigh edges, and those of a path that is very long
-// or is given up. Each adds to a debt, which drains as the watermark advances, and the floor grows
+// or is given up. Each adds to a debt, which drains as the watermark advances and with each output, and the floor grows
 // exponentially with the debt. A higher floor leaves fewer edges and so fewer cycles.
 // So the floor settles at the least value at which the steps fit the budget, or else at its cap.
 // Stronger cycles cost what they cost, and admission refuses load. See journal/bug-slow-relays-lift-the-floor.md.
@@ -36,6 +43,7 @@ type valve struct {
 	floor      Stamp
 	mostDebt   Stamp // or zero, if the floor has no cap
 	cappedDebt Stamp // mostDebt under the cap
+	fixed      bool  // outputs earn nothing
 }
 
 // debtUnder returns the most debt whose floor is no higher than this.
@@ -54,9 +62,26 @@ func floorAt(notch Stamp) Stamp {
 	return leastFloor / 4 * (4 + notch%4) << (notch / 4)
 }
 
-func (v *valve) drain(elapsed Stamp) { v.set(v.debt - min(v.debt, elapsed)) }
+func (v *valve) drain(elapsed Stamp) {
+	if v.debt < 0 {
+		v.set(v.debt - v.debt*min(elapsed, creditLife)/creditLife)
+	} else {
+		v.set(v.debt - min(v.debt, elapsed))
+	}
+}
 
-func (v *valve) charge(steps int) { v.set(v.debt + Stamp(steps)*stepCost) }
+// charge never lowers the floor, so that within a stage edges only ever leave.
+func (v *valve) charge(steps int) {
+	floor := v.floor
+	v.set(v.debt + Stamp(steps)*stepCost)
+	v.floor = max(v.floor, floor)
+}
+
+func (v *valve) earn(outputs int) {
+	if !v.fixed {
+		v.debt = max(v.debt-Stamp(outputs)*outputCredit, -mostCredit)
+	}
+}
 
 const maxDebt = valveBurst + lastNotch*valveNotch
 
@@ -73,6 +98,9 @@ func (o *Order) SetUncapped(uncapped bool) {
 		o.valve.mostDebt = o.valve.cappedDebt
 	}
 }
+
+// SetFixedBudget says whether, in the next blocks, outputs take nothing off the valve's debt, as up to edition 7.
+func (o *Order) SetFixedBudget(fixed bool) { o.valve.fixed = fixed }
 
 // bar is the lead that an edge with so many dissenters must exceed.
 func (o *Order) bar(dissenters int) Stamp {

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -106,5 +107,45 @@ func TestARisenFloorHidesAnEdgeThatWasWeighed(t *testing.T) {
 	o.valve.set(maxDebt)
 	if from := o.blocker(entryID(b), true).from; from != noEntry {
 		t.Errorf("an edge from %d is above the highest floor", from)
+	}
+}
+
+// ownRoutes plays the busiest site's share of 2,000,000 calls a second. Each transaction is up to 20 ms further from each of eight others.
+func ownRoutes(fixed bool) Stats {
+	r, stamps := rand.New(rand.NewPCG(1, 2)), make([][]Stamp, 18_000)
+	for tx := range stamps {
+		sent, detours := below(r, 100*ms), row(8, func(int) Stamp { return below(r, 20*ms) })
+		stamps[tx] = row(21, func(lane int) Stamp { return sent + detours[lane%8] + below(r, 2*ms) })
+	}
+	w := newWorld(defaults(21), stamps)
+	w.fixed = fixed
+	w.separate()
+	x := newIndexed(w.Params)
+	w.finish().play(x, nil)
+	return x.Stats()
+}
+
+func TestHonestCyclesAtAHighRateLeaveTheValveShut(t *testing.T) {
+	if fixed, earned := ownRoutes(true), ownRoutes(false); fixed.Floored == 0 || earned.Floored > 0 || earned.Forced == 0 {
+		t.Errorf("with a fixed budget %+v, and with one that is earned %+v", fixed, earned)
+	}
+}
+
+func TestAQuietSpellSavesNoStepsForLater(t *testing.T) {
+	var v valve
+	v.earn(1 << 20)
+	if v.debt != -mostCredit {
+		t.Errorf("the debt is %d", v.debt)
+	}
+	v.drain(creditLife)
+	if v.charge(int(valveBurst / stepCost)); v.floor != leastFloor {
+		t.Errorf("the floor is %d", v.floor)
+	}
+	v.earn(100)
+	if v.charge(1); v.floor != leastFloor {
+		t.Errorf("within a stage the floor has moved to %d", v.floor)
+	}
+	if v.drain(0); v.floor != 0 {
+		t.Errorf("in the next the floor is %d", v.floor)
 	}
 }

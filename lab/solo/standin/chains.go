@@ -12,16 +12,18 @@ import (
 
 // A cut stops taking a lane's segments once it has this much of them.
 const (
-	maxCutTxs      = 2 * maxSegmentTxs
+	maxCutUnits    = 2 * maxSegmentTxs
+	maxCutCalls    = 8 * maxSegmentTxs
 	maxCutSegments = 256
 )
 
 // segment is a signed header, and when it left its author.
 type segment struct {
 	lane.Header
-	hash protocol.Hash
-	sent protocol.Stamp
-	txs  int // it counts a bundle's calls
+	hash  protocol.Hash
+	sent  protocol.Stamp
+	txs   int // it counts a bundle's calls
+	units int
 	// entries are nil for the subject's segments, and once the subject has acknowledged this one.
 	entries []entry
 }
@@ -89,6 +91,7 @@ func (n *Network) hearSegment(body []byte) error {
 	n.traffic.mu.Lock()
 	err := readEntries(in, n.genesis.Network(), func(stamp protocol.Stamp, m mention) {
 		// Cuts count calls, which a bundle's name does not show.
+		s.units += m.count
 		if s.txs += m.count; n.scene.Workload.Bundles() {
 			if r, found := n.traffic.find(m); found {
 				s.txs += r.calls() - m.count
@@ -183,19 +186,19 @@ func (c *chains) sent(cut []consensus.Tip) []protocol.Stamp {
 
 // stretch is what one cut takes of one lane.
 type stretch struct {
-	tip           consensus.Tip
-	acks          []uint64 // of the tip
-	segments, txs int
+	tip                  consensus.Tip
+	acks                 []uint64 // of the tip
+	segments, units, txs int
 }
 
 // extend takes a lane up to a height, as far as a cut may, and reports whether it took any.
 func (t *stretch) extend(held chain, height uint64) (grown bool) {
 	for _, s := range held.above(t.tip.Height) {
-		if s.Height > height || t.txs >= maxCutTxs || t.segments >= maxCutSegments {
+		if s.Height > height || t.units >= maxCutUnits || t.txs >= maxCutCalls || t.segments >= maxCutSegments {
 			break
 		}
 		t.tip, t.acks = consensus.Tip{Height: s.Height, Hash: s.hash, Frontier: max(t.tip.Frontier, s.Frontier)}, s.Acks
-		t.segments, t.txs, grown = t.segments+1, t.txs+s.txs, true
+		t.segments, t.units, t.txs, grown = t.segments+1, t.units+s.units, t.txs+s.txs, true
 	}
 	return grown
 }
@@ -207,7 +210,7 @@ func (c *chains) cut(stretches []stretch, leader int, now protocol.Stamp) []cons
 	defer c.mu.RUnlock()
 	for number := range stretches {
 		t := &stretches[number]
-		t.segments, t.txs = 0, 0
+		t.segments, t.units, t.txs = 0, 0, 0
 		t.extend(c.lanes[number], heights[number])
 	}
 	for grown := true; grown; {

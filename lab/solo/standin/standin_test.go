@@ -123,7 +123,7 @@ func TestACutStopsAtItsCapAndTakesWhatIsOwed(t *testing.T) {
 	c := smokeNetwork(t).chains
 	const now = protocol.Second
 	for height := range uint64(4) {
-		c.add(&segment{Header: lane.Header{Lane: 1, Height: height + 1}, txs: maxSegmentTxs})
+		c.add(&segment{Header: lane.Header{Lane: 1, Height: height + 1}, units: maxSegmentTxs, txs: maxSegmentTxs})
 	}
 	// This one is still on its way to the leader, but three of the tips acknowledge it.
 	c.add(&segment{Header: lane.Header{Lane: 4, Height: 1}, sent: now})

@@ -38,17 +38,17 @@ func TestValveStaysShutWithoutCycles(t *testing.T) {
 }
 
 // These are large enough for a deep index, rebuilds, long lists of suspects and an open valve.
-// A change of digest is a change of the rule, or of the traffic. The first two are those of earlier rules,
+// A change of digest is a change of the rule, or of the traffic. The first three are those of earlier rules,
 // which stored blocks need. With no cycle they agree, so the weights favour no region.
 func TestLargeScenariosKeepTheirOutput(t *testing.T) {
-	for name, want := range map[string][3]string{
-		"healthy":                       {"cdd0fdd1df6510af", "cdd0fdd1df6510af", "cdd0fdd1df6510af"},
-		"skew-silent5":                  {"e146144c7d070b09", "55de911cc71f350d", "b1c7ca136bf70010"},
-		"skew-scramble5":                {"8f8760cd1103910b", "0f34722dccef0a7f", "caa3fdad2381f98b"},
-		"skew":                          {"498c2689917f5b13", "498c2689917f5b13", "498c2689917f5b13"},
-		"scramble5-loss1":               {"732fac2d9ed749d1", "78c7733d84d7cda9", "78c7733d84d7cda9"},
-		"liars1-ring1":                  {"899b619ae02710ee", "368f5475ed6afa9d", "368f5475ed6afa9d"},
-		"silent5-loss0.1-frames10-400k": {"b1afa9e4e861e12c", "acdc9daebb131f67", "09cb66eb8f4c6ed2"},
+	for name, want := range map[string][4]string{
+		"healthy":                       {"cdd0fdd1df6510af", "cdd0fdd1df6510af", "cdd0fdd1df6510af", "cdd0fdd1df6510af"},
+		"skew-silent5":                  {"e146144c7d070b09", "55de911cc71f350d", "b1c7ca136bf70010", "dd6f6b1645e573de"},
+		"skew-scramble5":                {"8f8760cd1103910b", "0f34722dccef0a7f", "caa3fdad2381f98b", "a6dc97f4f9a7ddbb"},
+		"skew":                          {"498c2689917f5b13", "498c2689917f5b13", "498c2689917f5b13", "498c2689917f5b13"},
+		"scramble5-loss1":               {"732fac2d9ed749d1", "78c7733d84d7cda9", "78c7733d84d7cda9", "7ab76b888c8c22e9"},
+		"liars1-ring1":                  {"899b619ae02710ee", "368f5475ed6afa9d", "368f5475ed6afa9d", "3a154e3b2350ffec"},
+		"silent5-loss0.1-frames10-400k": {"b1afa9e4e861e12c", "acdc9daebb131f67", "09cb66eb8f4c6ed2", "58f7f60425309eb4"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,6 +58,7 @@ func TestLargeScenariosKeepTheirOutput(t *testing.T) {
 				o.SetOldRule(i == 0)
 				o.SetOwesAll(i < 2)
 				o.SetUncapped(i < 2)
+				o.SetFixedBudget(i < 3)
 				outcome := traffic.Run(o)()
 				sum := sha256.Sum256(fmt.Append(nil, outcome.Positions, outcome.Alone))
 				if got := hex.EncodeToString(sum[:8]); got != want {
