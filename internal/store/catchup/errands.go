@@ -10,7 +10,7 @@ import (
 )
 
 // errandBytes bounds one peer's messages that wait for a turn, with the answers that they ask for. Past it the peer's link waits.
-const errandBytes = maxWindow * answerBytes
+const errandBytes = 8 * answerBytes
 
 // Errands does a Service's work on old data in spare turns, beside the links that bring it.
 type Errands struct {

@@ -31,19 +31,20 @@ func TestHistoryIsServedInTurnsAndAJoinerAtOnce(t *testing.T) {
 		defer n.UseTurns(ctx, turns, func(_ int, err error) { t.Error(err) }).Wait()
 		defer cancel()
 		end, _ := turns.Await(ctx, 0)
+		const room = errandBytes / answerBytes
 		var heard atomic.Int32
 		go func() {
-			for range 2 * maxWindow {
+			for range 2 * room {
 				check(t, n.Handle(0, 1, encode(&getEntries{1, span{To: 1}, true})))
 				heard.Add(1)
 			}
 		}()
 		check(t, n.Handle(0, 2, encode(&getEntries{1, span{To: 1}, false})))
-		if synctest.Wait(); len(sent) != 1 || heard.Load() != maxWindow {
+		if synctest.Wait(); len(sent) != 1 || heard.Load() != room {
 			t.Errorf("without a turn it sent %d answers, and kept %d requests", len(sent), heard.Load())
 		}
 		end()
-		if synctest.Wait(); len(sent) != 1+2*maxWindow {
+		if synctest.Wait(); len(sent) != 1+2*room {
 			t.Errorf("it sent %d answers in all", len(sent))
 		}
 	})

@@ -14,10 +14,10 @@ const (
 )
 
 // pace finds what the links can carry of old data, as a multiple of the least rates. It
-// rises for as long as it holds something back and no queue builds up, and otherwise falls.
+// rises for as long as it is the limit and no queue builds up, and otherwise falls.
 type pace struct {
 	free    atomic.Bool
-	limited atomic.Bool   // It has held something back since the last steering.
+	limited atomic.Bool   // It has been the limit since the last steering.
 	extra   atomic.Uint64 // The bits of a float64: the boost less one.
 	steered time.Duration
 	// bindsUntil outlasts the pause of a peer that was told to wait.
@@ -31,8 +31,9 @@ func (p *pace) boost() float64 { return 1 + math.Float64frombits(p.extra.Load())
 
 // allows reports whether a bucket is out of debt, at a boosted rate.
 func (p *pace) allows(now time.Duration, b *bucket, least int) bool {
-	open := b.open(now, float64(least)*p.boost())
-	if !open {
+	rate := float64(least) * p.boost()
+	open := b.open(now, rate)
+	if b.tokens < rate/8 { // Half of it is used, so it will soon hold something back.
 		p.limited.Store(true)
 	}
 	return open

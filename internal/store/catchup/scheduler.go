@@ -11,7 +11,9 @@ import (
 
 const (
 	// A peer has from one to maxWindow requests open, more as it proves itself.
-	firstWindow, maxWindow = 2, 8
+	firstWindow, maxWindow = 2, 16
+	// maxOpen requests that are not late carry 400 MB/s over 200 ms.
+	maxOpen = 160
 	// A request is late after three times the median wait, within these bounds.
 	// Another peer is then asked too, and the first answer counts.
 	minLate, firstLate, maxLate = 250 * time.Millisecond, time.Second, 5 * time.Second
@@ -128,13 +130,14 @@ func (s *scheduler) run(now time.Duration, jobs ...job) {
 func (s *scheduler) assign(now time.Duration, j job, free []span) {
 	late := s.late()
 	var able []int
+	room := maxOpen
 	for _, peer := range s.order {
 		p, stuck := &s.sources[peer], false
 		for _, r := range p.open {
 			if now-r.sent >= late && !r.arrived {
 				stuck = true
 			} else if r.job == j {
-				free = subtract(free, r.span)
+				free, room = subtract(free, r.span), room-1
 			}
 		}
 		if !stuck && now >= max(p.pausedUntil, p.bannedUntil) && j.offeredBy(peer) {
@@ -158,6 +161,9 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 			}
 			if len(held) == 0 {
 				continue
+			}
+			if room--; room < 0 {
+				return
 			}
 			m, asked := j.request(now, s.lastID+1, held[len(held)-1])
 			if m == nil {
