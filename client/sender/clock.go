@@ -24,7 +24,7 @@ const (
 
 // stopwatch is the monotonic clock, set by the wall clock as the Sender began.
 func (s *Sender) stopwatch(now time.Time) protocol.Stamp {
-	return protocol.StampOf(s.began.Add(now.Sub(s.began)))
+	return s.beganStamp + protocol.SpanOf(now.Sub(s.began))
 }
 
 // reading is what the client knows of one node's clock.

@@ -38,7 +38,7 @@ var probeFrame = new(protocol.Watch).AppendFrame(nil)
 // silence is how long the node has said nothing. The monotonic clock stops while the
 // machine sleeps and the wall clock can be set, so it takes the one that says more.
 func (h *health) silence(now time.Time) time.Duration {
-	return max(now.Sub(h.spoke), now.Round(0).Sub(h.spoke).Abs())
+	return max(now.Sub(h.spoke), time.Duration(now.UnixNano()-h.spoke.UnixNano()).Abs())
 }
 
 func (h *health) advising(now time.Time) bool { return h.advice > 0 && h.silence(now) < adviceLife }

@@ -3,6 +3,7 @@ package sender
 import (
 	"time"
 
+	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
 
@@ -146,13 +147,16 @@ func (l *link) hasNext() bool { return l.cursor != nil && !l.cursor.unsigned() }
 
 // take fills w with what l is to write next.
 func (l *link) take(w *Load, now time.Time) {
-	l.takeWatches(w, now)
+	if len(l.watches) > 0 {
+		l.takeWatches(w, now)
+	}
+	clock := l.sender.Clock(now)
 	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = nil, l.errands[1:] {
-		if f := l.errands[0]; f.open > 0 && !l.turnedAway && !l.carry(f, w, now) {
+		if f := l.errands[0]; f.open > 0 && !l.turnedAway && !l.carry(f, w, clock, now) {
 			return
 		}
 	}
-	s, first := l.sender, l.cursor
+	first := l.cursor
 	for l.hasNext() && w.bytes < writeBytes {
 		f := l.cursor
 		if l.paced() && w.bytes >= leastReplayBytes && f.created.Sub(first.created) >= replaySpeed*maxReplayPause {
@@ -160,7 +164,7 @@ func (l *link) take(w *Load, now time.Time) {
 		}
 		l.cursor = f.newer
 		switch {
-		case f.lapsed(s.Clock(now)):
+		case f.lapsed(clock):
 			if l == f.carrier && !f.carried.has(l.number) {
 				l.watchNow(f, w, now) // no copy will ask for the receipts, but an earlier copy may have been ordered
 			}
@@ -168,7 +172,7 @@ func (l *link) take(w *Load, now time.Time) {
 				first = l.cursor // skipped flights do not count toward the replay's pace
 			}
 		case !l.owes(f):
-		case !l.carry(f, w, now):
+		case !l.carry(f, w, clock, now):
 			l.cursor = f
 			return
 		case l.replaying:
@@ -183,13 +187,13 @@ func (l *link) take(w *Load, now time.Time) {
 
 // carry adds f to w. It returns false instead if f may have the bad signature
 // that ended l's last connection.
-func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
+func (l *link) carry(f *Flight, w *Load, clock protocol.Stamp, now time.Time) bool {
 	s := l.sender
 	if !f.checked && l.accused.After(f.created) {
 		w.Doubtful = f
 		return false
 	}
-	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < s.Clock(now)
+	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < clock
 	s.noteAttempt(f, l, now)
 	if f.isHole() || !s.queue.busy() && f.forAll() && !f.unasked && !l.strained(now) { // a busy client gets Tallies unasked, but seldom
 		l.askToConfirm(f)

@@ -61,10 +61,11 @@ type Transport interface {
 
 // Sender is one client's open calls, and what it knows of each node.
 type Sender struct {
-	config    Config
-	genesis   *protocol.Genesis
-	transport Transport
-	began     time.Time
+	config     Config
+	genesis    *protocol.Genesis
+	transport  Transport
+	began      time.Time
+	beganStamp protocol.Stamp
 
 	links     []*link
 	up        set   // the links that have a connection
@@ -113,7 +114,7 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 	config.Unordered = config.Unordered || config.ForStrangers
 	config.Forward = config.Forward || config.Relayed
 	s := &Sender{
-		config: config, genesis: config.Genesis, transport: transport, began: now, moved: now,
+		config: config, genesis: config.Genesis, transport: transport, began: now, beganStamp: protocol.StampOf(now), moved: now,
 		links:   make([]*link, config.Nodes),
 		pending: map[protocol.ID]*item{},
 		marking: map[protocol.ID]*unmarked{},
