@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // Call is transactions that travel together, as one frame. Those fields that client.Batch has too mean the same.
@@ -116,6 +117,18 @@ func (s *Sender) depart(f *Flight, now time.Time) {
 	}
 	if f.open > 0 {
 		s.takeOff(f, now)
+	}
+}
+
+// holdBack ends what is not to be sent of a new flight that was signed elsewhere.
+func (s *Sender) holdBack(f *Flight, now time.Time) {
+	// Strangers must not be able to stall each other.
+	stalled := s.restraint.stalled(s.open-f.calls(), now) && !f.unasked && !s.config.IgnoreAdvice && !s.config.ForStrangers
+	blocked := stalled || s.wouldGoStale((f.lastExpiry - f.born).Duration())
+	for i := range f.items {
+		if it := &f.items[i]; !it.ended && (blocked || !s.restraint.allowsItems(f.items[i:i+1], advice.CallBurst, now)) {
+			s.end(it, Outcome{Err: ErrNotSent})
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	switch life := s.lifetime(c); {
 	case s.holed(c), c.first != nil && s.overdue(c, life, now.Sub(c.first.created)):
 		return errBehind
-	case s.wouldGoStale(life), !s.allowsCalls(calls, false, now):
+	case s.wouldGoStale(life), !s.restraint.allowsCalls(calls, false, now):
 		return ErrNotSent
 	}
 	return nil
@@ -69,7 +69,7 @@ func (s *Sender) overdue(c *Chain, life, waited time.Duration) bool {
 func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
 	err := s.maySign(c, calls, now)
 	if err == nil {
-		s.allowsCalls(calls, true, now)
+		s.restraint.allowsCalls(calls, true, now)
 	}
 	return err
 }

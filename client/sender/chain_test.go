@@ -234,7 +234,7 @@ func TestARefusedBundleIsSentAgainThoughTheBudgetIsSpent(t *testing.T) {
 		if _, err := v.Start(f, v.now); err != nil {
 			t.Fatal(err)
 		}
-		v.resends.Take(0, 1_000_000, 1)
+		v.restraint.resends.Take(0, 1_000_000, 1)
 		v.treat(code, 1)
 		v.run(250*time.Millisecond, 2)
 		v.run(2*time.Second, 0)

@@ -14,15 +14,12 @@ const (
 	doubtBackoff  = 50 * time.Millisecond
 	// A client that hears from one node alone asks f+1 after alarmAfter, whatever that one says.
 	alarmAfter = time.Second
-	// watchCredit is the least number of IDs that may be asked for again before the budget has earned them.
-	watchCredit = 64
 )
 
-// askAnother asks one more node for f's receipts, if the budget allows. Its credit
-// covers all that is open once, as when the source of receipts hangs.
+// askAnother asks one more node for f's receipts, if the budget allows.
 func (s *Sender) askAnother(f *Flight, l *link, now time.Time) bool {
 	if f != s.queue.oldest {
-		if !s.watches.Take(now.Sub(s.began), f.open, max(s.open, watchCredit)) {
+		if !s.restraint.allowsWatch(f, s.open, now) {
 			return false
 		}
 		f.charged = true

@@ -26,8 +26,8 @@ func TestAStallDrawsResendsAndWatchesFromABudget(t *testing.T) {
 func TestTheOldestFrameIsSentAgainThoughTheBudgetIsSpent(t *testing.T) {
 	const nodes, size = 5, 10
 	s := newStage(t, nodes, Config{})
-	s.resends.Take(0, 100*advice.BudgetRate, 1)
-	s.watches.Take(0, 100*advice.BudgetRate, 1)
+	s.restraint.resends.Take(0, 100*advice.BudgetRate, 1)
+	s.restraint.watches.Take(0, 100*advice.BudgetRate, 1)
 	s.start(s.calls(3, size)...)
 	s.pass(slowRetry + time.Second)
 	if s.copied != nodes*4*size || s.watched == 0 || s.watched > 2*size {

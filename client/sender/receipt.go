@@ -51,7 +51,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 			fresh += f.width()
 		}
 		if it.flight.charged && it.flight.carrier != from {
-			s.watches.Repay(1)
+			s.restraint.watches.Repay(1)
 		}
 		outcome.OutOfOrder = s.notePosition(first, entry)
 		for ; it != nil; it = it.twin {
@@ -62,9 +62,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		}
 	}
 	if fresh > 0 {
-		s.moved = now
-		s.resends.Earn(fresh)
-		s.watches.Earn(fresh)
+		s.restraint.earn(fresh, now)
 	}
 }
 

@@ -12,9 +12,6 @@ const (
 	// lost it; any sooner would double the load on a network that is merely slow.
 	quickRetry = 50 * time.Millisecond
 	slowRetry  = advice.ResendWithin
-	// resendCredit is how many transactions may be sent again before the budget has earned them. It is
-	// small, so that a stalled network is not sent its whole backlog twice.
-	resendCredit = 100
 	// A relay that brings no receipt in relayRetry is passed over.
 	relayRetry = 1500 * time.Millisecond
 )
@@ -63,8 +60,7 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 // mayResend reports whether the budget and the allowance permit resending f. The oldest flight needs no budget, so that the
 // client always makes progress. Nor does a flight that is on no connection, or that holds up others.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
-	free := f == s.queue.oldest || f.leads() || f.isHole() || f.stranded()
-	return (free || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)) && s.allowsItems(f.items, advice.ResendBurst, now)
+	return s.restraint.allowsCopy(f, f == s.queue.oldest || f.leads() || f.isHole() || f.stranded(), now)
 }
 
 // retry sends f again.

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // Config describes a Sender. Those fields that client.Config has too mean the same.
@@ -100,10 +99,7 @@ type Sender struct {
 	regrouped bool      // all but f have been up since writes were last held
 	heldUntil time.Time // no link writes before then
 
-	bucket advice.Bucket
-	moved  time.Time // when a receipt last came, or fewer than stalledCalls were open
-	// resends pays for further copies, and watches for asking further nodes for receipts.
-	resends, watches advice.Budget
+	restraint restraint
 }
 
 // New returns a Sender whose nodes are all down.
@@ -114,7 +110,7 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 	config.Unordered = config.Unordered || config.ForStrangers
 	config.Forward = config.Forward || config.Relayed
 	s := &Sender{
-		config: config, genesis: config.Genesis, transport: transport, began: now, beganStamp: protocol.StampOf(now), moved: now,
+		config: config, genesis: config.Genesis, transport: transport, began: now, beganStamp: protocol.StampOf(now), restraint: restraint{began: now, moved: now},
 		links:   make([]*link, config.Nodes),
 		pending: map[protocol.ID]*item{},
 		marking: map[protocol.ID]*unmarked{},

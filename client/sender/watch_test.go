@@ -49,7 +49,7 @@ func TestTheProofsOfADeadChainAreSoughtTogether(t *testing.T) {
 func TestWhatHasExpiredIsAskedAboutOnceThoughTheBudgetIsSpent(t *testing.T) {
 	const frames, size = 100, 10
 	s := newStage(t, 5, Config{IgnoreAdvice: true})
-	s.watches.Take(0, 1_000_000, 1)
+	s.restraint.watches.Take(0, 1_000_000, 1)
 	s.start(s.calls(frames, size)...)
 	s.pass(stageLifetime - time.Second)
 	s.watched = 0
