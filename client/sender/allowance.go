@@ -21,31 +21,43 @@ func (s *Sender) Advised(now time.Time) float32 {
 	})
 }
 
-// reviewAllowance follows an Allowance, or a change in the connections.
+// reviewAllowance follows an Allowance, an Advice, or a change in the connections.
+//
+// A client that forwards gets an allowance from only one node. It takes that one's word while enough
+// others shed load too, but for no less than they advise, which is what they would give a newcomer.
 func (s *Sender) reviewAllowance(now time.Time) {
+	rate := s.vouched(func(l *link) float32 { return l.allowance })
+	if source := s.source; rate == 0 && s.config.Forward && source != nil && limits(source.allowance) {
+		if least := s.Advised(now); least > 0 {
+			rate = max(source.allowance, least)
+		}
+		s.Refresh(now) // the others do not speak unasked
+	}
 	if !s.config.IgnoreAdvice {
-		s.restraint.allow(s.vouched(func(l *link) float32 { return l.allowance }), now)
+		s.restraint.allow(rate, now)
 	}
 }
+
+func limits(rate float32) bool { return rate > 0 && rate <= math.MaxFloat32 }
 
 // vouched returns the lowest limit that enough nodes give, where zero is none. It takes f+1 operators, so
 // that liars cannot hold the client back. Any number of relays may lie, so they must all agree.
 func (s *Sender) vouched(limit func(*link) float32) float32 {
 	var space [protocol.MaxOperators]float32
-	limits, needed := space[:0], s.Vouchers()
+	rates, needed := space[:0], s.Vouchers()
 	for _, l := range s.links {
-		if rate := limit(l); l.up && rate > 0 && rate <= math.MaxFloat32 {
-			limits = append(limits, rate)
+		if rate := limit(l); l.up && limits(rate) {
+			rates = append(rates, rate)
 		}
 	}
 	if s.config.Relayed {
 		needed = max(s.up.count(), 1)
 	}
-	if len(limits) < needed {
+	if len(rates) < needed {
 		return 0
 	}
-	slices.Sort(limits)
-	return limits[needed-1]
+	slices.Sort(rates)
+	return rates[needed-1]
 }
 
 // shedding reports whether more nodes than can lie have lately said that they shed load. They advise for as long as they do.

@@ -176,6 +176,7 @@ func (s *Sender) chooseSource(now time.Time) {
 	first, old := s.best(now, set{}), s.source
 	if first != old && (first == nil || old == nil || !old.healthy(now, s.view) || first.roundTrip+2*MaxBias < old.roundTrip*3/4) {
 		s.source, s.upset = first, now
+		s.reviewAllowance(now)
 	}
 }
 

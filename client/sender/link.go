@@ -111,6 +111,7 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onHead(l, frame, now)
 	case *protocol.Advice:
 		l.advice = frame.Rate
+		s.reviewAllowance(now)
 	case *protocol.Allowance:
 		l.allowance = frame.Rate
 		s.reviewAllowance(now)

@@ -14,18 +14,30 @@ func (v *venue) allow(rate float32, nodes ...int) {
 	}
 }
 
+// forward has the client send through a node that gives it an allowance, while some others advise 50 calls a second.
+func (v *venue) forward(rate float32, advisers ...int) {
+	v.config.Forward = true
+	v.allow(rate, v.source.number)
+	for _, node := range advisers {
+		v.Hear(node, &protocol.Advice{Rate: 50}, v.now)
+	}
+}
+
 func TestAClientKeepsToTheLowestAllowanceThatAnHonestNodeGives(t *testing.T) {
 	for name, c := range map[string]struct {
 		tell func(*venue)
 		rate int
 	}{
-		"a liar":          {func(v *venue) { v.allow(1, 0) }, 500},
-		"all":             {func(v *venue) { v.allow(100, 0, 1, 2, 3, 4) }, 100},
-		"a low liar":      {func(v *venue) { v.allow(100, 1, 2, 3, 4); v.allow(1e-9, 0) }, 100},
-		"a boundless one": {func(v *venue) { v.allow(100, 1); v.allow(float32(math.Inf(1)), 0) }, 500},
-		"a lifted limit":  {func(v *venue) { v.allow(100, 0, 1); v.allow(0, 1) }, 500},
-		"a lost door":     {func(v *venue) { v.allow(100, 0, 1); v.Down(1, Broken, v.now) }, 500},
-		"a load test":     {func(v *venue) { v.config.IgnoreAdvice = true; v.allow(100, 0, 1) }, 500},
+		"a liar":            {func(v *venue) { v.allow(1, 0) }, 500},
+		"all":               {func(v *venue) { v.allow(100, 0, 1, 2, 3, 4) }, 100},
+		"a low liar":        {func(v *venue) { v.allow(100, 1, 2, 3, 4); v.allow(1e-9, 0) }, 100},
+		"a boundless one":   {func(v *venue) { v.allow(100, 1); v.allow(float32(math.Inf(1)), 0) }, 500},
+		"a lifted limit":    {func(v *venue) { v.allow(100, 0, 1); v.allow(0, 1) }, 500},
+		"a lost door":       {func(v *venue) { v.allow(100, 0, 1); v.Down(1, Broken, v.now) }, 500},
+		"a load test":       {func(v *venue) { v.config.IgnoreAdvice = true; v.allow(100, 0, 1) }, 500},
+		"a lone forwarder":  {func(v *venue) { v.forward(100) }, 500},
+		"a forwarder":       {func(v *venue) { v.forward(100, 1, 2) }, 100},
+		"a lying forwarder": {func(v *venue) { v.forward(1e-9, 1, 2) }, 50},
 		"release 0.6.0": {func(v *venue) {
 			for node := range v.links {
 				v.Hear(node, &protocol.Advice{Rate: 1}, v.now)

@@ -320,10 +320,17 @@ export class Nodes {
     return this.links.map(({ head }) => Number(head?.time ?? 0) / STAMPS_PER_MS).sort((a, b) => b - a)[this.faulty] ?? 0;
   }
 
-  /** Operators must be f+1 to lower the allowance, so that liars cannot hold the client back. Relays come with no such bound, and must all agree. */
+  /**
+   * Operators must be f+1 to lower the allowance, so that liars cannot hold the client back. Relays come with no such bound,
+   * and only the one in use gives an allowance. It counts while all shed load, but for no less than they would give a newcomer.
+   */
   #reviewAllowance(): void {
-    const rates = this.links.filter(({ connection }) => connection).map(({ allowance }) => allowance || Infinity).sort((a, b) => a - b || 0);
-    const rate = rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
+    const connected = this.links.filter(({ connection }) => connection), rates = connected.map(({ allowance }) => allowance || Infinity).sort((a, b) => a - b || 0);
+    let rate = rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
+    if (this.relayed && rate === Infinity && connected.some(({ allowance }) => allowance > 0)) {
+      rate = Math.max(...connected.map(({ allowance, advised }) => allowance || advised));
+      this.refresh(); // The others do not speak unasked.
+    }
     this.allowance = rate < Infinity ? rate : 0;
   }
 
@@ -418,6 +425,7 @@ export class Nodes {
         this.#reviewAllowance();
       } else if (frame.kind === "advice") {
         [link.advice, link.heardAt] = [frame.rate || Infinity, performance.now()];
+        this.#reviewAllowance();
       } else {
         if (frame.kind === "tally") connection.tally.counted = Math.min(frame.submits, connection.tally.written);
         await listener.frame(link, frame);

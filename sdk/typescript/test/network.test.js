@@ -380,6 +380,16 @@ test("relays must all advise, and the highest counts", async (t) => {
   }
 });
 
+test("one relay's allowance counts while the others shed load, but for no less than they advise", async (t) => {
+  const { proxies } = await network.proxied(t), shedding = Buffer.of(135, 0, 0, 0, 0);
+  const client = await connect(t, network.file, { relays: proxies.slice(0, 2).map(({ url }) => url) });
+  shedding.writeFloatBE(40, 1);
+  await advise(client, proxies, [0.001]);
+  proxies[1].toClient = (frame) => (frame[0] === HEAD ? [frame, shedding] : [frame]);
+  await eventually("the advice is heard", () => client.status()[1].advice === 40);
+  assert.equal((await passed(client, [0.001], await hundred(client))).length, 11);
+});
+
 test("lookups pass over false answers", async (t) => {
   const { client, proxies } = await connectByProxy(t), [wanted, other, unsent] = await sign(client, 3);
   const [receipt, decoy] = await submitAll(client, [wanted, other]);
