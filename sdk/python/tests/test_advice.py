@@ -29,6 +29,13 @@ class AdviceTest(TestCase):
                 copies += sum(bucket.take(now, 1, RESEND_BURST_MS) for _ in range(scenario["copies"]))
             self.assertEqual((calls, copies), (scenario["calls_sent"], scenario["copies_sent"]), scenario["name"])
 
+    def test_a_new_allowance_forgives_no_debt_and_at_most_doubles_its_time(self) -> None:
+        bucket = Bucket()
+        bucket.set_rate(0, 10)
+        bucket.take(0, 100, CALL_BURST_MS)
+        bucket.set_rate(0, 1)
+        self.assertEqual([bucket.take(now, 1, CALL_BURST_MS) for now in (19_000, 20_000)], [False, True])
+
     def test_budgets(self) -> None:
         for scenario in SCENARIOS["budgets"]:
             budget, spent = Budget(), 0

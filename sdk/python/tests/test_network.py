@@ -246,7 +246,8 @@ class ProxiedTest(NetworkCase):
         await self.in_order(tickets)
 
     async def test_closing_tells_what_has_left_from_what_has_not(self) -> None:
-        self.refuse_all()
+        for proxy in self.proxies:
+            proxy.to_node = without(5)
         async with Client.connect(self.genesis) as client:
             stream = client.stream(lifetime_ms=LONG_MS)
             left = sent(stream)

@@ -33,7 +33,9 @@ export class Bucket {
   setRate(now: number, rate: number): void {
     if (rate === this.#rate) return;
     this.#settle(now);
-    [this.#rate, this.#debt] = [rate, Math.min(this.#debt, rate * MAX_DEBT_MS / 1000)];
+    // A fall makes a long debt at most twice as long, as at a door.
+    if (this.#rate > 0) this.#debt = Math.min(this.#debt, rate * Math.max(MAX_DEBT_MS / 1000, 2 * this.#debt / this.#rate));
+    this.#rate = rate;
   }
 
   /** Charges for calls, unless the client is over `burstMs` ahead. So calls of any weight can go together. */

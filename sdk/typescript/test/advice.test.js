@@ -26,6 +26,14 @@ for (const { name, rate, urgent, calls, copies, calls_sent, copies_sent } of buc
   });
 }
 
+test("a new allowance forgives no debt, and at most doubles its time", () => {
+  const bucket = new Bucket();
+  bucket.setRate(0, 10);
+  bucket.take(0, 100, CALL_BURST_MS);
+  bucket.setRate(0, 1);
+  assert.deepEqual([19_000, 20_000].map((now) => bucket.take(now, 1, CALL_BURST_MS)), [false, true]);
+});
+
 for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
   test(`the budget: ${name}`, () => {
     const budget = new Budget();

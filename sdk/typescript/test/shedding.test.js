@@ -9,7 +9,7 @@ import { Sender } from "../dist/sender.js";
 import { Stream } from "../dist/stream.js";
 import { vectors } from "./support/vectors.js";
 
-const PROBE_BYTES = 5;
+const PROBE_BYTES = 5, SUBMIT_BUNDLE = 5;
 const key = Key.generate(), call = { signer: key, payload: "quote" };
 
 /** A client whose nodes take every frame, and send only the Heads that `hear` makes. Time moves only by `clock.now`. */
@@ -64,7 +64,7 @@ test("a stream signs nothing behind a hole, until an honest node has confirmed a
   assert.throws(() => stream.send(call), { code: "busy", notSent: true });
   clock.now += 60;
   t.mock.timers.tick(50);
-  assert.deepEqual(written.map(({ length }) => length), Array(5).fill(2));
+  assert.deepEqual(written.map((frames) => frames.filter(([kind]) => kind === SUBMIT_BUNDLE).length), Array(5).fill(2));
   confirm(nodes.links[0]);
   assert.throws(() => stream.send(call), { code: "busy", notSent: true });
   confirm(nodes.links[1]);

@@ -14,7 +14,9 @@ class Bucket:
     def set_rate(self, now: float, rate: float) -> None:
         if rate != self._rate:
             self._settle(now)
-            self._rate, self._debt = rate, min(self._debt, rate * _MAX_DEBT_MS / 1000)
+            if self._rate:  # a fall makes a long debt at most twice as long, as at a door
+                self._debt = min(self._debt, rate * max(_MAX_DEBT_MS / 1000, 2 * self._debt / self._rate))
+            self._rate = rate
 
     def take(self, now: float, weight: float, burst_ms: float) -> bool:
         """Charges for calls, unless the client is over `burst_ms` ahead. So calls of any weight can go together."""
