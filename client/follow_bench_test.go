@@ -11,12 +11,18 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/committeetest"
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/protocol"
 )
 
-var burstRate = flag.Int("burst", 400_000, "calls a second in BenchmarkLiveFeed's burst")
+var (
+	burstRate = flag.Int("burst", 400_000, "calls a second in BenchmarkLiveFeed's burst")
+	warm      = flag.Bool("warm", false, "BenchmarkReplay's node keeps its pages encoded, and so leaves its cores to the reader")
+)
 
 // mill adds blocks to a network's archive faster than they could be signed, by using bundles many times.
 type mill struct {
@@ -28,8 +34,15 @@ type mill struct {
 	height  uint64
 }
 
+func keepPages(_ *door.Config, c *desk.Config) {
+	if *warm {
+		credit := deskapi.Credit{Items: 1 << 15, Bytes: 16 << 20}
+		c.Limits = desk.Limits{FirstWindow: credit, Window: credit, Watches: 1 << 10, MailBytes: 1 << 20, PageBytes: 1 << 30}
+	}
+}
+
 func newMill(t testing.TB, bundles int, shape func() (*protocol.PrivateKey, int)) *mill {
-	m := &mill{Sequencer: doortest.Start(t, nil), random: rand.New(rand.NewPCG(3, 4))}
+	m := &mill{Sequencer: doortest.Start(t, keepPages), random: rand.New(rand.NewPCG(3, 4))}
 	for range bundles {
 		account, count := shape()
 		calls := slices.Repeat([]protocol.UnsignedCall{{Key: account, Payload: make([]byte, 89)}}, count)
@@ -80,9 +93,8 @@ func BenchmarkReplay(b *testing.B) {
 	for range 1000 {
 		m.add(b, 3000)
 	}
-	c := m.dial(b, client.Config{})
-	b.ReportAllocs()
-	for b.Loop() {
+	c := m.dial(b, client.Config{Relays: []string{m.URL()}})
+	replay := func() {
 		err := c.Follow(b.Context(), 0, func(page *protocol.Proven) error {
 			if page.End() == m.edge.Size() {
 				return errDone
@@ -92,6 +104,11 @@ func BenchmarkReplay(b *testing.B) {
 		if !errors.Is(err, errDone) {
 			b.Fatal(err)
 		}
+	}
+	replay()
+	b.ReportAllocs()
+	for b.Loop() {
+		replay()
 	}
 	b.ReportMetric(float64(b.N)*float64(m.edge.Size())/b.Elapsed().Seconds(), "calls/s")
 }

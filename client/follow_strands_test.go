@@ -70,3 +70,27 @@ func TestANodeThatKnowsNoStrandsIsReadWhole(t *testing.T) {
 		t.Errorf("it ended with %v, and %d nodes gave no strands", err, client.Unsplit(c))
 	}
 }
+
+func TestAReplayCutsNoBundle(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 2))
+	m := newMill(t, 40, func() (*protocol.PrivateKey, int) {
+		return protocol.KeyFromSeed([32]byte{1}), []int{100, protocol.StridePositions, protocol.MaxBundleCalls}[random.IntN(3)]
+	})
+	for range 16 {
+		m.add(t, 10_000)
+	}
+	next := uint64(0)
+	err := m.dial(t, client.Config{Relays: []string{m.URL()}}).Follow(within(t), 0, func(page *protocol.Proven) error {
+		if page.Calls[0].Index > 0 {
+			t.Fatalf("the page at %d starts inside a bundle", page.Start())
+		}
+		if next = page.End(); next == m.edge.Size() {
+			return errDone
+		}
+		return nil
+	})
+	if !errors.Is(err, errDone) {
+		t.Errorf("it ended at %d with %v", next, err)
+	}
+}
