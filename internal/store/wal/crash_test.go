@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -25,6 +26,7 @@ func put(t testing.TB, fsys disk.FS, name string, data []byte) {
 type history struct {
 	records []Record
 	synced  int
+	longest int   // Of a record. The default is 150.
 	marks   []Loc // From the last durable one on.
 }
 
@@ -32,7 +34,7 @@ type history struct {
 func (h *history) work(l *Log, random *rand.Rand) error {
 	for range 8 {
 		for range 1 + random.IntN(4) {
-			h.records = append(h.records, add(l, random, 150))
+			h.records = append(h.records, add(l, random, cmp.Or(h.longest, 150)))
 		}
 		if random.IntN(3) == 0 {
 			h.marks = append(h.marks, h.records[len(h.records)-1].Loc)
@@ -68,14 +70,23 @@ func (h *history) verify(t *testing.T, l *Log) {
 }
 
 func TestField05PowerCutAtEveryStep(t *testing.T) {
-	for seed := range uint64(60) {
+	cutPowerAtEveryStep(t, 60, 150, Options{FileBytes: 400})
+}
+
+// Long groups are padded to a sector, and long records are copied outside the lock.
+func TestPowerCutAtEveryStepOfLongGroups(t *testing.T) {
+	cutPowerAtEveryStep(t, 1, 60<<10, Options{FileBytes: chunkBytes, MemoryBytes: chunkBytes})
+}
+
+func cutPowerAtEveryStep(t *testing.T, seeds uint64, longest int, options Options) {
+	for seed := range seeds {
 		for step, failed := 1, true; failed; step++ {
 			fsys, random := disk.NewMemory(seed<<16+uint64(step)), rand.New(rand.NewPCG(seed, 0))
-			h := history{marks: []Loc{0}}
+			h := history{marks: []Loc{0}, longest: longest}
 			// The later lives fail early, often within the repair itself.
 			for life, failAt := range []int{step, 1 + step%7, 1 + step%23, 0, 0} {
 				fsys.FailAt(failAt)
-				l, err := Open(fsys, dir, Options{FileBytes: 400})
+				l, err := Open(fsys, dir, options)
 				if err == nil {
 					h.verify(t, l)
 					err = h.work(l, random)

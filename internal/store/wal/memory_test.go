@@ -151,3 +151,14 @@ func TestGatherFindsSpansOnDiskInMemoryAndUnsynced(t *testing.T) {
 		}
 	}
 }
+
+func TestALongGroupEndsWithASector(t *testing.T) {
+	l, err := Open(disk.NewMemory(1), "log", Options{})
+	check(t, err)
+	for length := disk.LeastDirectBytes; length < disk.LeastDirectBytes+disk.SectorBytes; length += 203 {
+		last := l.Append(KindRun, make([]byte, length)) + Loc(length)
+		if mustSync(t, l); (l.Synced()-firstBase)%disk.SectorBytes != 0 || l.Synced()-last > disk.SectorBytes+64 {
+			t.Fatalf("a group up to %d was padded to %d", last, l.Synced())
+		}
+	}
+}
