@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"tidewater/lab/scene"
 	"tidewater/protocol"
 )
 
@@ -125,9 +124,12 @@ func dial(config *tls.Config, poll int) *tls.Conn {
 	return conn
 }
 
+func quickTLS() *tls.Config {
+	return &tls.Config{CurvePreferences: []tls.CurveID{tls.X25519}, InsecureSkipVerify: true} //nolint:gosec // The door is this program.
+}
+
 func runClients() {
-	frames, config, poll := signed(genesis().Network()), scene.ClientTLS(secured), must(unix.EpollCreate1(0))
-	config.CurvePreferences, config.InsecureSkipVerify = []tls.CurveID{tls.X25519}, true // for speed
+	frames, config, poll := signed(genesis().Network()), quickTLS(), must(unix.EpollCreate1(0))
 	time.Sleep(time.Second)
 	conns := make([]*tls.Conn, makers+flags.Retail)
 	var dialers errgroup.Group

@@ -26,6 +26,7 @@ var flags struct {
 	Retail      int    `default:"12000" help:"Retail clients, beside 240 makers."`
 	Seconds     int    `default:"4"     help:"How long to measure."`
 	Delegated   bool   `help:"Give each maker one key, as if its accounts had delegated to it."`
+	Hostile     string `default:"none" enum:"none,junk,replays,forgeries" help:"What 32 more connections flood the door with, from the core's processors."`
 	MemoryMB    int64  `default:"512"   help:"The door's memory."`
 	DoorCores   string `default:"0,1"`
 	CoreCores   string `default:"2"`
@@ -47,6 +48,8 @@ func main() {
 		runDoor()
 	case "clients":
 		runClients()
+	case "hostile":
+		runHostile()
 	default:
 		check(role(context.Background(), "core", flags.CoreCores).Run())
 	}

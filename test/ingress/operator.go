@@ -66,6 +66,8 @@ type backend struct {
 	asking  []protocol.Unit
 	last    map[*desk.Source]protocol.Stamp
 	late    []protocol.Stamp // from each frame's time in the schedule to its stamp
+	waits   []protocol.Stamp // and to its listing
+	now     protocol.Stamp   // belongs to Take
 	faults  int
 	drafted []drafted
 }
@@ -92,7 +94,8 @@ func (b *backend) Draft(frames []desk.Frame) desk.Draft {
 	first := len(b.drafted)
 	for i := range frames {
 		item := &frames[i].Items[0]
-		if b.drafted = append(b.drafted, drafted{frames[i].Source, dueOf(item.Body.Bundle())}); !frames[i].Admitted(0) {
+		due := dueOf(item.Body.Bundle())
+		if b.drafted = append(b.drafted, drafted{frames[i].Source, due}); measured(due) && !frames[i].Admitted(0) {
 			b.faults++
 		} else if asks(item.ID) {
 			b.asking = append(b.asking, slices.Clone(item.Body))
@@ -101,16 +104,19 @@ func (b *backend) Draft(frames []desk.Frame) desk.Draft {
 	return draft{b, first}
 }
 
+// measured is false for hostile frames, which are all due at the start.
+func measured(due protocol.Stamp) bool { return due >= start+protocol.SpanOf(warmUp) }
+
 func (d draft) TurnAway(int, protocol.Stamp) {}
 
 func (d draft) List(frame int, stamp protocol.Stamp) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f := d.drafted[d.first+frame]
-	if f.due >= start+protocol.SpanOf(warmUp) {
-		d.late = append(d.late, stamp-f.due)
+	if !measured(f.due) {
+		return
 	}
-	if f.due <= d.last[f.source] {
+	if d.late, d.waits = append(d.late, stamp-f.due), append(d.waits, d.now-f.due); f.due <= d.last[f.source] {
 		d.faults++
 	}
 	d.last[f.source] = f.due
@@ -131,14 +137,17 @@ func (b *backend) keepSealing() {
 func runCore() {
 	ctx := context.Background()
 	b := &backend{Sequencer: doortest.Start(outside{}, nil), last: map[*desk.Source]protocol.Stamp{},
-		late: make([]protocol.Stamp, 0, frameCount()), drafted: make([]drafted, 0, frameCount())}
+		late: make([]protocol.Stamp, 0, frameCount()), waits: make([]protocol.Stamp, 0, frameCount()), drafted: make([]drafted, 0, frameCount())}
 	b.StopClock(start - protocol.Second)
 	back := desk.New(desk.Config{Genesis: b.Genesis, Backend: b, Archive: b.Archive})
 	go back.Run(ctx)
 	go b.keepSealing()
 	go func() {
 		for range time.Tick(5 * time.Millisecond) {
-			back.Take(func() protocol.Stamp { return b.State().Clock })
+			back.Take(func() protocol.Stamp {
+				b.now = b.State().Clock
+				return b.now
+			})
 		}
 	}()
 	core := must(doorlink.NewCore(doorlink.CoreConfig{Genesis: b.Genesis, Key: protocol.KeyFromSeed([32]byte{1: 'o'}), Calls: back.Handler(),
@@ -160,6 +169,9 @@ func runCore() {
 	b.StopClock(0)
 	time.Sleep(time.Until(time.Unix(0, began)))
 	check(door.Process.Signal(unix.SIGUSR1))
+	if flags.Hostile != "none" {
+		check(role(ctx, "hostile", flags.CoreCores, env).Start())
+	}
 	measure()
 	check(clients.Wait())
 
@@ -168,7 +180,10 @@ func runCore() {
 	if len(b.late) != int(sent) || b.faults > 0 {
 		panic(fmt.Sprintf("%d frames of %d were listed, and %d refused or out of order", len(b.late), sent, b.faults))
 	}
-	late := b.late
-	slices.Sort(late)
-	fmt.Printf("stamped after the schedule by %v, and at p99 by %v\n", late[len(late)/2].Duration(), late[len(late)*99/100].Duration())
+	fmt.Printf("after the schedule: stamped by %s, and listed by %s\n", spread(b.late), spread(b.waits))
+}
+
+func spread(spans []protocol.Stamp) string {
+	slices.Sort(spans)
+	return fmt.Sprintf("%.1f ms (p99 %.1f)", spans[len(spans)/2].Duration().Seconds()*1e3, spans[len(spans)*99/100].Duration().Seconds()*1e3)
 }
