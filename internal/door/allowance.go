@@ -78,5 +78,8 @@ func (s *Stream) refuseExcess(f *frame, submit protocol.PackedSubmit) {
 	if bulk := deskapi.Bulk(f.calls, len(submit.Txs)); bulk > 0 {
 		s.session.door.meters.charge(s, f.read, bulk/wastedBytes, 0)
 	}
+	if rate := math.Float32frombits(s.allowance.rate.Load()); rate > 0 {
+		s.session.door.meters.chargeExcess(s, f.read, excessCost+siftCost*f.checks, float64(f.calls)/float64(rate))
+	}
 	s.decline(f, submit, &s.tray.sifted)
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -212,5 +213,40 @@ func TestNewConnectionsGainNothing(t *testing.T) {
 	}
 	if admitted, _ := s.taken(); float64(len(admitted)*calls) > 1.25*rounds*flooded.Share || len(admitted) < rounds/10 {
 		t.Errorf("%d bundles are admitted", len(admitted))
+	}
+}
+
+// flood sends the same bundle, of the most calls, until the door stops reading or so many are sent. Refusing it needs no check.
+func (s *shedder) flood(w *wire, most int) {
+	frame := (&protocol.SubmitBundle{Bundle: s.sign(0, protocol.MaxBundleCalls, nil)}).AppendFrame(nil)
+	for sent := 0; sent < most && !w.paused; sent++ {
+		w.Read(frame, s.now)
+	}
+}
+
+func TestAFloodIsReadForItsCancelsUntilRefusalsTakeTooMuchOfTheDoor(t *testing.T) {
+	s := newShedder(t, sharing)
+	first, modest := s.granted(1), s.granted(2)
+	s.flood(first, 100) // two minutes' allowance
+	cancel := s.urgent(0, 1, nil)
+	if first.paused || !s.admits(first, cancel) {
+		t.Fatal("an idle door did not take a cancel from behind a flood")
+	}
+	var others []*wire
+	for address := range 1 + tune.Cores()/2 { // each has a budget of its own too
+		others = append(others, s.granted(byte(3+address)))
+	}
+	for _, w := range others {
+		s.flood(w, 12_000)
+	}
+	if s.flood(first, 100); !first.paused {
+		t.Fatal("the door reads any amount")
+	}
+	s.flood(modest, 3)
+	if modest.paused || !s.admits(modest, s.urgent(0, 1, nil)) {
+		t.Error("a stream at under five times its allowance lost its cancel")
+	}
+	if s.pass(2 * time.Second); first.paused {
+		t.Error("a stream that has stopped flooding is not read")
 	}
 }

@@ -105,3 +105,16 @@ func TestAStreamPaysForTheLargePayloadsThatItsAccountMayNotSend(t *testing.T) {
 		t.Errorf("it was paused after %d, and still is: %v", sent, w.paused)
 	}
 }
+
+func TestAStreamPaysForItsPings(t *testing.T) {
+	w := newRig(t, nil).dial(1)
+	for range 2 {
+		if w.paused {
+			t.Fatal("it is paused too soon")
+		}
+		w.Wasted(300_000)
+	}
+	if !w.paused {
+		t.Error("it is still read")
+	}
+}

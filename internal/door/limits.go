@@ -83,8 +83,9 @@ const (
 // What no account pays for is charged to a connection, in microseconds of work.
 const (
 	frameCost  = 20 // of one that brings nothing new, and of an HTTP call
-	itemCost   = 2  // of a repeat, an invalid transaction, an ID to watch, or a kilobyte of nonsense
+	itemCost   = 2  // of a repeat, an invalid transaction, an ID to watch, a ping, or a kilobyte of nonsense
 	siftCost   = 1  // of a transaction that is refused unchecked
+	excessCost = 8  // of reading a frame that is past its allowance
 	followCost = 200
 	// receiptCost is for each call of a bundle that an address posts again.
 	receiptCost = 80
@@ -96,6 +97,12 @@ const (
 	forgeryCost = 40
 	// addressSlots is how many meters all addresses share, by a secret hash.
 	addressSlots = 1 << 16
+)
+
+// A stream is always read if what is refused past its allowance keeps within excessTimes that, and excessBurst ahead.
+const (
+	excessTimes = 4
+	excessBurst = time.Second
 )
 
 var (

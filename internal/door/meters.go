@@ -22,6 +22,7 @@ type meters struct {
 	mu          sync.Mutex
 	now         time.Duration // the latest given, since a meter would count a span twice
 	door        budget.Meter
+	excess      budget.Meter // apart, so that an overload does not set off the limits on addresses
 	clockChecks budget.Meter
 	addresses   []budget.Meter
 	debtors     []*Stream
@@ -45,6 +46,23 @@ func (m *meters) charge(s *Stream, now time.Duration, own, shared int) {
 	s.own.Fine(streamRate, now, own)
 	s.trickle.Fine(trickleRate, now, shared)
 	m.fine(s.address, now, shared)
+	m.finishCharge(s, now)
+}
+
+// chargeExcess is for a frame that is refused past its stream's allowance, and would have used so many seconds of that.
+//
+// A cancel can come only after all that was sent before it. So the door reads and refuses for as long
+// as it can afford to, and then stops reading only those that send over excessTimes more than they may.
+func (m *meters) chargeExcess(s *Stream, now time.Duration, cost int, seconds float64) {
+	m.mu.Lock()
+	now = m.advance(now)
+	m.excess.Fine(m.rate, now, cost)
+	s.excessPaid = now + time.Duration(min(float64(max(s.excessPaid-now, 0))+seconds/excessTimes*float64(time.Second), float64(2*excessBurst)))
+	m.finishCharge(s, now)
+}
+
+// finishCharge unlocks mu, and stops reading a stream that has fallen into debt.
+func (m *meters) finishCharge(s *Stream, now time.Duration) {
 	fell := m.owes(s, now) && !s.overdrawn.Swap(true)
 	if fell {
 		m.debtors = append(m.debtors, s)
@@ -70,7 +88,7 @@ func (m *meters) addressOwes(address uint32, now time.Duration) bool {
 }
 
 func (m *meters) owes(s *Stream, now time.Duration) bool {
-	return !s.own.Left(now) || !s.trickle.Left(now) && m.addressOwes(s.address, now)
+	return !s.own.Left(now) || !s.trickle.Left(now) && m.addressOwes(s.address, now) || s.excessPaid > now+excessBurst && !m.excess.Left(now)
 }
 
 // call charges an address for an HTTP call, and reports whether it may be made.

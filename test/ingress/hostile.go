@@ -28,8 +28,11 @@ func runHostile() {
 		go func() {
 			dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(i))}}
 			for round := uint64(0); ; round++ {
-				message := ws.MustCompileFrame(ws.MaskFrameInPlace(ws.NewBinaryFrame(hostileFrame(network, i, round))))
-				flood(must(dialer.Dial("tcp", address(0))), message, &frames)
+				frame := ws.NewBinaryFrame(hostileFrame(network, i, round))
+				if flags.Hostile == "pings" {
+					frame = ws.NewPingFrame(nil)
+				}
+				flood(must(dialer.Dial("tcp", address(0))), ws.MustCompileFrame(ws.MaskFrameInPlace(frame)), &frames)
 			}
 		}()
 	}

@@ -26,11 +26,12 @@ var flags struct {
 	Retail      int    `default:"12000" help:"Retail clients, beside 240 makers."`
 	Seconds     int    `default:"4"     help:"How long to measure."`
 	Delegated   bool   `help:"Give each maker one key, as if its accounts had delegated to it."`
-	Hostile     string `default:"none" enum:"none,junk,replays,forgeries" help:"What 32 more connections flood the door with, from the core's processors."`
+	Hostile     string `default:"none" enum:"none,junk,pings,replays,forgeries" help:"What 32 more connections flood the door with."`
 	MemoryMB    int64  `default:"512"   help:"The door's memory."`
 	DoorCores   string `default:"0,1"`
 	CoreCores   string `default:"2"`
 	ClientCores string `default:"2"`
+	FloodCores  string `default:"3"`
 	Port        int    `default:"17990" help:"The first of two."`
 	Folder      string `default:"."     help:"For the profiles, and for the signed frames, which later runs use again."`
 	Role        string `env:"INGRESS_ROLE" hidden:""`

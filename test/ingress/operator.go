@@ -170,17 +170,17 @@ func runCore() {
 	time.Sleep(time.Until(time.Unix(0, began)))
 	check(door.Process.Signal(unix.SIGUSR1))
 	if flags.Hostile != "none" {
-		check(role(ctx, "hostile", flags.CoreCores, env).Start())
+		check(role(ctx, "hostile", flags.FloodCores, env).Start())
 	}
 	measure()
 	check(clients.Wait())
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	fmt.Printf("after the schedule: stamped by %s, and listed by %s\n", spread(b.late), spread(b.waits))
 	if len(b.late) != int(sent) || b.faults > 0 {
 		panic(fmt.Sprintf("%d frames of %d were listed, and %d refused or out of order", len(b.late), sent, b.faults))
 	}
-	fmt.Printf("after the schedule: stamped by %s, and listed by %s\n", spread(b.late), spread(b.waits))
 }
 
 func spread(spans []protocol.Stamp) string {

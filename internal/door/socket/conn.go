@@ -28,6 +28,8 @@ type Conn struct {
 	behind     time.Duration // see Behind
 	filled     time.Duration // since the epoch, when reads began to fill their room; zero if the last did not
 	undigested int           // bytes that TLS has taken since it last gave any
+	wasted     int           // see Handler.Wasted
+	afterClose int           // bytes read since a close frame was queued
 	deaf       bool
 	parser     parser
 

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,10 +94,12 @@ type peer struct {
 	onMessage func(p *peer, data []byte, read time.Time)
 	drained   chan struct{}
 	closed    chan error
+	wasted    atomic.Int64
 }
 
 func (p *peer) Message(data []byte, read time.Time) { p.onMessage(p, data, read) }
 func (p *peer) Refused(err error)                   { p.Send([]byte(err.Error())) }
+func (p *peer) Wasted(pieces int)                   { p.wasted.Add(int64(pieces)) }
 func (p *peer) Closed(err error)                    { p.closed <- err }
 
 func (p *peer) Drained() {

@@ -61,6 +61,12 @@ const (
 	passGap     = 200 * time.Microsecond
 	densePass   = 2
 	densitySpan = 10 * time.Millisecond
+	// A message excuses piecesEach reads or pieces of under shortPiece bytes. The Handler hears of the rest by manyPieces.
+	shortPiece = 512
+	piecesEach = 4
+	manyPieces = 16
+	// maxAfterClose is how much is searched for the answer to a close frame.
+	maxAfterClose = 256 << 10
 	// writeBytes is the most that is encrypted and written at once.
 	writeBytes = 64 << 10
 	// maxCopied is the largest frame that Send copies.

@@ -312,3 +312,36 @@ func TestACrowdedServerRestsBetweenHandshakesAndDropsThoseThatWaitedTooLong(t *t
 	}
 	f.SetCrowded(false)
 }
+
+func TestOnlyPiecesThatBringNoMessageCountAsWaste(t *testing.T) {
+	eachKind(t, func(t *testing.T, k kind) {
+		conn, p := serve(t, k, Config{}).raw(1)
+		for range 100 {
+			halves := message("echo")
+			must(conn.Write(halves[:6]))
+			must(conn.Write(halves[6:]))
+			expect(t, conn, ws.OpBinary, "echo")
+		}
+		if p.wasted.Load() > 0 {
+			t.Fatalf("messages in two writes wasted %d pieces", p.wasted.Load())
+		}
+		must(conn.Write(bytes.Repeat(frame(ws.OpPong, true, nil), 100)))
+		must(conn.Write(frame(ws.OpBinary, false, nil)))
+		must(conn.Write(bytes.Repeat(frame(ws.OpContinuation, false, nil), 100)))
+		eventually(t, "they count", func() bool { return p.wasted.Load() > 200-manyPieces })
+	})
+}
+
+func TestAFloodAfterACloseFrameIsDroppedUnparsed(t *testing.T) {
+	eachKind(t, func(t *testing.T, k kind) {
+		conn, p := serve(t, k, Config{}, func(f *fixture) { f.patience.goodbye = long }).raw(1)
+		p.Close(PolicyViolation, "")
+		must(conn.Write(bytes.Repeat(message("flood"), maxAfterClose/10)))
+		eventually(t, "it is deaf", func() bool {
+			p.loop.mu.Lock()
+			defer p.loop.mu.Unlock()
+			return p.deaf
+		})
+		expectClose(t, conn, PolicyViolation)
+	})
+}

@@ -44,6 +44,13 @@ func (c *Conn) handleRead(data []byte, filled bool, err error) {
 	}
 	c.receive(data, now)
 	l.reading.Store(0)
+	if len(data) < shortPiece {
+		c.wasted++
+	}
+	if c.wasted = max(c.wasted, 0); c.wasted >= manyPieces && !c.closing.Load() {
+		c.handler.Wasted(c.wasted)
+		c.wasted = 0
+	}
 	if err != nil {
 		c.end(err)
 	}
@@ -61,6 +68,14 @@ var errUndigested = errors.New("the client sends TLS records with no data")
 func (c *Conn) receive(data []byte, now time.Time) {
 	if c.ended.Load() {
 		return
+	}
+	if c.closing.Load() {
+		// Nobody pays for it now. It is still read, or closing would reset the connection before the client knows why.
+		if c.afterClose += len(data); c.afterClose > maxAfterClose {
+			c.records.partial = nil
+			c.deafen()
+			return
+		}
 	}
 	held := 0
 	switch {
@@ -129,9 +144,13 @@ func (c *Conn) decrypt(data []byte, now time.Time) {
 func (c *Conn) parse(data []byte, now time.Time) {
 	for len(data) > 0 && !c.deaf {
 		op, payload, rest, fault := c.parser.next(data, c.server.config.MaxMessage, &c.loop.scratch)
+		if len(data)-len(rest) < shortPiece {
+			c.wasted++
+		}
 		data = rest
 		switch op {
 		case ws.OpBinary, ws.OpText:
+			c.wasted -= piecesEach
 			if c.messageDue.isSet() {
 				c.messageDue.clear()
 			}

@@ -70,6 +70,8 @@ type Handler interface {
 	// three below, and the Handler may Send an explanation. The stream stays open
 	// after ErrText. After the others it is closed, unless the Handler does that first.
 	Refused(err error)
+	// Wasted counts, on the loop, short reads and pieces beyond a few for each message, such as pings.
+	Wasted(pieces int)
 	// Drained says that the backlog has gone. It comes on any goroutine, and may
 	// overlap the other calls.
 	Drained()
