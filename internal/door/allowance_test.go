@@ -226,15 +226,18 @@ func (s *shedder) flood(w *wire, most int) {
 
 func TestAFloodIsReadForItsCancelsUntilRefusalsTakeTooMuchOfTheDoor(t *testing.T) {
 	s := newShedder(t, sharing)
-	first, modest := s.granted(1), s.granted(2)
-	s.flood(first, 100) // two minutes' allowance
+	wires := make([]*wire, 3+tune.Cores()/2) // each has a budget of its own too
+	for i := range wires {
+		wires[i] = s.dial(byte(i))
+		wires[i].send(s.sign(0, 12, nil))
+	}
+	s.pass(protocol.Heartbeat)
+	s.taken()
+	first, modest, others := wires[0], wires[1], wires[2:]
+	s.flood(first, 100)
 	cancel := s.urgent(0, 1, nil)
 	if first.paused || !s.admits(first, cancel) {
 		t.Fatal("an idle door did not take a cancel from behind a flood")
-	}
-	var others []*wire
-	for address := range 1 + tune.Cores()/2 { // each has a budget of its own too
-		others = append(others, s.granted(byte(3+address)))
 	}
 	for _, w := range others {
 		s.flood(w, 12_000)
@@ -242,7 +245,11 @@ func TestAFloodIsReadForItsCancelsUntilRefusalsTakeTooMuchOfTheDoor(t *testing.T
 	if s.flood(first, 100); !first.paused {
 		t.Fatal("the door reads any amount")
 	}
-	s.flood(modest, 3)
+	modest.send(s.chain(0, 90, 10, nil)...)
+	if s.run(); modest.refused(protocol.CodeBusy) == 0 {
+		t.Fatal("900 calls at once are within an allowance of 200")
+	}
+	s.taken()
 	if modest.paused || !s.admits(modest, s.urgent(0, 1, nil)) {
 		t.Error("a stream at under five times its allowance lost its cancel")
 	}
