@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -19,6 +21,7 @@ import (
 // it go. Only agreement is played by hand. All else runs on another thread, so the voter meets what another core has
 // written. One iteration is a second, after seven that fill the pool: give it -benchtime 4x and two cores.
 func BenchmarkPass(b *testing.B) {
+	tune.DoorHeap(16 << 30) // for its huge pages, which an operator has too
 	for _, c := range []struct{ units, dead int }{{126_000, 0}, {261_000, 0}, {261_000, 5}, {446_000, 0}} {
 		b.Run(fmt.Sprintf("units=%d/dead=%d", c.units, c.dead), func(b *testing.B) {
 			runtime.LockOSThread()
@@ -66,7 +69,7 @@ type passBench struct {
 	sources     [240]pool.Source
 	client      refusals
 	steps       [][passSites][]*pool.Run // what each site has sent lately, newest first
-	mail        map[time.Duration][]letter
+	mail        map[time.Duration][]*lane.Segment
 	blocks      []*consensus.Block // certified, and not final
 	events      []Event
 
@@ -84,7 +87,7 @@ func newPassBench(b *testing.B, units, dead int) *passBench {
 	r.pool.Reserve(7 * units)
 	r.pool.MaxLingerBytes = 4 << 30
 	p := &passBench{chainBench: r.onChain(), units: units, live: n - dead, random: rand.New(rand.NewPCG(1, 1)), other: make(chan func()),
-		steps: make([][passSites][]*pool.Run, siteSteps*passSites), mail: map[time.Duration][]letter{}, spent: map[string]time.Duration{}}
+		steps: make([][passSites][]*pool.Run, siteSteps*passSites), mail: map[time.Duration][]*lane.Segment{}, spent: map[string]time.Duration{}}
 	p.makers.key = keyOf(0).WithSigner(func([]byte) (zeros protocol.Signature) { return zeros })
 	for i := range p.sources {
 		p.sources[i].Credit = maxCredit
@@ -158,9 +161,15 @@ func (p *passBench) world(now Moment) (arrivals []Arrival) {
 	for author := 1; author < p.live; author++ {
 		p.list(author, now)
 	}
-	for _, l := range p.mail[now.Since] {
+	for _, s := range p.mail[now.Since] {
+		message := s.Pack([]byte{TagSegment}, func(i int) pool.Form {
+			if p.pool.Clashes(s.Entries.Run(i).Key()) {
+				return pool.Named
+			}
+			return pool.Short
+		})
 		p.timed("links", func() {
-			event, err := p.Decode(l.from, l.message)
+			event, err := p.Decode(s.Lane, message)
 			must(p.t, err)
 			p.events = append(p.events, event)
 		})
@@ -221,7 +230,6 @@ func (p *passBench) list(author int, now Moment) {
 	}
 	if int(now.Since/passStep)%10 == author%10 {
 		at := now.Since + siteSteps*passSites*passStep
-		message := w.Seal(now.Clock, make([]uint64, p.Genesis.N())).Pack([]byte{TagSegment}, func(int) pool.Form { return pool.Short })
-		p.mail[at] = append(p.mail[at], letter{author, message})
+		p.mail[at] = append(p.mail[at], w.Seal(now.Clock, make([]uint64, p.Genesis.N())))
 	}
 }

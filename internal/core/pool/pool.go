@@ -54,9 +54,17 @@ func New() *Pool {
 	p := new(Pool)
 	p.txs.init((*Tx).Name)
 	p.runs.init((*Run).Name)
+	p.runs.stale = p.listedLongAgo
 	p.generations.next = firstSeat()
 	p.beginGeneration()
 	return p
+}
+
+// listedLongAgo reports whether r is unlikely to be what a short name means. A million units hold a clash by chance, and
+// an author that has already let go of the older run gives the newer one's short name.
+func (p *Pool) listedLongAgo(r *Run) bool {
+	seat := Seat(r.state.Load() >> stateBits)
+	return seat != 0 && !p.Open(seat)
 }
 
 // Reserve takes the memory for finding so many bundles now, so that no burst waits for it. More still fit.

@@ -251,3 +251,23 @@ func FuzzReadMention(f *testing.F) {
 		}
 	})
 }
+
+func TestAShortNameIsGuessedToMeanTheNewerRunOnceTheOlderIsLongListed(t *testing.T) {
+	p, guessed := New(), make([]*Run, 1)
+	older := p.Adopt(Draft(item(1, 7)))
+	rentalOf(p, older)
+	near := p.Adopt(Draft(item(2, 7)))
+	if p.Guess([]Key{older.Key()}, guessed); guessed[0] != older {
+		t.Error("a run lost its short name while lanes still list it")
+	}
+	passTime(p, 2*openGenerations*generationSpan)
+	newer := p.Adopt(Draft(item(3, 7)))
+	if p.Guess([]Key{newer.Key()}, guessed); guessed[0] != newer {
+		t.Error("the guess is a run that no lane has listed for long")
+	}
+	for _, run := range []*Run{older, near, newer} {
+		if p.Correct(guessed[0], run.Name()) != run || p.Find(run.Name()) != run {
+			t.Error("a whole name finds the wrong run")
+		}
+	}
+}

@@ -29,6 +29,8 @@ type table[T any] struct {
 	buckets atomic.Pointer[buckets]
 	salt    [2]uint64 // keeps clients from aiming keys at one bucket; no result depends on it
 	name    func(*T) Name
+	// stale, unless nil, says that a value should give up its slot to a newer one.
+	stale func(*T) bool
 	ring[T]
 
 	others   map[Key]map[protocol.Hash]*T
@@ -170,15 +172,21 @@ func (t *table[T]) add(value *T, name Name) place {
 	at := t.put(value)
 	if slot != nil {
 		store64(slot, m.slot(at))
-		return at
+	} else {
+		t.addOther(at)
 	}
+	return at
+}
+
+func (t *table[T]) addOther(at place) {
+	value := t.at(at)
+	name := t.name(value)
 	t.othersMu.Lock()
 	defer t.othersMu.Unlock()
 	if t.others[name.Key] == nil {
 		t.others[name.Key] = map[protocol.Hash]*T{}
 	}
 	t.others[name.Key][name.Digest], t.state(at).other = value, true
-	return at
 }
 
 // slotFor returns the slot that a new value may take, or nil. It prefers the first, which readers find soonest.
@@ -186,8 +194,11 @@ func (t *table[T]) slotFor(m mixed) *atomic.Uint64 {
 	b := t.bucketOf(m)
 	used, at := b.seek(m)
 	if at != nowhere { // no two may have one tag
-		if t.first(m) != nil {
-			return nil
+		if first := t.first(m); first != nil {
+			if t.stale == nil || !t.stale(first) {
+				return nil
+			}
+			t.addOther(at)
 		}
 		return &b[used]
 	}
