@@ -136,7 +136,8 @@ func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 		ls.hold(run, source, &kept)
 		return
 	default:
-		listed := ls.list(run, a.Stamp, ls.formFor(a, run, source), skip)
+		ls.noteDeath(run)
+		listed := ls.listInTurn(run, a.Stamp, ls.formFor(a, run, source), skip)
 		source.Credit = min(source.Credit+listed, maxCredit)
 		if listed > 0 && a.refused == nil && run.Loc() == 0 {
 			ls.logAhead(run)

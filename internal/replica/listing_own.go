@@ -57,8 +57,7 @@ func (ls *listing) noteDeath(run *pool.Run) {
 }
 
 // list adds a run's unlisted transactions to the own lane, except those that
-// skip picks, and returns their number. Every new report passes through here,
-// so this is where bundles that are out of turn are stopped.
+// skip picks, and returns their number. It stops bundles that are out of turn.
 func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	if ls.noteDeath(run); ls.outOfTurn(run) {
 		return 0

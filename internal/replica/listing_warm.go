@@ -41,9 +41,7 @@ func (ls *listing) expectRelays(entries []lane.Entry) {
 		}
 	}
 	pool.WarmUnits(runs)
-	for _, run := range runs {
-		run.WarmHeader()
-	}
+	pool.WarmHeaders(runs)
 	for _, run := range runs {
 		if after, linked := run.Txs[0].After(); linked {
 			predecessors = append(predecessors, pool.KeyOf(protocol.Ref(after)))

@@ -14,7 +14,7 @@ import (
 const (
 	// A segment of fewEntries is cheaper to leave to the pool's goroutine than to wait with.
 	fewEntries = 128
-	guessSpan  = 256
+	guessSpan  = 128
 )
 
 // Packed is a segment as it travels: a header, and a mention for each entry. It becomes
@@ -35,9 +35,8 @@ type Packed struct {
 	looked  bool
 	guessed *pool.Pool // in which Guess has looked, so there will be a triage
 	bytes   int
-	calls   int // once confirmed
-	triage  *Triage
-	room    *room // has runs and keys, unless it is nil
+	summer  *summer // nil until an entry is hashed
+	room    *room   // has runs and keys, unless it is nil
 	// The signed hash has confirmed the runs found, or has refuted them.
 	confirmed, refuted bool
 }
@@ -56,7 +55,7 @@ func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 		// The low bit marks the cheapest case: one transaction, by its short name.
 		gap := uint64(e.Stamp-next) << 1
 		if f := form(i); f == pool.Short && e.Run.Len() == 1 {
-			b = e.Run.Key().AppendShort(binary.AppendUvarint(b, gap|1))
+			b = e.Run.Key().AppendShort(appendUvarint(b, gap|1))
 		} else {
 			b = e.Run.Append(binary.AppendUvarint(b, gap), f)
 		}
@@ -91,6 +90,9 @@ func (p *Packed) read(r *protocol.Reader, g *protocol.Genesis, forLanes bool) {
 	p.bytes += 48 * count
 	var next uint64
 	for i := 0; i < count && r.Err() == nil; i++ {
+		var usual int
+		next, usual = readUsual(r, p.reports[i:count-1], p.keys[i:], next) // the entry that follows those is checked for all
+		i, p.Txs, p.shorts = i+usual, p.Txs+usual, p.shorts+usual
 		gap := r.Uvarint()
 		length, form := 1, pool.Short
 		if gap&1 == 0 {
@@ -176,6 +178,7 @@ func (p *Packed) name(entry int) pool.Name {
 // If it misses a run of a long segment, it calls await, unless that is nil, and looks again.
 func (p *Packed) Guess(in *pool.Pool, await func()) {
 	var runs [guessSpan]*pool.Run
+	p.guessed = in
 	for from := 0; from < len(p.keys); from += len(runs) {
 		keys := p.keys[from:min(from+len(runs), len(p.keys))]
 		in.Guess(keys, runs[:])
@@ -184,6 +187,9 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 				p.missing = append(p.missing, from+i)
 			}
 		}
+		if len(p.missing) == 0 { // while the runs are in the cache
+			p.sumUpTo(from + len(keys))
+		}
 	}
 	if len(p.missing) > 0 && len(p.reports) > fewEntries && await != nil {
 		await()
@@ -191,8 +197,8 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 	}
 	p.draftSpelled()
 	p.missing = slices.DeleteFunc(p.missing, p.found)
-	p.looked, p.guessed = true, in
-	p.Check()
+	p.looked = true
+	p.checkAhead()
 }
 
 // offer gives an entry the pool's guess for its key, and reports whether the entry now has a run.
@@ -259,7 +265,7 @@ func (p *Packed) GuessOn(in *pool.Pool) {
 		nth = max(nth-guessSpan, 0)
 		p.guessFrom(in, nth)
 	}
-	p.Check()
+	p.checkAhead()
 }
 
 // Lookup offers every entry that lacks its run to find, which returns the run
@@ -334,7 +340,7 @@ func (p *Packed) Search(in *pool.Pool) Finding {
 		}
 		p.missing = rest
 	}
-	if len(p.reports) > fewEntries && !p.confirmed && !p.refuted {
+	if !p.confirmed && !p.refuted && p.unsummed() > fewEntries {
 		return Laborious
 	}
 	return Complete
@@ -377,15 +383,46 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 	}
 }
 
+// sumUpTo hashes the entries before one, and before the first that lacks its run.
+// What is left once a late run has come is then mostly short, since those were the last to reach the author too.
+func (p *Packed) sumUpTo(end int) {
+	if p.unsummed() == len(p.reports) {
+		var triage *Triage
+		if p.guessed != nil && p.room != nil {
+			triage = newTriage(false, p.room.logged)
+		}
+		p.summer = newSummer(&p.Header, triage)
+	}
+	if p.summer.triage != nil {
+		p.summer.triage.open = p.guessed.FirstOpen()
+	}
+	if len(p.missing) > 0 {
+		end = min(end, p.missing[0])
+	}
+	p.summer.add(p.reports[:end], p.runs[:end])
+}
+
+// checkAhead does as much of Check as it can.
+func (p *Packed) checkAhead() {
+	if !p.Check() && !p.refuted && p.missing[0] > 0 {
+		p.sumUpTo(len(p.reports))
+	}
+}
+
+// unsummed counts the entries that are left to hash. If their triage has lapsed that is all, so that a stage makes a new one.
+func (p *Packed) unsummed() int {
+	if p.summer == nil || p.summer.triage != nil && p.summer.triage.first < p.guessed.FirstOpen() {
+		return len(p.reports)
+	}
+	return len(p.reports) - p.summer.done
+}
+
 // Check reports whether every run is found, the signed hash confirms them, and their calls fit a segment.
 func (p *Packed) Check() bool {
 	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
-		if p.guessed != nil && p.room != nil {
-			p.triage = newTriage(p.guessed.FirstOpen(), false, p.room.logged)
-		}
-		hash, _, calls := p.sumEntries(&Entries{reports: p.reports, runs: p.runs}, p.triage)
-		p.confirmed = hash == p.Entries && calls <= MaxSegmentTxs
-		p.refuted, p.calls = !p.confirmed, calls
+		p.sumUpTo(len(p.reports))
+		p.confirmed = p.summer.sum() == p.Entries && p.summer.calls <= MaxSegmentTxs
+		p.refuted = !p.confirmed
 	}
 	return p.confirmed
 }
@@ -400,7 +437,7 @@ func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error)
 		p.runs[i] = adopt(p.runs[i])
 		p.reports[i].Number = p.runs[i].Number()
 	}
-	s := &Segment{Header: p.Header, Hash: p.Hash, Entries: Entries{reports: p.reports, runs: p.runs}, Txs: p.Txs, Calls: p.calls, Triage: p.triage, room: p.room}
+	s := &Segment{Header: p.Header, Hash: p.Hash, Entries: Entries{reports: p.reports, runs: p.runs}, Txs: p.Txs, Calls: p.summer.calls, Triage: p.summer.triage, room: p.room}
 	if p.room != nil { // which is the segment's now
 		p.runs, p.keys, p.room = nil, nil, nil
 	}

@@ -185,43 +185,6 @@ func Assemble(h Header, list []Entry) (*Segment, error) {
 	return &Segment{Header: h, Hash: h.Sum(), Entries: entries, Txs: txs, Calls: calls}, nil
 }
 
-// callsOf returns what a run counts for. Without stubs, some operators would know a bundle's count and others not.
-func (h *Header) callsOf(run *pool.Run) int {
-	if h.ByID {
-		return run.Calls()
-	}
-	return run.Len()
-}
-
-// sumEntries also sets each entry's Number and fills a triage, unless that is nil, while the run is in the cache.
-func (h *Header) sumEntries(es *Entries, triage *Triage) (hash protocol.Hash, txs, calls int) {
-	const size, span = 8 + 2 + len(protocol.Hash{}), 32
-	var buffer [span * size]byte
-	digest := sha256.New()
-	digest.Write(append(buffer[:0], "tidewater/entries/1"...))
-	reports, runs := es.reports, es.runs
-	pool.WarmNames(runs[:min(span, len(runs))], 0)
-	for from := 0; from < len(runs); from += span {
-		to := min(from+span, len(runs))
-		// The next runs arrive while these are hashed.
-		pool.WarmNames(runs[to:min(to+span, len(runs))], 0)
-		for i := from; i < to; i++ {
-			report, run, b := &reports[i], runs[i], (*[size]byte)(buffer[(i-from)*size:])
-			binary.BigEndian.PutUint64(b[:], uint64(report.Stamp))
-			binary.BigEndian.PutUint16(b[8:], uint16(run.Len()))
-			name := run.Digest // or the copy would be a call
-			*(*protocol.Hash)(b[10:]), report.Number = name, run.Number()
-			txs, calls = txs+run.Len(), calls+h.callsOf(run)
-		}
-		if triage != nil {
-			triage.take(from, reports[from:to], runs[from:to])
-		}
-		digest.Write(buffer[:(to-from)*size])
-	}
-	digest.Sum(hash[:0])
-	return hash, txs, calls
-}
-
 // after returns the tip of a lane that s extends from tip.
 func (s *Segment) after(tip consensus.Tip) consensus.Tip {
 	return consensus.Tip{Height: s.Height, Hash: s.Hash, Frontier: max(tip.Frontier, s.Frontier)}

@@ -37,13 +37,13 @@ type place struct {
 }
 
 func (p place) appendAfter(b []byte, last place) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(b, uint64(p.stamp-last.stamp)), int64(p.loc-last.loc))
+	return appendVarint(appendUvarint(b, uint64(p.stamp-last.stamp)), int64(p.loc-last.loc))
 }
 
 const noSeat = ^pool.Seat(0)
 
-func newTriage(open pool.Seat, bodies bool, logged []byte) *Triage {
-	return &Triage{Oldest: ^logaddr.Loc(0), first: noSeat, open: max(open, 1), bodies: bodies, logged: logged}
+func newTriage(bodies bool, logged []byte) *Triage {
+	return &Triage{Oldest: ^logaddr.Loc(0), first: noSeat, open: 1, bodies: bodies, logged: logged}
 }
 
 // take must be given all the entries in turn. from is the number of the first of these. It gives the routine ones their seats.

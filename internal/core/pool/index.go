@@ -33,7 +33,7 @@ func (x *Index) FindEach(names []Name, runs []*Run) {
 			keys[i] = names[i].Key
 		}
 		x.runs.findEach(keys[:count], runs)
-		WarmRuns(runs[:count], 0)
+		WarmNames(runs[:count])
 		for i, run := range runs[:count] {
 			if run == nil || run.Key() != keys[i] || run.Digest != names[i].Digest {
 				runs[i] = x.Find(names[i])

@@ -41,6 +41,9 @@ func keyOf(count int, digest *protocol.Hash) Key {
 	return Key(count)<<(8*ShortSize) | Key(binary.BigEndian.Uint64(digest[24:]))&shortMask
 }
 
+// SingleKey returns the key of a run of one unit, given a number that ends with its short name.
+func SingleKey(short uint64) Key { return 1<<(8*ShortSize) | Key(short&shortMask) }
+
 // Count returns the length of the run.
 func (k Key) Count() int { return int(k >> (8 * ShortSize)) }
 

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
-	"unsafe"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/fifo"
 	"tidewater/protocol"
 )
@@ -103,7 +101,7 @@ func (p *Pool) Guess(keys []Key, runs []*Run) {
 	for from := 0; from < len(keys); from += warmSpan {
 		part := span(keys, from)
 		p.runs.findEach(part, runs)
-		simd.TouchPointed(runs[:len(part)], 0, unsafe.Offsetof(Run{}.Digest))
+		WarmNames(runs[:len(part)])
 		for i, key := range part {
 			if runs[i] != nil && (runs[i].Key() != key || runs[i].state.Load()&stubless != 0) {
 				runs[i] = nil

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
 )
 
@@ -61,6 +60,21 @@ func (b *bucket) seek(m mixed) (i int, at place) {
 	return bucketSlots, nowhere
 }
 
+// place is seek's place. In the first cache line it has no branch on which slot that is in.
+func (b *bucket) place(m mixed) place {
+	tag := m.slot(nowhere)
+	best := min(min(b[0].Load()^tag, b[1].Load()^tag), min(b[2].Load()^tag, b[3].Load()^tag),
+		min(b[4].Load()^tag, b[5].Load()^tag), min(b[6].Load()^tag, b[7].Load()^tag))
+	switch {
+	case best>>32 == 0 && tag != 0: // which an unused slot would match
+		return place(best)
+	case b[7].Load() == 0 && tag != 0:
+		return nowhere
+	}
+	_, at := b.seek(m)
+	return at
+}
+
 func (t *table[T]) init(name func(*T) Name) {
 	t.salt, t.name = [2]uint64{rand.Uint64() | 1, rand.Uint64() | 1}, name
 	t.others = map[Key]map[protocol.Hash]*T{}
@@ -78,31 +92,30 @@ func (t *table[T]) bucketOf(m mixed) *bucket {
 	return &bs[bs.numberOf(m)]
 }
 
-// warm starts the cache misses of adding values with some keys, or of finding that there are none.
+// warm takes together the cache misses of adding values with some keys, or of finding that there are none.
 func (t *table[T]) warm(keys []Key) {
-	var numbers [warmSpan]uint32
 	bs := *t.buckets.Load()
-	for from := 0; from < len(keys); from += warmSpan {
-		part := span(keys, from)
-		for i, key := range part {
-			numbers[i] = bs.numberOf(t.mix(key))
-		}
-		simd.TouchNumbered(bs, numbers[:len(part)], 0)
+	for _, key := range keys {
+		load(&bs[bs.numberOf(t.mix(key))])
 	}
 }
 
 // findEach sets values[i] to the value in the slot of keys[i], which may have another key, or to nil. It takes up to warmSpan.
 func (t *table[T]) findEach(keys []Key, values []*T) {
-	var cells [warmSpan]uint32
-	t.warm(keys)
+	var mixes [warmSpan]mixed
+	var numbers, cells [warmSpan]uint32
 	bs := *t.buckets.Load()
 	for i, key := range keys {
-		m := t.mix(key)
-		_, at := bs[bs.numberOf(m)].seek(m)
-		cells[i] = at.cell()
+		mixes[i] = t.mix(key)
+		numbers[i] = bs.numberOf(mixes[i])
+	}
+	for _, number := range numbers[:len(keys)] {
+		load(&bs[number])
+	}
+	for i, m := range mixes[:len(keys)] {
+		cells[i] = bs[numbers[i]].place(m).cell()
 	}
 	all := *t.values.Load() // after the slots, so it has all their places
-	simd.TouchNumbered(all, cells[:len(keys)], 0)
 	for i, cell := range cells[:len(keys)] {
 		values[i] = all[cell].Load()
 	}
@@ -110,8 +123,7 @@ func (t *table[T]) findEach(keys []Key, values []*T) {
 
 // first returns the value that has the slot of a mixed key, or nil.
 func (t *table[T]) first(m mixed) *T {
-	_, at := t.bucketOf(m).seek(m)
-	if value := t.at(at); value != nil && t.mix(t.name(value).Key) == m {
+	if value := t.at(t.bucketOf(m).place(m)); value != nil && t.mix(t.name(value).Key) == m {
 		return value
 	}
 	return nil
@@ -145,8 +157,7 @@ func (t *table[T]) clashed(key Key) bool {
 
 func (t *table[T]) find(name Name) *T {
 	m := t.mix(name.Key)
-	_, at := t.bucketOf(m).seek(m)
-	if value := t.at(at); value != nil && t.name(value) == name {
+	if value := t.at(t.bucketOf(m).place(m)); value != nil && t.name(value) == name {
 		return value
 	}
 	if len(t.others) == 0 {

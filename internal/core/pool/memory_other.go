@@ -2,10 +2,16 @@
 
 package pool
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"tidewater/internal/core/order/simd"
+)
 
 func store32(to *atomic.Uint32, value uint32) { to.Store(value) }
 
 func store64(to *atomic.Uint64, value uint64) { to.Store(value) }
 
 func storePointer[T any](to *atomic.Pointer[T], value *T) { to.Store(value) }
+
+func load[T any](p *T) { simd.Touch(p) }
