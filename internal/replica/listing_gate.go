@@ -103,7 +103,7 @@ func (ls *listing) reviewHeld() {
 // listReady lists the bundles whose turn has come, and so gives those after them theirs. They have kept no place, so the
 // stamp must be the present. One that has expired is listed too, or a chain that had fallen behind would go on expiring.
 func (ls *listing) listReady(stamp protocol.Stamp) {
-	for g := &ls.gate; g.woken < maxWoken; g.woken++ {
+	for g := &ls.gate; g.woken < maxWoken && g.held.hasOpened(); g.woken++ {
 		b := g.held.takeReady(&g.held.ready, &g.held.ready)
 		if b == nil && ls.mayWakeStale() {
 			b = g.held.takeStale()

@@ -137,7 +137,7 @@ func (h *held) takeExcess(limit int) *heldBundle {
 
 // open gives their turn to the bundles that wait for an ID.
 func (h *held) open(id protocol.ID) {
-	if *h.tallyOf(id) == 0 {
+	if len(h.entries) == 0 || *h.tallyOf(id) == 0 {
 		return
 	}
 	for _, onWord := range []bool{true, false} {
@@ -154,6 +154,9 @@ func (h *held) open(id protocol.ID) {
 		}
 	}
 }
+
+// hasOpened reports whether any bundle's turn may have come.
+func (h *held) hasOpened() bool { return h.ready.Len()+h.going.Len()+h.stale.Len() > 0 }
 
 // openDead is open for every ID that expires below a horizon.
 func (h *held) openDead(horizon protocol.Stamp) {
