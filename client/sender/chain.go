@@ -49,6 +49,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 		return err
 	}
 	c.asked = now
+	c.leaveBehind(s.view.time)
 	switch life := s.lifetime(c); {
 	case s.holed(c), c.first != nil && s.overdue(c, life, now.Sub(c.first.created)):
 		return errBehind
@@ -56,6 +57,14 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 		return ErrNotSent
 	}
 	return nil
+}
+
+// leaveBehind stops waiting for its bundles once the agreed time has passed them all. They are decided, or about to be,
+// and their proofs may take much longer. The next bundle still names the last.
+func (c *Chain) leaveBehind(agreed protocol.Stamp) {
+	if c.last != nil && c.last.lastExpiry < agreed {
+		c.first, c.last, c.holes, c.broken = nil, nil, nil, false
+	}
 }
 
 // overdue reports whether a chain waits for a bundle that is not listed: it has died, or the agreed

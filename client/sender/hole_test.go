@@ -61,3 +61,19 @@ func TestAHoleIsOfferedAgainOnlyWhereItWasRefused(t *testing.T) {
 		t.Errorf("%d calls are ordered, after %d and %d copies", ordered, len(v.copies[1]), len(v.copies[4]))
 	}
 }
+
+func TestAChainGoesOnOnceTheFeedHasPassedItThoughProofsAreLate(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.advising, v.judge = true, shedAll
+	v.run(step, 1)
+	v.run(DefaultLifetime, 0)
+	hole := v.chain.after
+	v.judge, v.silent = nil, v.up
+	if v.place(1) != nil {
+		t.Fatal("it signed behind a hole that may yet be filled")
+	}
+	v.run(v.delay+protocol.Heartbeat+2*near, 0)
+	if next := v.place(1); next == nil || afterOf(next) != hole || len(v.outcomes) > 0 {
+		t.Errorf("it signed %x, after %d outcomes", next, len(v.outcomes))
+	}
+}

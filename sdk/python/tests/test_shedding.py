@@ -40,6 +40,20 @@ class SheddingTest(TestCase):
         self.now = 1750
         admit(urgent=False)
 
+    def test_a_stream_goes_on_once_the_feed_has_passed_it_though_proofs_are_late(self) -> None:
+        chain = Chain(2000)
+        admit, lost = partial(self.sender.restraint.admit, chain, 1, 1, 100, urgent=False), Flight(chain)
+        lost.id, lost.expiry = b"\x80" * 32, 2000
+        chain.add(lost)
+        chain.holes[lost] = None
+        self.now = 1900
+        self.hear()
+        self.assertRaises(NotSentError, admit)
+        self.now = 2100
+        self.hear()
+        admit()
+        self.assertIs(chain.last, lost)
+
     def test_only_a_cancel_goes_to_nodes_that_are_behind_and_it_goes_again_in_its_turn(self) -> None:
         outbox, chain = self.sender.outbox, Chain(2000)
         self.enterContext(patch("tidewater._nodes.time", lambda: 0))

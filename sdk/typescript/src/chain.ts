@@ -28,7 +28,7 @@ export class Chain {
   /** When calls were last offered. */
   #askedAt = 0;
   #linking: Promise<void> = Promise.resolve();
-  #look: { at: number; reachable: boolean; doubt: TidewaterError | undefined; lagMs: number } | undefined;
+  #look: { at: number; reachable: boolean; doubt: TidewaterError | undefined; lagMs: number; agreedMs: number } | undefined;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Sender, readonly lifetimeMs: number) {}
 
@@ -36,9 +36,10 @@ export class Chain {
   admit(shares: readonly Share[], size: number, urgent: boolean): void {
     const { nodes, sender } = this, now = performance.now();
     if (nodes.closed) throw notSent("closed", "the client was closed");
-    const { reachable, doubt, lagMs } = this.#lookAround(now);
+    const { reachable, doubt, lagMs, agreedMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!reachable) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
+    if (this.#open.size > 0) this.#leaveBehind(agreedMs);
     const [first] = this.#open;
     if (now < this.#disabledUntil || first?.refusal === "not_enabled") throw notSent("not_enabled", "the network takes no calls until its operators approve new rules");
     if (doubt) throw doubt;
@@ -115,8 +116,8 @@ export class Chain {
     const { nodes } = this;
     nodes.attend();
     queueMicrotask(() => (this.#look = undefined));
-    const reachable = nodes.links.some((link) => link.reachable), lagMs = nodes.now() + nodes.roundTripMs() - nodes.time();
-    return (this.#look = { at: now, reachable, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs });
+    const reachable = nodes.links.some((link) => link.reachable), agreedMs = nodes.time(), lagMs = nodes.now() + nodes.roundTripMs() - agreedMs;
+    return (this.#look = { at: now, reachable, doubt: nodes.clock.settling() ? undefined : this.#doubtClock(), lagMs, agreedMs });
   }
 
   /** Returns an error unless the nodes have confirmed the clock that sets expiries. */
@@ -126,6 +127,14 @@ export class Chain {
     this.nodes.refresh();
     if (skewMs === undefined) return notSent("unreachable", "no node has confirmed this machine's clock, which has jumped");
     return notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
+  }
+
+  /** Stops waiting for its bundles once the agreed time has passed them all. Their proofs may take much longer. The next still names the last. */
+  #leaveBehind(agreedMs: number): void {
+    if (!this.#last || this.#last.expiry >= agreedMs) return;
+    this.#open.clear();
+    this.#holes.clear();
+    this.#broken = false;
   }
 
   #holed(): boolean {

@@ -71,6 +71,19 @@ test("a stream signs nothing behind a hole, until an honest node has confirmed a
   stream.send(call);
 });
 
+test("a stream goes on once the feed has passed it, though proofs are late", async (t) => {
+  const { clock, hear, newStream } = stage(t), stream = newStream(), lost = stream.send(call).seal();
+  await lost.linked.then(() => lost.left);
+  clock.now += 1900;
+  hear();
+  assert.throws(() => stream.send(call), { code: "busy", notSent: true });
+  clock.now += 200;
+  hear();
+  const next = stream.send(call).seal();
+  await next.linked;
+  assert.equal(next.before, lost);
+});
+
 test("a chain that is behind holds back no light chain of its client", async (t) => {
   const { clock, hear, newStream } = stage(t), heavy = newStream(), light = newStream();
   const send = (stream, count) => stream.send(Array(count).fill(call)).seal(), leave = async (parcel) => assert.ok(await parcel.linked.then(() => parcel.left));

@@ -112,6 +112,13 @@ class Chain:
     def add(self, flight: Flight) -> None:
         self.open[flight], self.last = None, flight
 
+    def leave_behind(self, agreed_ms: float) -> None:
+        """Stops waiting for its bundles once the agreed time has passed them all, since proofs may take much longer. The next names the last."""
+        if self.open and self.last and self.last.id and self.last.expiry < agreed_ms:
+            self.open.clear()
+            self.holes.clear()
+            self.broken = False
+
     def holed(self, faulty: int) -> bool:
         """A hole is filled once more nodes than can lie have confirmed a copy. The twin of client/sender/hole.go."""
         while (hole := next(iter(self.holes), None)) and len({copy.link for copy in hole.reach.copies if copy.counted}) > faulty:

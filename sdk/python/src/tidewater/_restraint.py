@@ -22,7 +22,7 @@ class Restraint:
         self._nodes, self._bucket = nodes, Bucket()
         self._resends, self._watches = Budget(), Budget()
         self.calls = self.size = 0  # of all that is admitted and has no outcome
-        self._disabled_until = self._lag_ms = 0.0
+        self._disabled_until = self._lag_ms = self._agreed_ms = 0.0
         self._looked_at, self._reachable = -inf, False
 
     def admit(self, chain: Chain, calls: int, weight: float, size: int, urgent: bool) -> None:
@@ -38,6 +38,7 @@ class Restraint:
             raise NotSentError("not_enabled", "the network takes no calls until its operators approve new rules")
         if not urgent:
             chain.asked_at = now
+            chain.leave_behind(self._agreed_ms)
             if chain.holed(self._nodes.faulty) or (chain.first and self._overdue(chain, chain.first, now)):
                 raise NotSentError("busy", "earlier calls of the stream are refused or overdue, and new ones would expire behind them")
         if not self._allows(weight, urgent, CALL_BURST_MS):
@@ -79,4 +80,5 @@ class Restraint:
                 link.refresh()
         self._looked_at, self._reachable = now, any(link.reachable for link in nodes.links)
         self._bucket.set_rate(now, nodes.allowance())
-        self._lag_ms = clock + nodes.round_trip_ms() - nodes.final_ms()
+        self._agreed_ms = nodes.final_ms()
+        self._lag_ms = clock + nodes.round_trip_ms() - self._agreed_ms
