@@ -228,7 +228,7 @@ func (b *batches) linger(now, maxLinger time.Duration) time.Duration {
 	if rate < lingerRate/20 {
 		return 0
 	}
-	// Checking the batch must leave some of the half tick that the lane waits.
+	// The lane waits while the batch is checked.
 	q, full := &b.classes[proven], float64(fullBatch)
 	if cost := q.cost.Load() * int64(q.checkers); cost > 0 {
 		full = max(full, min(float64(maxLinger/2)/float64(cost), float64(q.size)*7/8))

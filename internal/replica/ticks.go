@@ -49,10 +49,14 @@ func (r *Replica) rest() time.Duration {
 // sameTick reports whether no multiple of the period lies between two times.
 func (c *common) sameTick(a, b protocol.Stamp) bool { return a/c.period() == b/c.period() }
 
-// sealTime is the time by which the own lane seals: its frontier, unless a door holds that back by over half a tick.
+// sealTime is the time by which the own lane seals: its frontier, unless a door holds that back by over two ticks.
+// A segment that stopped short of a multiple would leave that to the next, a whole tick later.
 func (c *common) sealTime() protocol.Stamp {
-	return max(c.now.Clock, c.now.trueClock()-c.tick()/2)
+	return max(c.now.Clock, c.now.trueClock()-min(2*c.tick(), maxSealDelay))
 }
+
+// maxSealDelay bounds how much later than usual peers hear from a lane whose door has hung.
+const maxSealDelay = 50 * protocol.Millisecond
 
 // Dozing reports whether the replica has nothing to do but keep time. Its ticks are then
 // far apart, so a Pass should follow any client's frame.
