@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/clock"
-	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/internal/tune"
 	"tidewater/internal/wait"
@@ -115,7 +114,7 @@ func (n *node) report(status replica.Status) {
 		n.joinedSize.Store(status.Result.Size)
 		n.joinedHeight.Store(status.Result.Height)
 	}
-	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
+	n.mesh.Spare(status.State != replica.InStep)
 	n.replica.Catchup().SetLinksFree(n.linksFree())
 	tune.Crowded.Store(n.desk.Crowded())
 	tune.Quiet.Store(status.Load < fewHeld)

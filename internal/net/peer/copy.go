@@ -11,20 +11,16 @@ import (
 // Whichever of the two comes first is delivered, and Handle cannot tell which it was.
 
 const (
-	// MaxCopied is the longest message that is copied.
-	MaxCopied = 32 << 10
-	// maxCopyBacklog is the longest queue, in bytes, to which a copy is added.
-	// Behind a longer queue, the copy would come too late to help, and would
-	// delay that connection's own messages.
+	// MaxCopied is the longest message that is copied: a segment at about 3,000,000 tx/s. Version 5 takes only maxCopiedIn5.
+	MaxCopied, maxCopiedIn5 = 128 << 10, 32 << 10
+	// No copy is made while half of maxCopyBacklog waits on its route, since it would come too late and delay
+	// that route's own messages. Nor is one while all of it waits ahead of the original, since the link is then full.
 	maxCopyBacklog = 64 << 10
 	// maxEarly bounds the copies that have come first and wait for Handle.
 	maxEarly = 256 << 10
 	// FarEnough is the least round trip at which a copy is sent. To a nearer
 	// peer, TCP repairs a loss about as soon as a copy would.
 	FarEnough = 25 * time.Millisecond
-	// MaxCopyLag is how late the feed may be before a node should [Mesh.Spare] its copies. The network
-	// is then more likely short of processors or bandwidth than losing packets, and they cost both.
-	MaxCopyLag = 600 * time.Millisecond
 )
 
 // SendTwice is Send for a message that one lost packet should not hold up. Such
@@ -40,14 +36,22 @@ func (m *Mesh) SendTwice(to int, class Class, message []byte, hold time.Duration
 	number, queued := s.enqueue(frame{kind: kindOriginal, body: message}, 0)
 	if other := s.link.otherRoute(); queued && other != nil && !m.sparing.Load() && s.link.far() && other.link.far() {
 		copied, limits := frame{kindCopy, number, message}, other.link.limits
-		if len(message) <= min(MaxCopied, limits.Message) && other.queued.Load()+copied.cost() <= int64(min(maxCopyBacklog, limits.Queue/2)) {
+		if len(message) <= min(other.maxCopied(), limits.Message, limits.Queue/4) &&
+			other.queued.Load() <= int64(min(maxCopyBacklog/2, limits.Queue/4)) && s.queued.Load()-copied.cost() <= maxCopyBacklog {
 			other.enqueue(copied, hold)
 		}
 	}
 	return queued
 }
 
-// Spare says whether to do without copies, for want of processors or bandwidth.
+func (s *session) maxCopied() int {
+	if s.version <= 5 {
+		return maxCopiedIn5
+	}
+	return MaxCopied
+}
+
+// Spare says whether to do without copies, for want of processors.
 func (m *Mesh) Spare(sparing bool) { m.sparing.Store(sparing) }
 
 func (l *link) far() bool { return time.Duration(l.rtt.Load()) >= FarEnough }

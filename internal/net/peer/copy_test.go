@@ -170,3 +170,25 @@ func TestWhateverStallsEachMessageComesOnceAndInOrder(t *testing.T) {
 		got[d.class]++
 	}
 }
+
+func TestALongSegmentIsCopiedOnlyToAPeerThatTakesIt(t *testing.T) {
+	for newest, copied := range map[uint8]bool{5: false, 6: true} {
+		a, b, _ := farPair(t, speaking(5, newest))
+		a.SendTwice(1, Lane, make([]byte, 100<<10), time.Hour)
+		b.expect(t, Lane, 0)
+		if queued := a.Stats(1, Urgent).Queued; queued > 100<<10 != copied {
+			t.Errorf("in version %d, %d bytes wait on the other route", newest, queued)
+		}
+		a.settle(t, b, Urgent)
+	}
+}
+
+func TestAFullLinkGetsNoCopies(t *testing.T) {
+	a, _, conns := farPair(t)
+	conns[Lane].stall.Lock()
+	defer conns[Lane].stall.Unlock()
+	a.Send(1, Lane, make([]byte, 1<<20))
+	if a.SendTwice(1, Lane, make([]byte, 1024), time.Hour); a.Stats(1, Urgent).Queued >= 1024 {
+		t.Error("a copy was queued")
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // Versions are those of the peer protocol that this release speaks. They must include the newest
 // of the release before, so that operators can upgrade one at a time. See Stats.Version.
-var Versions = mutual.Versions{Oldest: 5, Newest: 5}
+var Versions = mutual.Versions{Oldest: 5, Newest: 6}
 
 const (
 	greetingMagic = "TWPR"

@@ -170,7 +170,7 @@ func (s *standIn) travel(on stream, left protocol.Stamp, message []byte) protoco
 // sendTwice is send for a message whose copy leaves up to hold later. It arrives when the first of the two
 // would. The mesh then sends a real copy as well, so the subject has the work of reading it.
 func (s *standIn) sendTwice(on stream, left, hold protocol.Stamp, message []byte) {
-	sparing := left-s.agreement.agreedTime() > protocol.SpanOf(peer.MaxCopyLag)
+	sparing := left-s.agreement.agreedTime() > protocol.MaxLag
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastDue[on] = s.travel(on, left, message)
