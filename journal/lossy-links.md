@@ -53,3 +53,17 @@ and be ignored, and repeats that mend a loss have the same bytes as the first.
 
 **The nearest peer is asked as well, not instead.** It may lack a frame that was sent to few, and a longer spread is more tilt. The price
 is a second copy of a late frame's bodies, also when frames are late because links are full. Two minutes at 400,000 tx/s showed no harm from it.
+
+## Copies with five dead
+
+The lag of 600 ms was chosen on a healthy network. With five dead the feed is that late with no load at all: at 150,000 tx/s on 21 machines, the median operator published a block after 570 ms. So copies stopped just where they matter most. The leader then needs all 16 lanes, and a quorum 15 of 16 votes, so nearly any lost packet holds up a block. And a loss raised the lag, which kept them off.
+
+This is a model of the map's links, with its 0.01% loss, blocking behind a lost packet, syncs of 2 ms and no load. It gives the time from a tick to finality at the median operator, as p50 and p99 in ms. A segment has about 14 packets at 400,000 tx/s.
+
+| Packets in a segment | Healthy, no copies | Copies | Five dead, no copies | Copies |
+|---|---|---|---|---|
+| 4 | 319, 321 | 318, 320 | 399, 505 | 398, 400 |
+| 8 | 319, 324 | 318, 320 | 404, 525 | 398, 400 |
+| 17 | 319, 339 | 318, 320 | 423, 543 | 398, 409 |
+
+Copies now go whenever the operator is in step. In place of the lag, a queue on either connection stops them, since that is what a full link looks like. At 1,000,000 tx/s a segment has about 40 KiB, which was over the limit of 32, so version 6 of the peer protocol takes 128.

@@ -37,3 +37,5 @@ At 150,000 tx/s nothing changed beyond noise.
 0.94, 0.94 and 1.02 with it: only the first run, on new memory, was slow. So the gain ends once a machine's cache has filled, which takes about five minutes of a burst here.
 I expect none on bare metal.
 The price is that positions older than about 14 s of usual load are first read from the disk.
+
+[Direct writes](direct-writes.md) have since replaced most of this.

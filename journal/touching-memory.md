@@ -15,3 +15,18 @@ The gain is **not measured**, since our machine touches a GiB in 0.14 s. Where t
 
 Taking memory at full speed broke something. A flood of Watch frames makes 230 to 290 MiB alive for a moment, which looked busy, and the operator then took 2.1 to 2.5 GiB where it had taken under 0.8.
 We guessed that unfinished messages were the cause, and counting them cured one run of three. A heap is now busy only while its node also holds transactions, and the peak is under 1 GiB.
+
+## Touching only what the heap will reach
+
+**That rule failed on real machines.** An operator there used under 60% of its cores even in the burst, so it counted as calm, and went on to take four times its live heap. In [the run before the speed work](where-the-time-goes.md) one grew to 7 GiB, with a fifth of its processor time in `populate` during the step, in order to make three collections in all. And nothing was touched ahead until 200 MiB were alive, so a new network's first second paid for each page on its hot goroutines. All of them allocate from the same new page, so all wait for it.
+
+| Option | Verdict |
+|---|---|
+| Take a GiB at every start | Not built, for the reason above: idle operators would hold it. |
+| Touch memory at the start and give it back, so that only the host keeps it | Not built. It rests on the kernel's handing the same pages out again, and on the host's not taking them. |
+| **Touch what the heap will reach before its next collection, at once** | Chosen, for any heap, on a quarter of the cores. Those pages would be paid for within seconds anyway. |
+| **Beyond that, up to twice what is alive, or 2.5 GiB, with idle cores only** | Chosen. It replaces the credit that collections earned. With much `memory` it is up to three eighths of that. |
+
+Each process also fills only two thirds to all of its spare room, by a draw at its start, so that operators drift apart and do not collect together. That was not measured. With f dead it may not help, since every operator's collection is then in the way.
+
+In [`solo` at 400,000](direct-writes.md#result) with 8 GiB, the core's resident memory fell from 6,940 to 6,998 MiB to 4,989 to 5,131. **The collector paid for it,** with 0.30 to 0.32 cores against 0.09 to 0.18, while a unit still allocated 5.7 kB. With the flat pool and 4 GiB for core and door together, one run on a busy machine ordered all 400,000 in 3,210 MiB, and the collector took 0.08 cores.
