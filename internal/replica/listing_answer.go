@@ -21,6 +21,15 @@ const (
 	maxAwaited = 1 << 21
 )
 
+// outcomes tells clients what has become of the frames that were admitted.
+type outcomes struct {
+	*common
+	execution executionForListing
+
+	awaited       awaited
+	confirmations []confirmation
+}
+
 // awaited is the admitted transactions whose fate is not known.
 type awaited struct {
 	recent  fifo.Queue[admission]
@@ -55,11 +64,11 @@ func (w *awaited) warmAhead() {
 	}
 }
 
-func (ls *listing) await(a *Arrival, frame *pool.Run) {
+func (oc *outcomes) await(a *Arrival, frame *pool.Run) {
 	if a.client == nil || a.refused != nil && !slices.Contains(a.refused, false) {
 		return
 	}
-	if w := &ls.awaited; w.fits(a) {
+	if w := &oc.awaited; w.fits(a) {
 		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.client})
 		w.txs += len(frame.Txs)
 		return
@@ -75,8 +84,8 @@ func (ls *listing) await(a *Arrival, frame *pool.Run) {
 }
 
 // answer lets go of what has a final position, and refuses what can have none.
-func (ls *listing) answer() {
-	w, now := &ls.awaited, ls.execution.result().Time
+func (oc *outcomes) answer() {
+	w, now := &oc.awaited, oc.execution.result().Time
 	for w.recent.First() != nil && w.recent.First().stamp+overdueAfter < now {
 		a := w.recent.Pop()
 		w.warmAhead()
@@ -86,14 +95,14 @@ func (ls *listing) answer() {
 				late.ids = append(late.ids, tx.ID)
 			}
 		}
-		if w.txs += len(late.ids) - len(a.txs); ls.settle(&late, func(protocol.ID) bool { return false }) {
+		if w.txs += len(late.ids) - len(a.txs); oc.settle(&late, func(protocol.ID) bool { return false }) {
 			w.overdue = append(w.overdue, late)
 		}
 	}
-	if height := ls.execution.checkpointHeight(); height != w.judged && len(w.overdue) > 0 {
-		dead, kept := ls.execution.dead(), w.overdue[:0]
+	if height := oc.execution.checkpointHeight(); height != w.judged && len(w.overdue) > 0 {
+		dead, kept := oc.execution.dead(), w.overdue[:0]
 		for _, late := range w.overdue {
-			if ls.settle(&late, dead) {
+			if oc.settle(&late, dead) {
 				kept = append(kept, late)
 			}
 		}
@@ -103,13 +112,13 @@ func (ls *listing) answer() {
 }
 
 // settle drops what has a final position, refuses what is dead, and reports whether any is left.
-func (ls *listing) settle(late *overdue, dead func(protocol.ID) bool) bool {
+func (oc *outcomes) settle(late *overdue, dead func(protocol.ID) bool) bool {
 	if len(late.ids) == 0 {
 		return false
 	}
 	var refusals []protocol.Refusal
-	kept, final := 0, ls.execution.result().Size
-	for i, position := range ls.execution.positions(nil, late.ids) {
+	kept, final := 0, oc.execution.result().Size
+	for i, position := range oc.execution.positions(nil, late.ids) {
 		switch {
 		case position < final:
 		case dead(late.ids[i]):
@@ -122,9 +131,9 @@ func (ls *listing) settle(late *overdue, dead func(protocol.ID) bool) bool {
 	if client := late.client; len(refusals) > 0 {
 		// The ledger may forget an ID in the very block that orders it. The client then
 		// looks in the archive, so that must first have all that is published.
-		ls.store(func() { client.Refuse(refusals) })
+		oc.store(func() { client.Refuse(refusals) })
 	}
-	ls.awaited.txs -= len(late.ids) - kept
+	oc.awaited.txs -= len(late.ids) - kept
 	late.ids = late.ids[:kept]
 	return kept > 0
 }

@@ -7,6 +7,16 @@ import (
 	"tidewater/protocol"
 )
 
+// intake lists what clients send, or holds it until its turn, or turns it away.
+type intake struct {
+	*common
+	conduct  *conduct
+	outcomes *outcomes
+	gate     *gate
+	own      *ownLane
+	forms    *forms
+}
+
 // Frame is what a door read from a client at one time.
 type Frame struct {
 	Stamp  protocol.Stamp
@@ -55,7 +65,7 @@ func (a *Arrival) Len() int { return len(a.run.Txs) }
 func (a *Arrival) admitted(i int) bool { return a.refused == nil || !a.refused[i] }
 
 // draft is Replica.Draft, and so must be safe from any goroutine.
-func (ls *listing) draft(frames []Frame) []Arrival {
+func (in *intake) draft(frames []Frame) []Arrival {
 	arrivals := make([]Arrival, 0, len(frames))
 	for i := range frames {
 		f := &frames[i]
@@ -82,7 +92,7 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 }
 
 // arrive lists a pass's arrivals.
-func (ls *listing) arrive(arrivals []Arrival) {
+func (in *intake) arrive(arrivals []Arrival) {
 	var drafts [expectSpan]*pool.Run
 	var room [expectSpan]pool.Key
 	for part := range slices.Chunk(arrivals, len(drafts)) {
@@ -92,60 +102,60 @@ func (ls *listing) arrive(arrivals []Arrival) {
 				predecessors = append(predecessors, part[i].after)
 			}
 		}
-		ls.pool.Expect(drafts[:len(part)]...)
-		ls.pool.ExpectKnown(predecessors)
+		in.pool.Expect(drafts[:len(part)]...)
+		in.pool.ExpectKnown(predecessors)
 		for i := range part {
-			ls.admit(&part[i])
-			ls.listReady(part[i].Stamp)
+			in.admit(&part[i])
+			in.gate.listReady(part[i].Stamp)
 		}
-		ls.flushAhead()
+		in.flushAhead()
 	}
 }
 
-func (ls *listing) admit(a *Arrival) {
-	source, run := a.run.Source, ls.pool.Adopt(a.run)
+func (in *intake) admit(a *Arrival) {
+	source, run := a.run.Source, in.pool.Adopt(a.run)
 	if run.Source == nil {
 		run.Source = source
 	}
-	ls.refuseLapsed(a, run)
-	ls.place(a, run, source)
-	if run == a.run && !run.Listed() && ls.forecast.behind.Load() && ls.forecast.affords(run) {
-		ls.logAhead(run)
+	in.refuseLapsed(a, run)
+	in.place(a, run, source)
+	if run == a.run && !run.Listed() && in.forecast.behind.Load() && in.forecast.affords(run) {
+		in.logAhead(run)
 	}
 }
 
 // place lists what is admitted of a frame, or holds it until its turn, or turns it away.
 // A held bundle is neither logged nor awaited before its turn, so the gate's limit covers all that it costs.
-func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
+func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	skip := func(i int) bool { return !a.admitted(i) }
-	switch few := run.Listers.Len() <= ls.Genesis.F(); {
-	case !ls.awaited.fits(a):
-		ls.turnAway(a, run, protocol.CodeBusy)
+	switch few := run.Listers.Len() <= in.Genesis.F(); {
+	case !in.outcomes.awaited.fits(a):
+		a.turnAway(run, protocol.CodeBusy)
 	case run.Listed() && !slices.ContainsFunc(run.Txs, unlisted):
-	case ls.edition.closed:
-		ls.turnAway(a, run, protocol.CodeNotEnabled)
-	case run.IsBundle() && !ls.gate.enabled:
-		ls.turnAway(a, run, protocol.CodeBehind)
-	case !ls.affordsRun(run, skip) || few && ls.breaking():
-		ls.turnAway(a, run, protocol.CodeBusy)
-	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source):
-		ls.turnAway(a, run, protocol.CodeBehind)
-	case a.admitted(0) && ls.outOfTurn(run):
+	case in.edition.closed:
+		a.turnAway(run, protocol.CodeNotEnabled)
+	case run.IsBundle() && !in.gate.enabled:
+		a.turnAway(run, protocol.CodeBehind)
+	case !in.conduct.affordsRun(run, skip) || few && in.conduct.breaking():
+		a.turnAway(run, protocol.CodeBusy)
+	case a.Late || in.tooFar(a, run) || !in.own.reporting() || few && in.own.crowded() && in.forms.exclusive(a, source):
+		a.turnAway(run, protocol.CodeBehind)
+	case a.admitted(0) && in.gate.outOfTurn(run):
 		kept := *a
 		kept.run = run // a repeat's draft has a second copy of the body
-		ls.hold(run, source, &kept)
+		in.gate.hold(run, source, &kept)
 		return
 	default:
-		ls.noteDeath(run)
-		listed := ls.listInTurn(run, a.Stamp, ls.formFor(a, run, source), skip)
+		in.own.noteDeath(run)
+		listed := in.own.listInTurn(run, a.Stamp, in.forms.formFor(a, run, source), skip)
 		source.Credit = min(source.Credit+listed, maxCredit)
 		if listed > 0 && a.refused == nil && run.Loc() == 0 {
-			ls.logAhead(run)
+			in.logAhead(run)
 		}
 	}
-	ls.await(a, run)
+	in.outcomes.await(a, run)
 	if a.confirm {
-		ls.awaitListers(a, run)
+		in.outcomes.awaitListers(a, run)
 	}
 }
 
@@ -153,9 +163,9 @@ func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 func unlisted(tx *pool.Tx) bool { return !tx.Listed && !tx.Done }
 
 // tooFar reports whether the ledger would skip something that the door admitted, as when the clock has been set back since.
-func (ls *listing) tooFar(a *Arrival, run *pool.Run) bool {
+func (in *intake) tooFar(a *Arrival, run *pool.Run) bool {
 	for i, tx := range run.Txs {
-		if a.admitted(i) && ls.Genesis.Params.TooFar(tx.Expiry(), a.Stamp) {
+		if a.admitted(i) && in.Genesis.Params.TooFar(tx.Expiry(), a.Stamp) {
 			return true
 		}
 	}
@@ -164,14 +174,14 @@ func (ls *listing) tooFar(a *Arrival, run *pool.Run) bool {
 
 // refuseLapsed takes back the admission of what the lane can no longer stamp by its expiry, since that
 // would not count as received. The desk judged by the time of reading, which the lane may have passed since.
-func (ls *listing) refuseLapsed(a *Arrival, run *pool.Run) {
-	first := ls.own.writer.Next(a.Stamp)
+func (in *intake) refuseLapsed(a *Arrival, run *pool.Run) {
+	first := in.own.writer.Next(a.Stamp)
 	a.refuse(run, protocol.CodeBusy, func(i int) bool { return run.Txs[i].Expiry() < first+protocol.Stamp(i) && !run.Txs[i].Done })
 }
 
 // turnAway takes back the door's admission of a frame. The door learns a tick late that the
 // lane has no room, and frames may have waited longer than that.
-func (ls *listing) turnAway(a *Arrival, run *pool.Run, code protocol.Code) {
+func (a *Arrival) turnAway(run *pool.Run, code protocol.Code) {
 	a.refuse(run, code, func(i int) bool { return unlisted(run.Txs[i]) })
 }
 

@@ -69,12 +69,12 @@ func (a *breakAccount) charge(perSecond int, now protocol.Stamp, count int) {
 
 // breakRate bounds the breaks a second that one lane may make beyond the others. Any f
 // lanes share 50,000, which add a third to the order's work in a burst.
-func (ls *listing) breakRate() int { return 50_000 / max(ls.Genesis.F(), 3) }
+func (cn *conduct) breakRate() int { return 50_000 / max(cn.Genesis.F(), 3) }
 
 // breakers counts the lanes that are in a spell at a step's rate.
-func (ls *listing) breakers(step int, now protocol.Stamp) (count int) {
-	for lane := range ls.Genesis.N() {
-		if ls.breaks[lane][step].inSpell(now) {
+func (cn *conduct) breakers(step int, now protocol.Stamp) (count int) {
+	for lane := range cn.Genesis.N() {
+		if cn.breaks[lane][step].inSpell(now) {
 			count++
 		}
 	}
@@ -95,33 +95,33 @@ func breaksOf(o *ledger.Ordered) []int {
 }
 
 // chargeBreaks takes the ledger's count for a block. What more than f lanes do is a client's doing.
-func (ls *listing) chargeBreaks(counts []int, watermark protocol.Stamp) {
+func (cn *conduct) chargeBreaks(counts []int, watermark protocol.Stamp) {
 	if counts == nil {
 		return
 	}
-	usual := slices.Sorted(slices.Values(counts))[len(counts)-1-ls.Genesis.F()]
+	usual := slices.Sorted(slices.Values(counts))[len(counts)-1-cn.Genesis.F()]
 	for lane, count := range counts {
-		excess, b := count-2*usual, &ls.breaks[lane]
+		excess, b := count-2*usual, &cn.breaks[lane]
 		if excess <= 0 {
 			continue
 		}
 		for step := range b {
-			b[step].charge(ls.breakRate()>>(punished-step), watermark, excess)
+			b[step].charge(cn.breakRate()>>(punished-step), watermark, excess)
 		}
 		switch spell := &b[punished]; {
-		case ls.breakers(noticed, watermark) > ls.Genesis.F():
+		case cn.breakers(noticed, watermark) > cn.Genesis.F():
 			spell.first = watermark
-		case lane != ls.Self && spell.last == watermark && watermark-spell.first > ls.longestHonestSpell(spell.first):
-			ls.putOut(lane, standing.Burdened, "it goes on breaking up frames, or listing bundles out of turn")
+		case lane != cn.Self && spell.last == watermark && watermark-spell.first > cn.longestHonestSpell(spell.first):
+			cn.putOut(lane, standing.Burdened, "it goes on breaking up frames, or listing bundles out of turn")
 		}
 	}
 }
 
 // longestHonestSpell is how long an honest lane's breaks can go on being counted. Its operator lists nothing
 // from clients once its ledger trails by maxLag, and the order counts a break by the end of its wait.
-func (ls *listing) longestHonestSpell(began protocol.Stamp) protocol.Stamp {
-	wait := ls.seat.committee.Params.Deadline
-	if ls.overdue >= began {
+func (cn *conduct) longestHonestSpell(began protocol.Stamp) protocol.Stamp {
+	wait := cn.seat.committee.Params.Deadline
+	if cn.overdue >= began {
 		wait = order.LongestWait(wait)
 	}
 	return breakTrial + maxLag + wait
@@ -129,12 +129,12 @@ func (ls *listing) longestHonestSpell(began protocol.Stamp) protocol.Stamp {
 
 // breaking reports whether the own lane must list nothing from clients, and only relay. A
 // client that picks on one operator after another cannot make more than f do that at once.
-func (ls *listing) breaking() bool {
-	now, own := ls.execution.result().Time, &ls.breaks[ls.Self][restrained]
-	return own.inSpell(now) && own.last-own.first > breakTrial && ls.breakers(restrained, now) <= ls.Genesis.F()
+func (cn *conduct) breaking() bool {
+	now, own := cn.execution.result().Time, &cn.breaks[cn.Self][restrained]
+	return own.inSpell(now) && own.last-own.first > breakTrial && cn.breakers(restrained, now) <= cn.Genesis.F()
 }
 
 // suspect reports whether the own lane is breaking frames, and peers have lately lacked those of a run's connection.
-func (ls *listing) suspect(run *pool.Run) bool {
-	return ls.breaks[ls.Self][restrained].inSpell(ls.execution.result().Time) && run.Source != nil && ls.now.Since < run.Source.PartialUntil
+func (cn *conduct) suspect(run *pool.Run) bool {
+	return cn.breaks[cn.Self][restrained].inSpell(cn.execution.result().Time) && run.Source != nil && cn.now.Since < run.Source.PartialUntil
 }

@@ -17,28 +17,29 @@ func (c *checks) full() bool { return c.waiting >= maxChecking }
 
 func (c *checks) add(tx *pool.Tx) { c.txs, c.waiting = append(c.txs, tx), c.waiting+1 }
 
-func (ls *listing) check(run *pool.Run) {
+func (vt *vetting) check(run *pool.Run) {
 	for _, tx := range run.Txs {
 		if tx.Body != nil && tx.Check.Verdict() == pool.Unknown {
-			ls.checks.add(tx)
+			vt.checks.add(tx)
 		}
 	}
-	ls.checks.runs = append(ls.checks.runs, run)
+	vt.checks.runs = append(vt.checks.runs, run)
 }
 
 // startChecks hands the Check stage all that a pass has gathered, as one batch.
-func (ls *listing) startChecks() {
-	batch := ls.checks
+func (vt *vetting) startChecks() {
+	batch := vt.checks
 	if len(batch.runs)+len(batch.txs) == 0 {
 		return
 	}
-	ls.checks = checks{waiting: batch.waiting}
-	ls.Env.Go(Check, func() Event {
-		ls.checker.Settle(batch.txs)
+	vt.checks = checks{waiting: batch.waiting}
+	vt.Env.Go(Check, func() Event {
+		vt.checker.Settle(batch.txs)
 		return func() {
-			ls.checks.waiting, ls.relay.lines.stirred = ls.checks.waiting-len(batch.txs), true
+			vt.checks.waiting -= len(batch.txs)
+			vt.checked()
 			for _, run := range batch.runs {
-				ls.blameForgers(run)
+				vt.blameForgers(run)
 			}
 		}
 	})

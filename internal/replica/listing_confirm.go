@@ -22,31 +22,31 @@ type confirmation struct {
 	until  protocol.Stamp
 }
 
-func (ls *listing) awaitListers(a *Arrival, run *pool.Run) {
-	if a.admitted(0) && len(ls.confirmations) < maxConfirmations {
+func (oc *outcomes) awaitListers(a *Arrival, run *pool.Run) {
+	if a.admitted(0) && len(oc.confirmations) < maxConfirmations {
 		run.Watch()
-		ls.confirmations = append(ls.confirmations, confirmation{run, a.client, ls.now.Clock + maxLag})
+		oc.confirmations = append(oc.confirmations, confirmation{run, a.client, oc.now.Clock + maxLag})
 	}
 }
 
-func (ls *listing) confirmListed() {
-	ls.confirmations = slices.DeleteFunc(ls.confirmations, func(c confirmation) bool {
-		listed := ls.widelyListed(c.run)
+func (oc *outcomes) confirmListed() {
+	oc.confirmations = slices.DeleteFunc(oc.confirmations, func(c confirmation) bool {
+		listed := oc.widelyListed(c.run)
 		if listed {
 			c.client.Confirm()
 		}
-		return listed || ls.now.Clock > c.until
+		return listed || oc.now.Clock > c.until
 	})
 }
 
 // widelyListed reports whether 2f+1 other lanes list a run of one transaction, and have not passed its expiry.
-func (ls *listing) widelyListed(run *pool.Run) bool {
-	needed := 2*ls.Genesis.F() + 1
+func (oc *outcomes) widelyListed(run *pool.Run) bool {
+	needed := 2*oc.Genesis.F() + 1
 	if run.Listers.Len() < needed {
 		return false
 	}
 	for l := range run.Listers.All() {
-		if latest := ls.lanes.Latest(l); latest != nil && latest.Frontier <= run.Txs[0].Expiry() {
+		if latest := oc.lanes.Latest(l); latest != nil && latest.Frontier <= run.Txs[0].Expiry() {
 			needed--
 		}
 	}

@@ -34,41 +34,41 @@ func (v *rival) skip(after, before uint64) {
 }
 
 // noteTaken takes the height of a final block's tip of the own lane.
-func (ls *listing) noteTaken(height uint64) {
-	if slices.ContainsFunc(ls.rival.gaps, func(g gap) bool { return g.after < height && height < g.before }) {
-		ls.rival.inGap = max(ls.rival.inGap, height)
+func (sg *signer) noteTaken(height uint64) {
+	if slices.ContainsFunc(sg.rival.gaps, func(g gap) bool { return g.after < height && height < g.before }) {
+		sg.rival.inGap = max(sg.rival.inGap, height)
 	}
 }
 
 // noteJoins asks the peers as at a start if a join has taken the lane past a gap, since no
 // block will then show whether another process signed there.
-func (ls *listing) noteJoins(taken uint64) {
-	v := &ls.rival
-	if v.joins != ls.counts.Joins && ls.own.rejoined &&
+func (sg *signer) noteJoins(taken uint64) {
+	v := &sg.rival
+	if v.joins != sg.counts.Joins && sg.own.rejoined &&
 		slices.ContainsFunc(v.gaps, func(g gap) bool { return v.taken < g.before && g.before <= taken }) {
-		ls.suspend()
-		ls.machine.Seat(ls.now.Since, ls.seat.key)
+		sg.suspend()
+		sg.machine.Seat(sg.now.Since, sg.seat.key)
 	}
-	v.taken, v.joins = taken, ls.counts.Joins
+	v.taken, v.joins = taken, sg.counts.Joins
 }
 
 // noteRival stops all signing if a final block takes heights of the own lane that this
 // process has not signed. Another has then used the key, and has voted with it too.
-func (ls *listing) noteRival() {
-	height := ls.lanes.Taken().Height
-	if ls.noteJoins(height); height <= ls.own.writer.Height() {
-		height = ls.rival.inGap
+func (sg *signer) noteRival() {
+	height := sg.lanes.Taken().Height
+	if sg.noteJoins(height); height <= sg.own.writer.Height() {
+		height = sg.rival.inGap
 	}
-	if ls.SharesKey || ls.seat.key == nil || height <= max(ls.rival.height, ls.leastHeight()) {
+	if sg.SharesKey || sg.seat.key == nil || height <= max(sg.rival.height, sg.leastHeight()) {
 		return
 	}
-	if ls.rival.height = height; !ls.rival.waiting {
-		if !ls.own.rejoined || ls.own.stale {
+	if sg.rival.height = height; !sg.rival.waiting {
+		if !sg.own.rejoined || sg.own.stale {
 			return // a stale disk explains it, and is being dealt with
 		}
-		ls.Logger.Error("another process has signed with this operator's key; this one signs nothing until that one stops")
+		sg.Logger.Error("another process has signed with this operator's key; this one signs nothing until that one stops")
 	}
-	ls.rival.waiting, ls.own.rejoined = true, false
-	ls.distrustOwnLane()
-	ls.machine.Displaced(ls.now.Since + rivalSilence)
+	sg.rival.waiting, sg.own.rejoined = true, false
+	sg.distrustOwnLane()
+	sg.machine.Displaced(sg.now.Since + rivalSilence)
 }

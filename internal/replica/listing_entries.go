@@ -71,22 +71,22 @@ func excessOf(entries, txs int, usual float64) float64 {
 }
 
 // chargeEntries takes each segment once: as it is stored, or as it is passed over because its lane is out.
-func (ls *listing) chargeEntries(h *lane.Header, entries, txs int) {
+func (cn *conduct) chargeEntries(h *lane.Header, entries, txs int) {
 	if txs == 0 {
 		return
 	}
 	for i, limit := range entryLimits {
-		book := &ls.entries[i]
+		book := &cn.entries[i]
 		a := &book.lanes[h.Lane]
 		a.share += (float64(entries) - a.share*float64(txs)) / (a.txs + float64(txs))
 		a.txs = min(a.txs+float64(txs), shareSpan*limit)
-		book.findUsual(ls.Genesis.N(), ls.now.Since)
-		if h.Lane == ls.Self {
+		book.findUsual(cn.Genesis.N(), cn.now.Since)
+		if h.Lane == cn.Self {
 			continue // see chargeOwnEntry
 		}
-		a.charge(min(h.Frontier, ls.now.trueClock()), excessOf(entries, txs, max(book.peaks[0], book.peaks[1])), limit)
+		a.charge(min(h.Frontier, cn.now.trueClock()), excessOf(entries, txs, max(book.peaks[0], book.peaks[1])), limit)
 		if a.debt == limit {
-			ls.putOut(h.Lane, standing.Burdened, "it lists frames in far more entries than most lanes")
+			cn.putOut(h.Lane, standing.Burdened, "it lists frames in far more entries than most lanes")
 		}
 	}
 }
@@ -105,22 +105,22 @@ func (b *entryBook) findUsual(n int, now time.Duration) {
 	b.peaks[0] = max(b.peaks[0], b.usual)
 }
 
-func (ls *listing) chargeOwnEntry(run *pool.Run) {
+func (cn *conduct) chargeOwnEntry(run *pool.Run) {
 	for i, limit := range entryLimits {
-		book := &ls.entries[i]
-		book.lanes[ls.Self].charge(ls.now.Clock, excessOf(1, len(run.Txs), book.usual), limit)
+		book := &cn.entries[i]
+		book.lanes[cn.Self].charge(cn.now.Clock, excessOf(1, len(run.Txs), book.usual), limit)
 	}
 }
 
 // affordsEntry reports whether the own lane may have another entry of so many transactions, which few or many others list.
-func (ls *listing) affordsEntry(txs int, few bool) bool {
+func (cn *conduct) affordsEntry(txs int, few bool) bool {
 	most := neededDebt
 	if few {
 		most = ownDebt
 	}
 	for i, limit := range entryLimits {
-		book := &ls.entries[i]
-		if excessOf(1, txs, book.usual) > 0 && book.lanes[ls.Self].debtAt(ls.now.Clock) >= most*limit {
+		book := &cn.entries[i]
+		if excessOf(1, txs, book.usual) > 0 && book.lanes[cn.Self].debtAt(cn.now.Clock) >= most*limit {
 			return false
 		}
 	}
@@ -128,12 +128,12 @@ func (ls *listing) affordsEntry(txs int, few bool) bool {
 }
 
 // affordsRun is affordsEntry for what list would make of a run. Nor can the lane afford a suspect's.
-func (ls *listing) affordsRun(run *pool.Run, skip func(int) bool) bool {
-	few := run.Listers.Len() <= ls.Genesis.F()
-	if few && ls.suspect(run) {
+func (cn *conduct) affordsRun(run *pool.Run, skip func(int) bool) bool {
+	few := run.Listers.Len() <= cn.Genesis.F()
+	if few && cn.suspect(run) {
 		return false
 	}
-	if ls.affordsEntry(1, few) {
+	if cn.affordsEntry(1, few) {
 		return true
 	}
 	fresh := 0
@@ -142,5 +142,5 @@ func (ls *listing) affordsRun(run *pool.Run, skip func(int) bool) bool {
 			fresh++
 		}
 	}
-	return fresh == 0 || fresh == len(run.Txs) && ls.affordsEntry(fresh, few)
+	return fresh == 0 || fresh == len(run.Txs) && cn.affordsEntry(fresh, few)
 }

@@ -105,7 +105,7 @@ func TestAnOperatorRefusesSinglesBeforeItsPeersWouldPutItOut(t *testing.T) {
 	b.listAll(time.Second, 3000, singly(3000))
 	single := pool.NewRun(madeUp(0).Txs[:1])
 	for range int(2 * ownDebt * entryLimits[0]) { // each costs half, at the usual share of a quarter
-		b.listing.enter(single, b.now.Clock, pool.Short)
+		b.listing.own.enter(single, b.now.Clock, pool.Short)
 	}
 	b.listed()
 	frame := []pool.Item{signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3), signedItem(t, b.Genesis, 4)}

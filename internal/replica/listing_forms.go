@@ -33,6 +33,10 @@ var refsRate = budget.Rate{PerSecond: 1 << 19, Burst: 1 << 18}
 
 // forms is what decides how much the own lane spells out.
 type forms struct {
+	*common
+	exchange exchangeForListing
+	own      *ownLane
+
 	// A crowd of new connections uses up the ration for probation, and must leave the others.
 	refs, probation, push budget.Ration
 	forward               budget.Meter
@@ -50,43 +54,42 @@ type push struct {
 }
 
 // exclusive reports whether the other operators may well lack a frame.
-func (ls *listing) exclusive(a *Arrival, source *pool.Source) bool {
-	return a.forward || source.Credit < probation || ls.now.Since < source.PartialUntil
+func (fm *forms) exclusive(a *Arrival, source *pool.Source) bool {
+	return a.forward || source.Credit < probation || fm.now.Since < source.PartialUntil
 }
 
-func (ls *listing) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
-	f, now := &ls.forms, ls.now.Since
+func (fm *forms) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
+	now := fm.now.Since
 	switch partial := now < source.PartialUntil; {
-	case a.forward && ls.mayPush(run) && f.forward.Take(forwardRate, now, run.BodyBytes()),
-		partial && ls.mayPush(run) && f.push.Take(pushRate, now, run.BodyBytes()):
-		f.pushes.Push(push{ls.own.writer.Height(), run.BodyBytes()})
-		f.pushed += run.BodyBytes()
+	case a.forward && fm.mayPush(run) && fm.forward.Take(forwardRate, now, run.BodyBytes()),
+		partial && fm.mayPush(run) && fm.push.Take(pushRate, now, run.BodyBytes()):
+		fm.pushes.Push(push{fm.own.writer.Height(), run.BodyBytes()})
+		fm.pushed += run.BodyBytes()
 		return pool.Bodies
 	case a.forward, partial:
-		return ls.refsWithin(&f.refs, run)
-	case source.Credit < probation, now < f.waryUntil && source.Credit < waryProbation:
-		return ls.refsWithin(&f.probation, run)
+		return fm.refsWithin(&fm.refs, run)
+	case source.Credit < probation, now < fm.waryUntil && source.Credit < waryProbation:
+		return fm.refsWithin(&fm.probation, run)
 	}
 	return pool.Short
 }
 
 // mayPush reports whether the slowest link has room for a run's bodies, after those that went with earlier segments.
-func (ls *listing) mayPush(run *pool.Run) bool {
-	f := &ls.forms
-	for f.pushes.First() != nil && f.pushes.First().after < ls.lanes.Backed() {
-		f.pushed -= f.pushes.Pop().bytes
+func (fm *forms) mayPush(run *pool.Run) bool {
+	for fm.pushes.First() != nil && fm.pushes.First().after < fm.lanes.Backed() {
+		fm.pushed -= fm.pushes.Pop().bytes
 	}
 	limit := maxPushed
-	for to := range ls.Genesis.N() {
-		if to != ls.Self && ls.lanes.Silent(to) < maxLag.Duration() {
-			limit = min(limit, bodyRooms*ls.exchange.linkRoom(to))
+	for to := range fm.Genesis.N() {
+		if to != fm.Self && fm.lanes.Silent(to) < maxLag.Duration() {
+			limit = min(limit, bodyRooms*fm.exchange.linkRoom(to))
 		}
 	}
-	return f.pushed+run.BodyBytes() <= limit
+	return fm.pushed+run.BodyBytes() <= limit
 }
 
-func (ls *listing) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
-	if ration.Take(refsRate, ls.now.Since, run.StubBytes()) {
+func (fm *forms) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
+	if ration.Take(refsRate, fm.now.Since, run.StubBytes()) {
 		return pool.Stubs
 	}
 	return pool.Short
@@ -94,21 +97,21 @@ func (ls *listing) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
 
 // asked notes that a peer lacked a run. If more than f do, and too often, the
 // connection that brought it is not sending to everyone.
-func (ls *listing) asked(run *pool.Run, by int) {
-	f, source := &ls.forms, run.Source
+func (fm *forms) asked(run *pool.Run, by int) {
+	source := run.Source
 	if source == nil {
 		return
 	}
-	if f.askers == nil || len(f.askers) == maxAskedRuns || ls.now.Since > f.askersFrom+suspicion {
-		f.askers, f.askersFrom = map[uint64]set.Set{}, ls.now.Since
+	if fm.askers == nil || len(fm.askers) == maxAskedRuns || fm.now.Since > fm.askersFrom+suspicion {
+		fm.askers, fm.askersFrom = map[uint64]set.Set{}, fm.now.Since
 	}
-	before := f.askers[run.Number()]
-	if f.askers[run.Number()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != ls.Genesis.F() {
+	before := fm.askers[run.Number()]
+	if fm.askers[run.Number()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != fm.Genesis.F() {
 		return
 	}
 	if source.Credit -= letDown * len(run.Txs); source.Credit < 0 {
-		if source.Credit, source.PartialUntil = 0, ls.now.Since+suspicion; run.Form == pool.Short {
-			f.waryUntil = ls.now.Since + suspicion
+		if source.Credit, source.PartialUntil = 0, fm.now.Since+suspicion; run.Form == pool.Short {
+			fm.waryUntil = fm.now.Since + suspicion
 		}
 	}
 }

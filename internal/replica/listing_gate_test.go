@@ -158,7 +158,7 @@ func TestWhatIsDeadIsNeitherListedNorKept(t *testing.T) {
 	}
 	c.sent.unsynced = nil
 	c.listing.answer()
-	if c.sync(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.awaited.txs != 0 {
+	if c.sync(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.outcomes.awaited.txs != 0 {
 		t.Errorf("the client is told %v", *client)
 	}
 }
@@ -358,7 +358,7 @@ func TestTheDeskHearsOfAHorizonOnlyOnceTheArchiveHasItsBlock(t *testing.T) {
 
 func TestNoWayToListPassesTheGate(t *testing.T) {
 	c := newBench(t).onChain()
-	c.listing.list(c.pool.Adopt(pool.Draft(c.chain("AB")[1])), c.now.Clock, pool.Short, func(int) bool { return false })
+	c.listing.own.list(c.pool.Adopt(pool.Draft(c.chain("AB")[1])), c.now.Clock, pool.Short, func(int) bool { return false })
 	c.expectLane("")
 }
 
@@ -461,8 +461,8 @@ func (a *askCounter) decided(id protocol.ID) bool {
 
 func TestALongChainWithNoHeadIsWalkedOnce(t *testing.T) {
 	c := newBench(t).onChain()
-	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.execution}
-	c.listing.execution = counter
+	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.gate.execution}
+	c.listing.gate.execution = counter
 	slices.Reverse(chain)
 	c.peerLists(1, chain[:len(chain)-1]...)
 	if c.expectLane(""); counter.asked > 5*len(chain) {
@@ -474,8 +474,8 @@ func TestALongChainWithNoHeadIsWalkedOnce(t *testing.T) {
 
 func TestAChainThatOverflowsTheGateIsWalkedOnce(t *testing.T) {
 	c := newBench(t).onChain()
-	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.execution}
-	c.listing.execution = counter
+	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.gate.execution}
+	c.listing.gate.execution = counter
 	c.listing.gate.held.bytes = maxHeldBytes - 20*heldOverhead
 	c.peerLists(1, chain[1:]...)
 	if c.expectLane(""); counter.asked > 5*len(chain) {

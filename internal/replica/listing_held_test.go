@@ -89,7 +89,7 @@ func TestAHeldBundleThatTheLaneCannotTakeIsRefused(t *testing.T) {
 	c, client := newBench(t).onChain(), new(refusals)
 	chain := c.chain("AB")
 	c.read(Frame{Stamp: c.now.Clock, Items: chain[1:], Client: client})
-	c.listing.own.room = c.listing.reserve() + 1
+	c.listing.own.room = c.listing.own.reserve() + 1
 	c.send(chain[0])
 	if c.expectLane("A"); !slices.Equal(*client, refusals{{ID: chain[1].ID, Code: protocol.CodeBehind}}) {
 		t.Errorf("the client is told %v", *client)

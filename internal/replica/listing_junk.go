@@ -35,7 +35,7 @@ type junk [protocol.MaxOperators]struct {
 }
 
 // blameForgers charges a run's listers for what its check has found.
-func (ls *listing) blameForgers(run *pool.Run) {
+func (vt *vetting) blameForgers(run *pool.Run) {
 	count := 0
 	for _, tx := range run.Txs {
 		if tx.Check.Verdict() == pool.Invalid {
@@ -43,39 +43,39 @@ func (ls *listing) blameForgers(run *pool.Run) {
 		}
 	}
 	for lane := range run.Listers.All() {
-		if count > 0 && ls.blame(lane, count, standing.Lied, "it lists badly signed transactions") {
-			ls.relay.allowed[lane].Fine(ls.relayRate(), ls.now.Since, forgeryCost*count)
+		if count > 0 && vt.blame(lane, count, standing.Lied, "it lists badly signed transactions") {
+			vt.allowed[lane].Fine(vt.relayRate(), vt.now.Since, forgeryCost*count)
 		}
 	}
 }
 
 // examine checks the copies that the ledger passed over. Each costs the order more than an honest
 // report, and may be done with before a relay would have asked for its body.
-func (ls *listing) examine(losers []ledger.Loser) {
+func (vt *vetting) examine(losers []ledger.Loser) {
 	for _, loser := range losers {
-		if ls.checks.full() {
+		if vt.checks.full() {
 			return
 		}
-		if pair := []*pool.Tx{loser.Tx, loser.Winner}; !ls.out(loser.Lane) && ls.pool.Share(pair) && pair[0].Check.Verdict() == pool.Unknown {
-			run := ls.pool.Single(pair[0])
+		if pair := []*pool.Tx{loser.Tx, loser.Winner}; !vt.out(loser.Lane) && vt.pool.Share(pair) && pair[0].Check.Verdict() == pool.Unknown {
+			run := vt.pool.Single(pair[0])
 			run.Listers.Add(loser.Lane)
-			ls.check(run)
+			vt.check(run)
 		}
 	}
 }
 
 // blameWithholders charges the listers that were asked for a run for keeping its bodies back.
-func (ls *listing) blameWithholders(run *pool.Run, stamp protocol.Stamp) {
-	if run.Listers.Len() > ls.Genesis.F() || ls.state == Resuming { // after an outage the lister may not be up yet
+func (vt *vetting) blameWithholders(run *pool.Run, stamp protocol.Stamp) {
+	if run.Listers.Len() > vt.Genesis.F() || vt.state == Resuming { // after an outage the lister may not be up yet
 		return
 	}
-	for lane := range ls.exchange.askedForBodies(run.Name(), ls.now.Since-withheldFor).All() {
+	for lane := range vt.exchange.askedForBodies(run.Name(), vt.now.Since-withheldFor).All() {
 		switch {
 		case !run.Listers.Has(lane):
-		case ls.excused(lane, stamp):
-			ls.junk[lane].overdue += len(run.Txs)
+		case vt.excused(lane, stamp):
+			vt.junk[lane].overdue += len(run.Txs)
 		default:
-			ls.blame(lane, len(run.Txs), standing.Burdened, "it lists transactions and does not give their bodies")
+			vt.blame(lane, len(run.Txs), standing.Burdened, "it lists transactions and does not give their bodies")
 		}
 	}
 }
@@ -83,27 +83,27 @@ func (ls *listing) blameWithholders(run *pool.Run, stamp protocol.Stamp) {
 // excused reports whether an honest peer could be late with the bodies of what it listed at stamp: it is giving
 // others; it is not known to have read the request, as when either end lags; or it may since have
 // restarted its lane and dropped them. Excuses end at twice what a crowded lane has of lonely IDs.
-func (ls *listing) excused(lane int, stamp protocol.Stamp) bool {
-	j := &ls.junk[lane]
-	unread := ls.lanes.ReadUntil(lane) < ls.now.Clock-protocol.SpanOf(withheldFor)
-	old := stamp < ls.lanes.Watermark()-strandedAfter
-	return (unread || old || ls.now.Since < j.supplyingTill) && j.overdue < ledger.MaxRoom(ls.Genesis)
+func (vt *vetting) excused(lane int, stamp protocol.Stamp) bool {
+	j := &vt.junk[lane]
+	unread := vt.lanes.ReadUntil(lane) < vt.now.Clock-protocol.SpanOf(withheldFor)
+	old := stamp < vt.lanes.Watermark()-strandedAfter
+	return (unread || old || vt.now.Since < j.supplyingTill) && j.overdue < ledger.MaxRoom(vt.Genesis)
 }
 
 // creditBodies notes that a peer has given so many bodies that this node lacked, in a supply of so many bytes.
-func (ls *listing) creditBodies(lane, txs, bytes int) {
-	j := &ls.junk[lane]
+func (vt *vetting) creditBodies(lane, txs, bytes int) {
+	j := &vt.junk[lane]
 	j.overdue = max(j.overdue-txs*relayTries/withheldAfter, 0)
 	if txs > 0 && bytes > shortSupply { // as every supply is while more wait
-		j.supplyingTill = ls.now.Since + withheldFor
+		j.supplyingTill = vt.now.Since + withheldFor
 	}
 }
 
 // blame charges a lane for junk, and reports whether it is past junkRate.
-func (ls *listing) blame(lane, txs int, offence standing.Offence, reason string) bool {
-	if ls.junk[lane].meter.Take(junkRate, ls.now.Since, txs) {
+func (vt *vetting) blame(lane, txs int, offence standing.Offence, reason string) bool {
+	if vt.junk[lane].meter.Take(junkRate, vt.now.Since, txs) {
 		return false
 	}
-	ls.putOut(lane, offence, reason)
+	vt.putOut(lane, offence, reason)
 	return true
 }

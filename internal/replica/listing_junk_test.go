@@ -21,7 +21,7 @@ func TestALaneWhoseBodiesMayBeLateFromLoadIsNotPutOut(t *testing.T) {
 			b.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Frontier: 2 * strandedAfter}}, b.Genesis.N())})
 		}, false},
 		"it owes too many": {func(b *bench) {
-			b.now.Clock, b.listing.junk[1].overdue = protocol.Second, ledger.MaxRoom(b.Genesis)
+			b.now.Clock, b.listing.vetting.junk[1].overdue = protocol.Second, ledger.MaxRoom(b.Genesis)
 		}, true},
 	} {
 		b := withholding(t, 1)

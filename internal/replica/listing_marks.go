@@ -38,45 +38,45 @@ func (r *reopening) over(now Moment, horizon protocol.Stamp) bool {
 
 // noteRefusing is called in each pass, before the lane is sealed. A door that hangs holds the frontier back, and
 // shows as a break only later. So a break drops the marks that the frontier has yet to reach.
-func (ls *listing) noteRefusing() {
-	openFor, r := ls.now.OpenFor, &ls.own.reopening
-	if !ls.reporting() {
+func (sg *signer) noteRefusing() {
+	openFor, r := sg.now.OpenFor, &sg.reopening
+	if !sg.own.reporting() {
 		openFor = 0
 	}
 	if openFor < r.openFor {
-		ls.own.writer.Unmark()
+		sg.own.writer.Unmark()
 	}
-	r.refused, r.openFor = max(r.refused, ls.now.Since-openFor), openFor
+	r.refused, r.openFor = max(r.refused, sg.now.Since-openFor), openFor
 }
 
 // notePublished renews the own lane's marks, once a final block is executed.
-func (ls *listing) notePublished(o *ledger.Ordered) {
-	marks := lane.Marks{Lost: ls.own.lost}
-	if ls.execution.result().Size == 0 {
-		ls.own.reopening.empty = ls.now.Since
+func (sg *signer) notePublished(o *ledger.Ordered) {
+	marks := lane.Marks{Lost: sg.lost}
+	if sg.execution.result().Size == 0 {
+		sg.reopening.empty = sg.now.Since
 	}
-	if back := ls.own.reopening.over(ls.now, o.Horizon); back {
+	if back := sg.reopening.over(sg.now, o.Horizon); back {
 		marks.Seen = o.Watermark
 	}
 	if o.Rules.Marks {
-		ls.own.writer.Mark(marks, ls.now.trueClock())
+		sg.own.writer.Mark(marks, sg.now.trueClock())
 	}
 }
 
 // withdrawBodiless raises the lane's mark over each report of which this operator has no valid body. It asks
 // only the ledger and the pool, so it covers any loss of a disk, and a seat's earlier holder too.
-func (ls *listing) withdrawBodiless(reports []ownReport, pending *ledger.Frozen) {
+func (sg *signer) withdrawBodiless(reports []ownReport, pending *ledger.Frozen) {
 	answerable := func(c ledger.Copy) bool {
-		tx := ls.pool.Best(c.Tx)
-		if tx.Body != nil && tx.Check.Verdict() == pool.Unknown && !ls.checks.full() {
-			ls.checks.add(tx) // it may be a liar's forgery, which the next checkpoint will know
+		tx := sg.pool.Best(c.Tx)
+		if tx.Body != nil && tx.Check.Verdict() == pool.Unknown && !sg.vetting.checks.full() {
+			sg.vetting.checks.add(tx) // it may be a liar's forgery, which the next checkpoint will know
 		}
 		return tx.Body != nil && tx.Check.Verdict() != pool.Invalid || tx.Done
 	}
 	var copies []ledger.Copy
 	for _, r := range reports {
-		if copies = pending.Copies(r.unit, copies); r.stamp > ls.own.lost && !slices.ContainsFunc(copies, answerable) {
-			ls.own.lost = r.stamp
+		if copies = pending.Copies(r.unit, copies); r.stamp > sg.lost && !slices.ContainsFunc(copies, answerable) {
+			sg.lost = r.stamp
 		}
 	}
 }

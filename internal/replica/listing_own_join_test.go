@@ -9,15 +9,15 @@ import (
 
 func TestAJoiningLaneSignsOnlyIfItsDiskAndKeyAreSound(t *testing.T) {
 	for name, c := range map[string]struct {
-		befall func(*listing)
+		befall func(*signer)
 		signs  bool
 	}{
-		"all is well":             {func(*listing) {}, true},
-		"peers have not answered": {(*listing).suspend, false},
-		"its disk is stale":       {func(ls *listing) { ls.noteStale(true) }, false},
-		"its lane must restart":   {(*listing).requireRestart, false},
-		"its seat has a new key":  {func(ls *listing) { ls.noteNewKey(true) }, false},
-		"its clock is off":        {func(ls *listing) { ls.now.InStep = false }, false},
+		"all is well":             {func(*signer) {}, true},
+		"peers have not answered": {(*signer).suspend, false},
+		"its disk is stale":       {func(sg *signer) { sg.noteStale(true) }, false},
+		"its lane must restart":   {(*signer).requireRestart, false},
+		"its seat has a new key":  {func(sg *signer) { sg.noteNewKey(true) }, false},
+		"its clock is off":        {func(sg *signer) { sg.now.InStep = false }, false},
 	} {
 		b := newBench(t).ready()
 		writer := lane.NewWriter(b.Genesis, 0, keyOf(0))
@@ -31,9 +31,9 @@ func TestAJoiningLaneSignsOnlyIfItsDiskAndKeyAreSound(t *testing.T) {
 		before := seal()
 		b.execution.joining.fetching = true
 		b.noteState()
-		c.befall(&b.listing)
-		if signed := seal() > before; signed != c.signs || b.listing.mayList() {
-			t.Errorf("%s: it signed: %t, and may list: %t", name, signed, b.listing.mayList())
+		c.befall(&b.listing.signer)
+		if signed := seal() > before; signed != c.signs || b.listing.own.mayList() {
+			t.Errorf("%s: it signed: %t, and may list: %t", name, signed, b.listing.own.mayList())
 		}
 	}
 }

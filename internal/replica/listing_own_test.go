@@ -16,7 +16,7 @@ func (*refusals) Confirm()                         {}
 
 func TestAnAdmittedTransactionIsListedOrRefused(t *testing.T) {
 	for name, hinder := range map[string]func(*Replica){
-		"no room":     func(r *Replica) { r.listing.own.room = r.listing.reserve() },
+		"no room":     func(r *Replica) { r.listing.own.room = r.listing.own.reserve() },
 		"out of step": func(r *Replica) { r.now.InStep = false },
 		"stale":       func(r *Replica) { r.listing.own.stale = true },
 		"crowded":     func(r *Replica) { r.listing.own.lonely = ledger.MaxLonely(r.Genesis) },

@@ -10,9 +10,9 @@ import (
 
 // pulse stands in for a segment while the lane is full or resting, or waits for a join.
 // Peers would otherwise hear no quorum, and so not blame a leader that is away.
-func (ls *listing) pulse() {
-	if last := ls.lanes.Latest(ls.Self); last != nil {
-		ls.sendSynced(Everyone, peer.Lane, encodePulse(lane.Pulse{Height: last.Height, Hash: last.Sum()}, ls.now.Clock))
+func (sg *signer) pulse() {
+	if last := sg.lanes.Latest(sg.Self); last != nil {
+		sg.sendSynced(Everyone, peer.Lane, encodePulse(lane.Pulse{Height: last.Height, Hash: last.Sum()}, sg.now.Clock))
 	}
 }
 

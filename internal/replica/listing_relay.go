@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/net/budget"
 	"tidewater/internal/set"
 	"tidewater/protocol"
 )
@@ -34,22 +33,23 @@ const (
 	doubted             // it is among the doubts
 )
 
-// relayRate bounds the transactions that one lane's word alone can bring
-// into this one, past every limit at the door. Any f lanes share 100,000 a second.
-func (ls *listing) relayRate() budget.Rate {
-	perSecond := 100_000 / max(ls.Genesis.F(), 3)
-	return budget.Rate{PerSecond: perSecond, Burst: 2 * perSecond}
-}
-
 // relay gets into the own lane whatever another lane lists: one honest receiver
 // is then enough for a transaction to be ordered.
 //
 // Bodies are fetched and checked side by side, but a run is listed only at the head of a line: see lines.
 type relay struct {
+	*common
+	exchange  exchangeForListing
+	execution executionForListing
+	conduct   *conduct
+	vetting   *vetting
+	gate      *gate
+	own       *ownLane
+	forms     *forms
+
 	lines   lines
 	retries retries
 	doubts  doubts
-	allowed [protocol.MaxOperators]budget.Meter
 }
 
 // sighting is a run in another lane.
@@ -60,21 +60,21 @@ type sighting struct {
 }
 
 // forget empties the queues.
-func (q *relay) forget() {
-	q.lines.forget()
-	q.retries.forget()
-	q.doubts.takeAll()
+func (rl *relay) forget() {
+	rl.lines.forget()
+	rl.retries.forget()
+	rl.doubts.takeAll()
 }
 
 // noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator that
 // hears no client comes here n times for each frame, so only a first lister that can pay for a run looks inside it.
-func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
+func (rl *relay) noteEntries(lister int, entries []lane.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	q, f, joining := &ls.relay, ls.Genesis.F(), ls.state == Joining
-	segment := q.lines.begin(sightings{lister, ls.now.trueClock(), entries}, ls.lanes.Frontier(lister), f)
-	solvent := q.allowed[lister].Left(ls.now.Since)
+	f, joining := rl.Genesis.F(), rl.state == Joining
+	segment := rl.lines.begin(sightings{lister, rl.now.trueClock(), entries}, rl.lanes.Frontier(lister), f)
+	solvent := rl.vetting.allowed[lister].Left(rl.now.Since)
 	for i, e := range entries {
 		if warmAfter(entries, i); solvent && i%warmAhead == 0 {
 			warmUnheard(entries[i:min(i+warmAhead, len(entries))])
@@ -88,8 +88,8 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 		}
 		before := run.Listers.Len()
 		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && solvent {
-			state := ls.prepare(run, e.Stamp)
-			if solvent = q.allowed[lister].Left(ls.now.Since); state == done {
+			state := rl.prepare(run, e.Stamp)
+			if solvent = rl.vetting.allowed[lister].Left(rl.now.Since); state == done {
 				continue
 			}
 		}
@@ -100,48 +100,48 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 			}
 		}
 		if run.Relay&sought != 0 && before <= 2*f { // its next try tells of any more holders
-			ls.seek(run, lister, set.Of(lister))
+			rl.seek(run, lister, set.Of(lister))
 		}
 		if run.Relay&queued == 0 && !joining {
-			q.retries.add(sighting{run, lister, e.Stamp}, ls.now.Since+grace)
+			rl.retries.add(sighting{run, lister, e.Stamp}, rl.now.Since+grace)
 		}
 	}
-	q.lines.end(segment)
+	rl.lines.end(segment)
 }
 
 // moveLines relays the runs whose turn has come.
-func (ls *listing) moveLines() {
-	q := &ls.relay.lines
-	if !q.stirred || !ls.reporting() || ls.state.leftBehind() {
+func (rl *relay) moveLines() {
+	q := &rl.lines
+	if !q.stirred || !rl.own.reporting() || rl.state.leftBehind() {
 		return
 	}
 	q.stirred = false
-	ls.reviewDoubts()
+	rl.reviewDoubts()
 	// A run's own lanes go first, since they keep a client's order even if they frame it differently.
 	patience := protocol.SpanOf(maxTurnWait)
-	for l := range ls.Genesis.N() {
-		if ls.move(&q.byLane[l], 0) == refused {
+	for l := range rl.Genesis.N() {
+		if rl.move(&q.byLane[l], 0) == refused {
 			patience = 0
 		}
 	}
-	ls.move(&q.owed, patience)
+	rl.move(&q.owed, patience)
 }
 
 // move lists runs from the head of a line, each no sooner than wait after it was heard of. It returns what stopped it.
-func (ls *listing) move(line *line, wait protocol.Stamp) progress {
+func (rl *relay) move(line *line, wait protocol.Stamp) progress {
 	for line.length > 0 {
 		head, expected := line.parts[0], 0
 		for i, e := range head.entries {
 			if warmAfter(head.entries, i); e.Run.Listed() {
 				continue
 			}
-			if state := ls.takeTurn(e, head, wait); state != done {
+			if state := rl.takeTurn(e, head, wait); state != done {
 				line.drop(i)
 				return state
 			}
 			if i >= expected { // not before, since most tries end at the first
 				expected = min(i+expectSpan, len(head.entries)-1)
-				ls.expectRelays(head.entries[i+1 : expected+1])
+				rl.expectRelays(head.entries[i+1 : expected+1])
 			}
 		}
 		line.drop(len(head.entries))
@@ -150,18 +150,18 @@ func (ls *listing) move(line *line, wait protocol.Stamp) progress {
 }
 
 // takeTurn relays the entry at the head of a line. One that has had all its tries is done, whether or not it is listed.
-func (ls *listing) takeTurn(e lane.Entry, of sightings, wait protocol.Stamp) progress {
+func (rl *relay) takeTurn(e lane.Entry, of sightings, wait protocol.Stamp) progress {
 	patient := e.Run.Relay&queued != 0
 	switch {
-	case ls.now.Clock < of.heard+wait: // the doors may still hold frames that were read before then
-		ls.relay.lines.stirred = ls.relay.lines.stirred || wait == 0
+	case rl.now.Clock < of.heard+wait: // the doors may still hold frames that were read before then
+		rl.lines.stirred = rl.lines.stirred || wait == 0
 		return underway
-	case patient && e.Stamp > ls.lanes.Frontier(of.lane): // an earlier segment is missing
+	case patient && e.Stamp > rl.lanes.Frontier(of.lane): // an earlier segment is missing
 		return underway
 	}
-	state := ls.prepare(e.Run, e.Stamp)
+	state := rl.prepare(e.Run, e.Stamp)
 	if state == prepared {
-		state = ls.listRelayed(e.Run, of.lane, ls.now.Clock)
+		state = rl.listRelayed(e.Run, of.lane, rl.now.Clock)
 	}
 	if !patient {
 		return done
@@ -180,15 +180,15 @@ const (
 )
 
 // prepare takes a run as far as it can go out of turn.
-func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
+func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	if run.Listed() {
 		return done
 	}
-	if ls.noteDeath(run); !ls.reporting() || run.IsBundle() && !ls.gate.enabled {
+	if rl.own.noteDeath(run); !rl.own.reporting() || run.IsBundle() && !rl.gate.enabled {
 		return refused
 	}
-	few := run.Listers.Len() <= ls.Genesis.F()
-	if !ls.relays(few, stamp) {
+	few := run.Listers.Len() <= rl.Genesis.F()
+	if !rl.relays(few, stamp) {
 		return refused
 	}
 	open, unchecked, whole, calls := 0, false, true, run.Calls()/run.Len()
@@ -196,7 +196,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		if tx.Listed || tx.Done {
 			continue
 		}
-		if ls.prospectOf(tx, run, ls.now.Clock) == missed {
+		if rl.own.prospectOf(tx, run, rl.now.Clock) == missed {
 			whole = false
 			continue
 		}
@@ -211,7 +211,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
 	// as in a lane that an earlier release wrote, it blocks others until it is ordered.
 	switch {
-	case few && (!ls.window.HasRoom() || ls.crowded() || ls.breaking() || !ls.pay(run, open, unchecked)):
+	case few && (!rl.own.window.HasRoom() || rl.own.crowded() || rl.conduct.breaking() || !rl.vetting.pay(run, open, unchecked)):
 		return refused
 	case few && unchecked:
 		return underway
@@ -220,132 +220,106 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 }
 
 // relays reports whether the state allows the relay of a run that few or many lanes list, one of them at a stamp.
-func (ls *listing) relays(few bool, stamp protocol.Stamp) bool {
-	switch ls.state {
+func (rl *relay) relays(few bool, stamp protocol.Stamp) bool {
+	switch rl.state {
 	case InStep:
 		return true
 	case Late:
 		return !few
 	case Resuming:
-		return !few || ls.finalLag() <= maxLag
+		return !few || rl.finalLag() <= maxLag
 	case Trailing: // only as the predecessor of what is swept
-		return ls.now.Clock-stamp <= maxLag
+		return rl.now.Clock-stamp <= maxLag
 	}
 	return false
 }
 
 // listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
 // An expired call below the crossover waits among the doubts. since is when the run's turn came.
-func (ls *listing) listRelayed(run *pool.Run, word int, since protocol.Stamp) progress {
-	few := run.Listers.Len() <= ls.Genesis.F()
-	ls.setAside(doubt{run: run, word: word, since: since}, few)
-	wanted := func(tx *pool.Tx) bool { return ls.prospectOf(tx, run, ls.now.Clock) == alive }
-	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) || !wanted(run.Txs[i]) }
-	if !ls.affordsRun(run, skip) {
+func (rl *relay) listRelayed(run *pool.Run, word int, since protocol.Stamp) progress {
+	few := run.Listers.Len() <= rl.Genesis.F()
+	rl.setAside(doubt{run: run, word: word, since: since}, few)
+	wanted := func(tx *pool.Tx) bool { return rl.own.prospectOf(tx, run, rl.now.Clock) == alive }
+	skip := func(i int) bool { return !rl.mayRelay(run.Txs[i], few) || !wanted(run.Txs[i]) }
+	if !rl.conduct.affordsRun(run, skip) {
 		return refused
 	}
 	if !few {
-		word = ls.Self
+		word = rl.Self
 	}
-	if run.IsBundle() && !skip(0) && !ls.makeWay(run, ls.now.Clock, word) {
+	if run.IsBundle() && !skip(0) && !rl.makeWay(run, rl.now.Clock, word) {
 		return done
 	}
-	ls.listOnWord(run, ls.now.Clock, few, skip)
+	rl.listOnWord(run, rl.now.Clock, few, skip)
 	if !run.Listed() && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && wanted(tx) }) {
 		return refused
 	}
-	ls.listReady(ls.now.Clock)
+	rl.gate.listReady(rl.now.Clock)
 	return done
 }
 
 // listOnWord lists a run that few or many other lanes do.
-func (ls *listing) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip func(int) bool) {
+func (rl *relay) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip func(int) bool) {
 	form := pool.Short
 	// What is left of a run with a forgery is tried at every pass, and must not use up the ration.
-	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && ls.mayRelay(tx, few) }) {
-		form = ls.refsWithin(&ls.forms.refs, run)
+	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && rl.mayRelay(tx, few) }) {
+		form = rl.forms.refsWithin(&rl.forms.refs, run)
 	}
-	ls.counts.Relayed += uint64(ls.list(run, stamp, form, skip))
+	rl.counts.Relayed += uint64(rl.own.list(run, stamp, form, skip))
 }
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.
-func (ls *listing) mayRelay(tx *pool.Tx, few bool) bool {
-	return !ls.Genesis.Params.TooFar(tx.Expiry(), ls.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
-}
-
-// pay charges one of a run's listers for it, once, and then has it checked if need be.
-func (ls *listing) pay(run *pool.Run, txs int, unchecked bool) bool {
-	for l := range run.Listers.All() {
-		if run.Relay&paid != 0 || unchecked && ls.checks.full() {
-			break
-		}
-		if !ls.out(l) && ls.relay.allowed[l].Take(ls.relayRate(), ls.now.Since, txs) {
-			if run.Relay |= paid; unchecked {
-				ls.check(run)
-			}
-		}
-	}
-	return run.Relay&paid != 0
-}
-
-// affordable reports whether a run could be relayed if its bodies came. If not, they would only take up memory.
-func (ls *listing) affordable(run *pool.Run) bool {
-	for l := range run.Listers.All() {
-		if ls.relay.allowed[l].Left(ls.now.Since) {
-			return true
-		}
-	}
-	return run.Listers.Len() > ls.Genesis.F()
+func (rl *relay) mayRelay(tx *pool.Tx, few bool) bool {
+	return !rl.Genesis.Params.TooFar(tx.Expiry(), rl.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
 }
 
 // seek wants a run's bodies on one lane's word, and reports whether it is worth asking for them.
-func (ls *listing) seek(run *pool.Run, word int, holders set.Set) bool {
+func (rl *relay) seek(run *pool.Run, word int, holders set.Set) bool {
 	if run.Whole() {
 		return false
 	}
-	if run.Relay |= sought; !ls.affordable(run) {
+	if run.Relay |= sought; !rl.vetting.affordable(run) {
 		return false
 	}
-	ls.exchange.wantBodies(run.Name(), run.Calls(), word, holders)
+	rl.exchange.wantBodies(run.Name(), run.Calls(), word, holders)
 	return true
 }
 
-func (ls *listing) noteSupplied(run *pool.Run) {
+func (rl *relay) noteSupplied(run *pool.Run) {
 	if run.Listers.Len() > 0 {
-		ls.prepare(run, ls.now.Clock)
-		ls.relay.lines.stirred = true
+		rl.prepare(run, rl.now.Clock)
+		rl.lines.stirred = true
 	}
 }
 
-func (ls *listing) chaseRelays() {
-	q := &ls.relay
-	q.lines.stirred, q.doubts.due = true, true
-	if ls.state == Stalled || ls.state.leftBehind() || !ls.reporting() {
+func (rl *relay) chaseRelays() {
+	rl.lines.stirred, rl.doubts.due = true, true
+	if rl.state == Stalled || rl.state.leftBehind() || !rl.own.reporting() {
 		return
 	}
-	for l := range ls.Genesis.N() {
-		q.lines.countUpTo(l, ls.lanes.Frontier(l), ls.Genesis.F())
+	for l := range rl.Genesis.N() {
+		rl.lines.countUpTo(l, rl.lanes.Frontier(l), rl.Genesis.F())
 	}
-	for next, due := q.retries.takeDue(ls.now.Since); due; next, due = q.retries.takeDue(ls.now.Since) {
+	for next, due := rl.retries.takeDue(rl.now.Since); due; next, due = rl.retries.takeDue(rl.now.Since) {
 		run := next.run
-		if ls.prepare(run, next.stamp) == done || next.tries == relayTries {
-			q.retries.end(next)
+		if rl.prepare(run, next.stamp) == done || next.tries == relayTries {
+			rl.retries.end(next)
 			continue
 		}
-		if ls.state != Late {
-			ls.try(&next)
-		} else if run.Listers.Len() > ls.Genesis.F() { // it uses up no try, and nobody is blamed
-			ls.seek(run, next.lane, run.Listers)
+		if rl.state != Late {
+			rl.try(&next)
+		} else if run.Listers.Len() > rl.Genesis.F() { // it uses up no try, and nobody is blamed
+			rl.seek(run, next.lane, run.Listers)
 		}
-		q.retries.repeat(next, ls.now.Since+relayRetry)
+		rl.retries.repeat(next, rl.now.Since+relayRetry)
 	}
 }
 
-func (ls *listing) try(next *retry) {
-	if ls.state == InStep || !next.run.Whole() { // or it awaits only the first block after an outage
+func (rl *relay) try(next *retry) {
+	if rl.state == InStep || !next.run.Whole() { // or it awaits only the first block after an outage
 		next.tries++
 	}
-	if ls.seek(next.run, next.lane, next.run.Listers) && next.tries%withheldAfter == 0 {
-		ls.blameWithholders(next.run, next.stamp)
+	if rl.seek(next.run, next.lane, next.run.Listers) && next.tries%withheldAfter == 0 {
+		rl.vetting.blameWithholders(next.run, next.stamp)
 	}
 }

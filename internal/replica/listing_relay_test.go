@@ -64,8 +64,8 @@ func TestForgeriesUseUpALanesRelaysLongBeforeGoodTransactionsWould(t *testing.T)
 		for _, tx := range run.Txs {
 			tx.Check.Settle(verdict)
 		}
-		b.listing.junk[lister].meter.Fine(junkRate, 0, junkRate.Burst)
-		for ; b.listing.relay.allowed[lister].Take(b.listing.relayRate(), 0, len(run.Txs)); txs += len(run.Txs) {
+		b.listing.vetting.junk[lister].meter.Fine(junkRate, 0, junkRate.Burst)
+		for ; b.listing.vetting.allowed[lister].Take(b.listing.relayRate(), 0, len(run.Txs)); txs += len(run.Txs) {
 			b.listing.blameForgers(run)
 		}
 		return txs
@@ -176,8 +176,8 @@ func TestALiarThatListsARunFirstDoesNotDelayItsRelay(t *testing.T) {
 	for name, prepare := range map[string]func(b *bench){
 		"with budgets left": func(*bench) {},
 		"past its relays": func(b *bench) {
-			b.listing.relay.allowed[liar].Fine(b.listing.relayRate(), 0, b.listing.relayRate().Burst)
-			b.listing.relay.allowed[liar].Fine(b.listing.relayRate(), 0, b.listing.relayRate().Burst)
+			b.listing.vetting.allowed[liar].Fine(b.listing.relayRate(), 0, b.listing.relayRate().Burst)
+			b.listing.vetting.allowed[liar].Fine(b.listing.relayRate(), 0, b.listing.relayRate().Burst)
 		},
 	} {
 		for early := time.Duration(0); early < 2*time.Second; early += 35 * time.Millisecond {

@@ -19,7 +19,7 @@ const maxPrechecked = 1 << 16
 
 // replayOwn takes an own segment from the log.
 func (ls *listing) replayOwn(s *lane.Segment) {
-	ls.noteSigned(&s.Header)
+	ls.signer.noteSigned(&s.Header)
 	for _, e := range s.Entries.All() {
 		if e.Run.IsBundle() { // see trustOwnLane
 			ls.gate.enabled = true
@@ -59,7 +59,7 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 				open = append(open, e)
 			}
 		}
-		ls.noteEntries(s.Lane, open)
+		ls.relay.noteEntries(s.Lane, open)
 	}
 	ls.precheck(own)
 }

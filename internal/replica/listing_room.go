@@ -11,22 +11,22 @@ import (
 
 // reserve is the room that only the sweep may use, so that lanes which are full can
 // still list each other's lonely IDs.
-func (ls *listing) reserve() int { return ledger.MaxRoom(ls.Genesis) / 32 }
+func (ol *ownLane) reserve() int { return ledger.MaxRoom(ol.Genesis) / 32 }
 
 // fullRoom is Replica.Room, and so must be safe from any goroutine.
-func (ls *listing) fullRoom() int { return ledger.MaxRoom(ls.Genesis) - 2*ls.reserve() }
+func (ol *ownLane) fullRoom() int { return ledger.MaxRoom(ol.Genesis) - 2*ol.reserve() }
 
 // backlogged reports whether entries that are not final yet have nearly used up the
 // room. The next final blocks give it back.
-func (ls *listing) backlogged() bool {
-	return ls.own.room < 2*ls.reserve() && ls.own.granted >= 2*ls.reserve()
+func (ol *ownLane) backlogged() bool {
+	return ol.room < 2*ol.reserve() && ol.granted >= 2*ol.reserve()
 }
 
 // noteRoom takes the room that a final block left, less what the lane has listed since.
-func (ls *listing) noteRoom(block *consensus.Block, room []int) {
-	ls.own.granted = room[ls.Self]
-	ls.own.room = ls.own.granted - ls.own.writer.Unsealed()
-	for _, s := range ls.lanes.From(ls.Self, block.Cut[ls.Self].Height+1) {
-		ls.own.room -= s.Txs
+func (ol *ownLane) noteRoom(block *consensus.Block, room []int) {
+	ol.granted = room[ol.Self]
+	ol.room = ol.granted - ol.writer.Unsealed()
+	for _, s := range ol.lanes.From(ol.Self, block.Cut[ol.Self].Height+1) {
+		ol.room -= s.Txs
 	}
 }

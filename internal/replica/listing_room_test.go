@@ -23,7 +23,7 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 		return items
 	}
 	// No block takes the lane, so nothing tells it that all it lists is lonely.
-	room := 2 * r.listing.reserve()
+	room := 2 * r.listing.own.reserve()
 	for i := range 2 * room / pool.MaxRun {
 		r.listing.noteRoom(consensus.GenesisBlock(9), []int{room})
 		r.read(Frame{Source: &pool.Source{Credit: maxCredit}, Items: frame()})
@@ -31,8 +31,8 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 			r.lanes.Add(r.listing.own.writer.Seal(0, make([]uint64, 9)))
 		}
 	}
-	if listed := int(r.counts.Listed); listed != room-r.listing.reserve() || !r.listing.backlogged() {
-		t.Errorf("clients had %d listed, want %d; they are refused: %v", listed, room-r.listing.reserve(), r.listing.backlogged())
+	if listed := int(r.counts.Listed); listed != room-r.listing.own.reserve() || !r.listing.own.backlogged() {
+		t.Errorf("clients had %d listed, want %d; they are refused: %v", listed, room-r.listing.own.reserve(), r.listing.own.backlogged())
 	}
 	var pending []swept
 	for len(pending) < room {
@@ -48,7 +48,7 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 // A newcomer inherits its seat's bar.
 func TestAnOperatorWhoseLaneHasNoRoomIsNotReady(t *testing.T) {
 	r := newBench(t).ready()
-	for room, ready := range map[int]bool{-1: false, r.listing.reserve(): false, r.listing.reserve() + 1: true} {
+	for room, ready := range map[int]bool{-1: false, r.listing.own.reserve(): false, r.listing.own.reserve() + 1: true} {
 		if r.listing.noteRoom(consensus.GenesisBlock(9), []int{room}); (r.behind() == "") != ready {
 			t.Errorf("with room for %d, it is behind for the reason %q", room, r.behind())
 		}

@@ -7,69 +7,69 @@ import (
 	"tidewater/protocol"
 )
 
-func (ls *listing) sealLane() {
-	now, joining := ls.sealTime(), ls.state == Joining
-	if ls.sameTick(ls.own.sealed, now) || !joining && (!ls.maySign() || !ls.rekeyLane()) {
+func (sg *signer) sealLane() {
+	now, joining := sg.sealTime(), sg.state == Joining
+	if sg.sameTick(sg.sealed, now) || !joining && (!sg.own.maySign() || !sg.rekeyLane()) {
 		return
 	}
-	if ls.own.sealed = now; joining && !ls.mayKeepTime() || ls.awaitsLedger() {
-		ls.pulse()
+	if sg.sealed = now; joining && !sg.mayKeepTime() || sg.awaitsLedger() {
+		sg.pulse()
 		return
 	}
-	if stranded := !joining && !ls.own.mustRestart && ls.stranded(); stranded || ls.own.mustRestart {
-		whole := stranded || ls.rival.wholeLog
-		if ls.restartLane(ls.execution.dead()); whole { // after a stale disk, the heights that it skips may be its own
-			ls.own.strandedAt = ls.own.writer.Height()
+	if stranded := !joining && !sg.mustRestart && sg.stranded(); stranded || sg.mustRestart {
+		whole := stranded || sg.rival.wholeLog
+		if sg.restartLane(sg.execution.dead()); whole { // after a stale disk, the heights that it skips may be its own
+			sg.strandedAt = sg.own.writer.Height()
 		}
 	}
-	if ls.lanes.Full() || ls.own.writer.Unsealed() == 0 && ls.resting() {
-		ls.pulse()
+	if sg.lanes.Full() || sg.own.writer.Unsealed() == 0 && sg.resting() {
+		sg.pulse()
 		return
 	}
-	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
-		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.acks()))
+	for more := true; more; more = sg.own.writer.Unsealed() > 0 && !sg.lanes.Full() {
+		sg.publishSegment(sg.Author.Seal(sg.own.writer, sg.now.Clock, sg.acks()))
 	}
 }
 
 // awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That
 // is nearly all final, and every peer would have to fetch it again. A network that needs the lane leaves nobody Trailing.
-func (ls *listing) awaitsLedger() bool {
-	last := ls.lanes.Latest(ls.Self)
-	return ls.state == Trailing && ls.own.mustRestart && last != nil && ls.execution.result().Time < last.Frontier+protocol.SpanOf(nearHead)
+func (sg *signer) awaitsLedger() bool {
+	last := sg.lanes.Latest(sg.Self)
+	return sg.state == Trailing && sg.mustRestart && last != nil && sg.execution.result().Time < last.Frontier+protocol.SpanOf(nearHead)
 }
 
 // resting reports whether the lane may go without an empty segment.
-func (ls *listing) resting() bool {
-	if !ls.lanes.Resting() {
+func (sg *signer) resting() bool {
+	if !sg.lanes.Resting() {
 		return false
 	}
-	due := ls.execution.checkpointDue()
-	return ls.now.Clock < due || due <= ls.lanes.Latest(ls.Self).Frontier
+	due := sg.execution.checkpointDue()
+	return sg.now.Clock < due || due <= sg.lanes.Latest(sg.Self).Frontier
 }
 
 // mayKeepTime says whether the lane can go on through a join, with nothing in it. With f operators dead the watermark
 // waits for it, though the quorum may do without its vote. A restart or a new key must wait for the ledger.
-func (ls *listing) mayKeepTime() bool {
-	return ls.maySign() && !ls.own.mustRestart && !ls.own.rekey && ls.lanes.Latest(ls.Self) != nil
+func (sg *signer) mayKeepTime() bool {
+	return sg.own.maySign() && !sg.mustRestart && !sg.rekey && sg.lanes.Latest(sg.Self) != nil
 }
 
 // acks promises nothing new during a join, which may drop what arrives meanwhile.
-func (ls *listing) acks() []uint64 {
-	if ls.state == Joining {
-		return slices.Clone(ls.lanes.Latest(ls.Self).Acks)
+func (sg *signer) acks() []uint64 {
+	if sg.state == Joining {
+		return slices.Clone(sg.lanes.Latest(sg.Self).Acks)
 	}
-	return ls.lanes.Acks()
+	return sg.lanes.Acks()
 }
 
-func (ls *listing) publishSegment(s *lane.Segment) {
-	ls.keep(s, true)
-	ls.chargeEntries(&s.Header, s.Entries.Len(), s.Txs)
+func (sg *signer) publishSegment(s *lane.Segment) {
+	sg.keep(s, true)
+	sg.conduct.chargeEntries(&s.Header, s.Entries.Len(), s.Txs)
 	height := s.Height
-	if after := ls.own.strandedAt; after > 0 {
-		ls.rival.skip(after, height)
-		ls.own.strandedAt = 0
+	if after := sg.strandedAt; after > 0 {
+		sg.rival.skip(after, height)
+		sg.strandedAt = 0
 	}
-	ls.Env.Synced(func() { ls.own.synced.Store(height) })
-	ls.tellKeyNote(s.Header)
-	ls.exchange.broadcast(s)
+	sg.Env.Synced(func() { sg.synced.Store(height) })
+	sg.tellKeyNote(s.Header)
+	sg.exchange.broadcast(s)
 }

@@ -23,58 +23,65 @@ const (
 // Like a relay it keeps the order of the other lanes, and is not stamped before it began.
 // It goes over what is left every relayRetry, and after maxTurnWait passes what is not ready.
 type sweep struct {
+	*common
+	exchange  exchangeForListing
+	execution executionForListing
+	conduct   *conduct
+	vetting   *vetting
+	own       *ownLane
+	relay     *relay
+
 	left        []swept
 	shares      int
 	began       protocol.Stamp
 	due, waited time.Duration
 }
 
-func (ls *listing) beginSweep(unreported []swept) {
-	if !ls.state.timely() || !ls.mayList() {
+func (sw *sweep) beginSweep(unreported []swept) {
+	if !sw.state.timely() || !sw.own.mayList() {
 		return
 	}
-	if ls.state == Trailing { // all but what has long been pending is final by now
-		unreported = slices.DeleteFunc(unreported, func(s swept) bool { return (ls.execution.result().Time - s.stamp).Duration() < nearHead })
+	if sw.state == Trailing { // all but what has long been pending is final by now
+		unreported = slices.DeleteFunc(unreported, func(s swept) bool { return (sw.execution.result().Time - s.stamp).Duration() < nearHead })
 	}
 	var shares set.Set
 	for i := range unreported {
 		shares.Add(unreported[i].share)
 	}
 	var taken [protocol.MaxOperators]int
-	ls.sweep = sweep{shares: shares.Len(), began: ls.now.trueClock()}
+	sw.left, sw.shares, sw.began, sw.due, sw.waited = nil, shares.Len(), sw.now.trueClock(), 0, 0
 	for _, s := range unreported {
-		if taken[s.share] += s.tx.Calls(); !s.lonely || taken[s.share]*ls.sweep.shares <= maxSweptLonely {
-			ls.sweep.left = append(ls.sweep.left, s)
+		if taken[s.share] += s.tx.Calls(); !s.lonely || taken[s.share]*sw.shares <= maxSweptLonely {
+			sw.left = append(sw.left, s)
 		}
 	}
 }
 
-func (ls *listing) moveSweep() {
-	w := &ls.sweep
-	if len(w.left) == 0 || ls.now.Since < w.due || ls.now.Clock < w.began {
+func (sw *sweep) moveSweep() {
+	if len(sw.left) == 0 || sw.now.Since < sw.due || sw.now.Clock < sw.began {
 		return
 	}
 	var missing [protocol.MaxOperators]int
-	kept, patient := w.left[:0], w.waited < maxTurnWait
-	for _, s := range w.left {
-		switch tx := ls.pool.Best(s.tx); {
+	kept, patient := sw.left[:0], sw.waited < maxTurnWait
+	for _, s := range sw.left {
+		switch tx := sw.pool.Best(s.tx); {
 		case tx.Listed || tx.Done:
 			continue
 		case tx.Body == nil:
-			if (missing[s.share]+1)*w.shares <= maxSwept { // a long bundle may pass its share
+			if (missing[s.share]+1)*sw.shares <= maxSwept { // a long bundle may pass its share
 				missing[s.share] += tx.Calls()
-				ls.exchange.wantBodies(tx.Name(), tx.Calls(), ls.Self, set.Set{})
+				sw.exchange.wantBodies(tx.Name(), tx.Calls(), sw.Self, set.Set{})
 			}
 		case s.lonely && tx.Check.Verdict() == pool.Unknown:
-			if !s.checking && !ls.checks.full() {
-				ls.checks.add(tx)
+			if !s.checking && !sw.vetting.checks.full() {
+				sw.vetting.checks.add(tx)
 				s.checking = true
 			}
-		case !ls.mayRelay(tx, s.lonely):
+		case !sw.relay.mayRelay(tx, s.lonely):
 			continue
-		case len(kept) == 0 && ls.own.room > 0 && (!s.lonely || ls.window.HasRoom()) && ls.mayList() && ls.affordsEntry(1, s.lonely):
-			if run := ls.pool.Single(tx); ls.makeWay(run, ls.now.Clock, s.share) {
-				ls.counts.Relayed += uint64(ls.list(run, ls.now.Clock, pool.Stubs, func(int) bool { return false }))
+		case len(kept) == 0 && sw.own.room > 0 && (!s.lonely || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
+			if run := sw.pool.Single(tx); sw.relay.makeWay(run, sw.now.Clock, s.share) {
+				sw.counts.Relayed += uint64(sw.own.list(run, sw.now.Clock, pool.Stubs, func(int) bool { return false }))
 			}
 			continue
 		}
@@ -82,7 +89,7 @@ func (ls *listing) moveSweep() {
 			kept = append(kept, s)
 		}
 	}
-	if w.left, w.due, w.waited = kept, ls.now.Since+relayRetry, w.waited+relayRetry; len(kept) == 0 {
-		w.left = nil
+	if sw.left, sw.due, sw.waited = kept, sw.now.Since+relayRetry, sw.waited+relayRetry; len(kept) == 0 {
+		sw.left = nil
 	}
 }

@@ -31,7 +31,7 @@ func warmUnheard(entries []lane.Entry) {
 }
 
 // expectRelays takes up to expectSpan entries, and loads what it takes to list them.
-func (ls *listing) expectRelays(entries []lane.Entry) {
+func (rl *relay) expectRelays(entries []lane.Entry) {
 	var room [expectSpan]*pool.Run
 	var keys [expectSpan]pool.Key
 	runs, predecessors := room[:0], keys[:0]
@@ -47,5 +47,5 @@ func (ls *listing) expectRelays(entries []lane.Entry) {
 			predecessors = append(predecessors, pool.KeyOf(protocol.Ref(after)))
 		}
 	}
-	ls.pool.ExpectKnown(predecessors)
+	rl.pool.ExpectKnown(predecessors)
 }

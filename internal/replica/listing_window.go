@@ -21,11 +21,3 @@ func costOf(run *pool.Run) (cost float64) {
 	}
 	return cost
 }
-
-// passWindow tells the window of blocks that have been stored. Until then their clients still wait.
-func (ls *listing) passWindow() {
-	watermark := ls.execution.storedWatermark()
-	if ls.window.Pass(watermark, ls.now.trueClock()); watermark > ls.gate.trickleFrom {
-		ls.gate.trickle = 0
-	}
-}

@@ -36,7 +36,7 @@ func TestWhatWaitedBehindAHoleIsListedNoFasterThanItBecomesFinal(t *testing.T) {
 		c.commit()
 		c.sync()
 		c.listing.passWindow()
-		final = int(c.counts.Listed) - c.listing.window.State().Units
+		final = int(c.counts.Listed) - c.listing.own.window.State().Units
 	}
 }
 
@@ -74,8 +74,8 @@ func TestOneChainCatchesUpBeforeTheNextBegins(t *testing.T) {
 
 func TestAFullWindowRelaysOnlyWhatTheOrderNeeds(t *testing.T) {
 	c := newBench(t).onChain()
-	c.listing.window.List(backlog.Least, 1)
-	c.listing.window.Mark(c.now.Clock)
+	c.listing.own.window.List(backlog.Least, 1)
+	c.listing.own.window.Mark(c.now.Clock)
 	c.advance(time.Second)
 	c.listing.endPass()
 	item := c.chain("A")[0]
