@@ -62,15 +62,35 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 		a.meter = nil
 		return true
 	case a.meter == nil:
-		a.meter = admit.NewMeter(f.read, f.flags&deskapi.Backlogged != 0)
+		a.meter = admit.NewMeter(f.read)
 	}
-	if f.bundled {
+	if a.meter.SetBacklog(s.conn.Behind() + s.session.door.batches.wait(s, f.read)); f.bundled {
 		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), &f.id)
 	}
-	return a.meter.Take(f.read, rate, max(float32(submit.Count), float32(len(submit.Txs))/advice.UnitBytes), func() protocol.ID {
-		first, _, _ := protocol.CutTx(submit.Txs)
-		return first.ID(s.session.door.network)
-	})
+	return a.meter.Take(f.read, rate, max(float32(submit.Count), float32(len(submit.Txs))/advice.UnitBytes), func() float64 { return s.lot(f, submit) })
+}
+
+// lot returns a frame's admit.Lot.
+func (s *Stream) lot(f *frame, submit protocol.PackedSubmit) float64 {
+	if f.bundled {
+		return admit.Lot(&f.id)
+	}
+	first, _, _ := protocol.CutTx(submit.Txs)
+	return admit.Lot(new(first.ID(s.session.door.network)))
+}
+
+// hasTime reports whether the door can check a frame in time. Urgent bundles are refused last, and a chain all at once.
+func (s *Stream) hasTime(f *frame, submit protocol.PackedSubmit) bool {
+	kept := s.session.door.batches.keeps(s, f.read)
+	switch {
+	case kept == 0 || kept == 1 || f.bundled && advice.Urgent(f.id.UnitExpiry()):
+		return kept > 0
+	case f.bundled:
+		if _, linked := submit.Bundle.Header().After(); linked {
+			return kept > leastKept
+		}
+	}
+	return s.lot(f, submit) < kept
 }
 
 // refuseExcess declines a frame that is past the stream's allowance. The stream pays for its bulk.

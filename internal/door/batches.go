@@ -94,25 +94,30 @@ func (q *queue) noteOldest() {
 	q.oldest.Store(int64(oldest))
 }
 
-// hasTime reports whether the door can check a stream's next frame in time. It is the last resort, for
-// the moments before allowances take hold.
+// wait returns the age of the oldest frame that a stream's next would be checked after.
+func (b *batches) wait(s *Stream, now time.Duration) time.Duration {
+	return now - min(time.Duration(b.classes[b.classify(s)].oldest.Load()), s.tray.oldest(), now)
+}
+
+// keeps returns the share of a stream's frames that the door has time to check. It is the last resort, for the moments
+// before allowances take hold. It takes those with the best lots, as other late doors do.
 //
 // A wait counts only if the queued work explains it, because after a stall the
 // door soon catches up. It counts less for streams with little in hand, so
-// those are refused last, as urgent bundles are. A trickle is never refused, however slow the machine:
+// those are refused last. A trickle is never refused, however slow the machine:
 // that would save no work, and would let later calls pass.
-func (b *batches) hasTime(s *Stream, now time.Duration, urgent bool) bool {
+func (b *batches) keeps(s *Stream, now time.Duration) float64 {
 	q := &b.classes[b.classify(s)]
 	work := time.Duration(q.weight.Load() * q.cost.Load())
 	if b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
 		work = 0
 	}
-	if work > maxWork || urgent {
-		return work <= maxWork
+	if work > maxWork {
+		return 0
 	}
-	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), work)
-	heavy := min(4*float32(s.inHand.Load())/float32(q.inHand.Load()), 1)
-	return float32(wait)*(2+heavy)/3 < float32(lateAll)
+	wait := min(b.wait(s, now), work)
+	heavy := min(4*float64(s.inHand.Load())/float64(q.inHand.Load()), 1)
+	return min(max((float64(lateAll)-float64(wait)*(2+heavy)/3)/float64(lateAll-lateFrom), leastKept), 1)
 }
 
 func (d *Door) runChecker(ctx context.Context) {

@@ -55,8 +55,10 @@ const (
 	inHandTime = 15 * time.Millisecond
 	// All frames are refused while checking what is in hand would take maxWork, so that the lane's patience covers it.
 	maxWork = deskapi.MaxHold / 2
-	// A heavy stream's frames are refused from a wait of lateAll.
-	lateAll = maxWork * 4 / 7
+	// A heavy stream's frames are thinned out from a wait of lateFrom, and at lateAll only leastKept is left.
+	lateFrom  = maxWork * 2 / 5
+	lateAll   = maxWork * 3 / 5
+	leastKept = 1.0 / 32
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048

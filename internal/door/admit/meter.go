@@ -9,20 +9,19 @@ import (
 	"tidewater/protocol/advice"
 )
 
+// These times are in seconds.
 const (
 	// Doors' grants differ a little, and a client keeps to one of them. So each admits leeway times its own.
 	leeway = 1.1
 	// burst is how far a connection may run ahead. It covers the client's own burst, and what a stall on the way bunches up.
-	burst = 750 * time.Millisecond
-	// Past that, a frame's chance falls by a factor of e with each taper, or with each taperFrames like it up to longestTaper.
-	// Its lot is the same at every door, so they refuse the same frames.
-	taper        = 300 * time.Millisecond
-	taperFrames  = 8
-	longestTaper = 2 * time.Second
-	// What is admitted then costs one part in penalty more, so that it does not pay to ignore a grant.
-	penalty   = 4
-	maxTapers = 5
-	// Urgent bundles may run urgentLoan further ahead.
+	burst = 0.75
+	// What is admitted past that costs penalty times as much, so that it does not pay to ignore a grant.
+	penalty = 1.2
+	// A frame's chance then falls by a factor of e with each taper of debt, and is none after maxTapers. A chain's falls faster.
+	taper      = 1.0
+	chainTaper = 0.2
+	maxTapers  = 3
+	// Urgent bundles may run urgentLoan calls further ahead.
 	urgentLoan = protocol.MaxBundleCalls
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
 	holeLife = 500 * time.Millisecond
@@ -30,86 +29,98 @@ const (
 )
 
 // Meter holds one connection to its allowance, before any check. It belongs to whoever reads the connection.
+//
+// Whatever one door admits, all operators must order. So it refuses by a frame's Lot, which is the same at every door.
 type Meter struct {
-	// paid is when the allowance will have covered all that was admitted.
-	paid      time.Duration
-	allowance float32
-	// urgent is the weight of urgent bundles that it had yet to cover at a time.
-	urgent float64
-	at     time.Duration
+	began, at time.Duration
+	allowance float64
+	// These are how many seconds of the allowance are owed for what was admitted, and would be for all that was offered.
+	debt, claimed float64
+	backlog       float64
+	// offered fades over a second, and urgent is the weight of urgent bundles that the allowance has yet to cover.
+	offered, urgent float64
 	// holes has the last refused bundle of each chain, and when its first was refused.
 	holes map[uint64]time.Duration
 }
 
-// NewMeter returns one for a connection that has just been given an allowance. It keeps most of
-// the burst, since the client has yet to hear, unless the connection has a backlog already.
-func NewMeter(now time.Duration, backlogged bool) *Meter {
-	if backlogged {
-		return &Meter{paid: now + burst}
-	}
-	return &Meter{paid: now + burst/4}
-}
+// NewMeter returns one for a connection that has just been given an allowance.
+func NewMeter(now time.Duration) *Meter { return &Meter{began: now, at: now} }
 
-// price returns the time in which an allowance covers a weight. One that has risen covers the debt sooner too.
-// One that has fallen takes longer only for what is past the burst, since the client had yet to hear.
-func (m *Meter) price(now time.Duration, allowance, weight float32) time.Duration {
-	if debt := float64(m.paid - now); debt > 0 && m.allowance > 0 && allowance != m.allowance {
-		times, over := float64(m.allowance/allowance), max(debt-float64(burst), 0)
-		m.paid = now + time.Duration(min((debt-over)*min(times, 1)+over*min(times, 2), float64(time.Hour)))
-	}
-	m.allowance = allowance
-	return time.Duration(min(float64(weight)/(leeway*float64(allowance)), time.Hour.Seconds()) * float64(time.Second))
-}
+// SetBacklog gives the time that the connection's frames wait in its socket and at its door. A late door has no burst to give.
+func (m *Meter) SetBacklog(backlog time.Duration) { m.backlog = backlog.Seconds() }
 
-// Take reports whether an allowance covers a frame, and if so charges for it. first is the frame's first ID.
-func (m *Meter) Take(now time.Duration, allowance, weight float32, first func() protocol.ID) bool {
-	cost := m.price(now, allowance, weight)
-	if over := m.paid - now - burst; over > 0 {
-		// A sender can search for good lots, but gains only a few tapers.
-		tapers := float64(over) / float64(min(max(taper, taperFrames*cost), longestTaper))
-		if id := first(); tapers > maxTapers || float64(holeOf(&id)>>11)/(1<<53) >= math.Exp(-tapers) {
-			return false
+// Lot returns the number in [0, 1) that a frame's first ID draws. A sender can search for good ones, but gains only a few tapers.
+func Lot(id *protocol.ID) float64 { return float64(endOf(id)>>11) / (1 << 53) }
+
+func endOf(id *protocol.ID) uint64 { return binary.LittleEndian.Uint64(id[24:]) }
+
+// offer counts a frame, and returns its cost in seconds.
+func (m *Meter) offer(now time.Duration, allowance, weight float32) float64 {
+	rate, elapsed := leeway*float64(allowance), max(now-m.at, 0).Seconds()
+	// An allowance that has risen covers a debt sooner. One that has fallen takes longer only for what is past the burst.
+	times := m.allowance / rate
+	settle := func(debt float64) float64 {
+		if debt = max(debt-elapsed, 0); m.allowance == 0 {
+			return debt
 		}
-		cost += cost / penalty
+		return min(debt, burst)*min(times, 1) + max(debt-burst, 0)*min(times, 2)
 	}
-	m.paid = max(m.paid, now) + cost
-	return true
+	m.debt, m.claimed, m.urgent = settle(m.debt), min(settle(m.claimed), 2*burst), max(m.urgent-rate*elapsed, 0)
+	m.offered, m.allowance, m.at = m.offered*math.Exp(-elapsed)+float64(weight), rate, max(now, m.at)
+	return float64(weight) / rate
 }
 
-// TakeBundle is Take for a bundle. It spends nothing on one that would only wait behind a hole.
-func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protocol.BundleHeader, id *protocol.ID) bool {
-	weight := advice.WeighBundle(header)
-	after, _ := header.After()
-	since, behind := m.holes[holeOf(&after)]
-	delete(m.holes, holeOf(id))
-	if advice.Urgent(id.UnitExpiry()) && m.hurries(now, allowance, weight) {
+// Take reports whether an allowance covers a frame that follows no other, and if so charges for it.
+func (m *Meter) Take(now time.Duration, allowance, weight float32, lot func() float64) bool {
+	return m.take(m.offer(now, allowance, weight), lot)
+}
+
+// take goes mostly by the rate that is offered, which doors see alike even if they read in lumps.
+func (m *Meter) take(cost float64, lot func() float64) bool {
+	over := m.backlog > short || max(m.claimed, m.debt) > burst && m.debt > 0
+	if m.claimed += cost; !over {
+		m.debt += cost
 		return true
 	}
-	if behind {
-		delete(m.holes, holeOf(&after))
-	}
-	if !behind || now-since > holeLife {
-		if since = now; m.Take(now, allowance, weight, func() protocol.ID { return *id }) {
-			return true
-		}
-	}
-	if m.holes == nil || len(m.holes) >= maxHoles {
-		m.holes = map[uint64]time.Duration{}
-	}
-	m.holes[holeOf(id)] = since
-	return false
+	share := m.allowance / penalty * stride(max(m.at-m.began, 2*Interval), time.Second) / m.offered
+	return m.draw(cost, min(share, 1), taper, lot)
 }
 
-// hurries reports whether an urgent bundle may go first. The connection's other calls then wait for it.
-func (m *Meter) hurries(now time.Duration, allowance, weight float32) bool {
-	rate := leeway * float64(allowance)
-	if m.urgent, m.at = max(m.urgent-rate*(now-m.at).Seconds(), 0), now; m.urgent+float64(weight) > urgentLoan+rate*burst.Seconds() {
+func (m *Meter) draw(cost, share, taper float64, lot func() float64) bool {
+	tapers := (m.debt + m.backlog - burst) / taper
+	if tapers > maxTapers || lot() >= share*math.Exp(-max(tapers, -0.2)) {
 		return false
 	}
-	m.urgent += float64(weight)
-	cost := m.price(now, allowance, weight)
-	m.paid = max(m.paid, min(max(m.paid, now)+cost, now+burst+advice.MaxDebt))
+	m.debt += penalty * cost
 	return true
 }
 
-func holeOf(id *protocol.ID) uint64 { return binary.LittleEndian.Uint64(id[24:]) }
+// TakeBundle is Take for any bundle. It spends nothing on one that would only wait behind a hole.
+func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protocol.BundleHeader, id *protocol.ID) (taken bool) {
+	weight := advice.WeighBundle(header)
+	cost, lot := m.offer(now, allowance, weight), func() float64 { return Lot(id) }
+	delete(m.holes, endOf(id))
+	if advice.Urgent(id.UnitExpiry()) && m.urgent+float64(weight) <= urgentLoan+m.allowance*burst { // its other calls then wait for it
+		m.urgent, m.debt = m.urgent+float64(weight), max(m.debt, min(m.debt+cost, burst+advice.MaxDebt.Seconds()))
+		return true
+	}
+	after, linked := header.After()
+	since, behind := m.holes[endOf(&after)]
+	if delete(m.holes, endOf(&after)); !behind || now-since > holeLife {
+		switch since = now; {
+		case !linked:
+			taken = m.take(cost, lot)
+		case m.debt+m.backlog > burst: // a chain runs until then, since lots would fill it with holes
+			taken = m.draw(cost, 1, chainTaper, lot)
+		default:
+			m.debt, m.claimed, taken = m.debt+cost, m.claimed+cost, true
+		}
+	}
+	if !taken {
+		if m.holes == nil || len(m.holes) >= maxHoles {
+			m.holes = map[uint64]time.Duration{}
+		}
+		m.holes[endOf(id)] = since
+	}
+	return taken
+}

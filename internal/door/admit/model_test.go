@@ -75,10 +75,10 @@ type stream struct {
 		allowance float32
 		meter     *Meter
 	}
-	heard      [5]float64 // or zero
-	paid       time.Duration
-	rate       float64
-	backlogged bool
+	heard   [5]float64 // or zero
+	paid    time.Duration
+	rate    float64
+	backlog time.Duration
 }
 
 // telling is one operator's whole list of grants.
@@ -95,8 +95,9 @@ func (s *stream) takes(now time.Duration, operator int, items []deskapi.Item) bo
 		door.meter = nil
 		return true
 	}
-	door.meter = cmp.Or(door.meter, NewMeter(now, s.backlogged))
-	return door.meter.Take(now, door.allowance, float32(len(items))*advice.Weigh(items[0].Body.Tx()), func() protocol.ID { return items[0].ID })
+	door.meter = cmp.Or(door.meter, NewMeter(now))
+	door.meter.SetBacklog(s.backlog)
+	return door.meter.Take(now, door.allowance, float32(len(items))*advice.Weigh(items[0].Body.Tx()), func() float64 { return Lot(&items[0].ID) })
 }
 
 // affords keeps to the second lowest allowance, as a client does.

@@ -76,7 +76,7 @@ func (d *slowDoor) run(length time.Duration, load float64) float64 {
 func (d *slowDoor) read() {
 	f := d.sockets[0]
 	d.sockets = d.sockets[1:]
-	if f.from.backlogged = d.age(d.sockets) > deskapi.MaxTrail/2; !f.from.takes(d.now, 0, f.items) {
+	if f.from.backlog = d.age(d.sockets); !f.from.takes(d.now, 0, f.items) {
 		d.time, d.refused = d.time-refusalCost*frameLength, d.refused+frameLength
 	} else {
 		d.hand = append(d.hand, heldFrame{f.items, d.now, f.from})
