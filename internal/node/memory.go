@@ -24,7 +24,7 @@ func (c Config) logBytes() int { return min(c.memory()/16, 512<<20) }
 func (c Config) lingerBytes() int { return c.memory() / 8 }
 
 // units is about the most that the memory holds, with their bodies and every lane's entries. Finding them takes a hundredth of it.
-func (c Config) units() int { return min(c.memory()/(8<<10), 1<<21) }
+func (c Config) units() int { return min(c.memory()/(8<<10), 1<<22) }
 
 // heldBytes bounds the bundles that wait for their predecessors.
 func (c Config) heldBytes() int { return c.memory() / 16 }

@@ -50,12 +50,13 @@ func (ex *execution) committed(block protocol.Hash) {
 func (ex *execution) publish(steps []*step) {
 	last := steps[len(steps)-1]
 	final, watermark := finalsOf(steps, last.certificate), last.ordered.Watermark
+	var traces []Trace
 	for _, s := range steps {
 		pool.Reach(s.ordered.Opened, pool.Pending)
 		markDone(s.ordered.Txs, pool.Output)
 		markDone(s.ordered.Ignored, pool.Unread)
 		ex.listing.noteDecided(s.ordered)
-		ex.trace(s)
+		traces = ex.appendTrace(traces, s)
 		if ex.Published != nil {
 			ex.Published(s.ordered)
 		}
@@ -64,6 +65,9 @@ func (ex *execution) publish(steps []*step) {
 	ex.storeAfter(cmp.Or(last.committed, ex.Log.End()), func() {
 		ex.failOn(final.appendTo(ex.Archive))
 		ex.archived.Store(int64(watermark))
+		for _, trace := range traces {
+			ex.Observe(trace)
+		}
 	})
 	ex.chain.publish(steps)
 	ex.published = ex.now.Clock
@@ -179,11 +183,11 @@ func (ex *execution) letGo() {
 	}
 }
 
-func (ex *execution) trace(s *step) {
+func (ex *execution) appendTrace(traces []Trace, s *step) []Trace {
 	if ex.Observe == nil || ex.now.Clock-s.sealed.Result.Time > maxLag {
-		return
+		return traces
 	}
 	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
-	ex.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(ex.now.Clock),
+	return append(traces, Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(ex.now.Clock),
 		Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
 }

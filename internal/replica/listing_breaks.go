@@ -130,11 +130,17 @@ func (cn *conduct) longestHonestSpell(began protocol.Stamp) protocol.Stamp {
 // breaking reports whether the own lane must list nothing from clients, and only relay. A
 // client that picks on one operator after another cannot make more than f do that at once.
 func (cn *conduct) breaking() bool {
-	now, own := cn.execution.result().Time, &cn.breaks[cn.Self][restrained]
-	return own.inSpell(now) && own.last-own.first > breakTrial && cn.breakers(restrained, now) <= cn.Genesis.F()
+	own := &cn.breaks[cn.Self][restrained]
+	return own.last-own.first > breakTrial && cn.restrains() && cn.breakers(restrained, cn.execution.result().Time) <= cn.Genesis.F()
+}
+
+// restrains reports whether the own lane is in a spell at that step.
+func (cn *conduct) restrains() bool {
+	own := &cn.breaks[cn.Self][restrained]
+	return own.last > 0 && own.inSpell(cn.execution.result().Time)
 }
 
 // suspect reports whether the own lane is breaking frames, and peers have lately lacked those of a run's connection.
 func (cn *conduct) suspect(run *pool.Run) bool {
-	return cn.breaks[cn.Self][restrained].inSpell(cn.execution.result().Time) && run.Source != nil && cn.now.Since < run.Source.PartialUntil
+	return cn.restrains() && run.Source != nil && cn.now.Since < run.Source.PartialUntil
 }

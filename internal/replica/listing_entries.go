@@ -108,7 +108,9 @@ func (b *entryBook) findUsual(n int, now time.Duration) {
 func (cn *conduct) chargeOwnEntry(run *pool.Run) {
 	for i, limit := range entryLimits {
 		book := &cn.entries[i]
-		book.lanes[cn.Self].charge(cn.now.Clock, excessOf(1, len(run.Txs), book.usual), limit)
+		if own, excess := &book.lanes[cn.Self], excessOf(1, len(run.Txs), book.usual); excess > 0 || own.debt > 0 {
+			own.charge(cn.now.Clock, excess, limit)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ func BenchmarkPass(b *testing.B) {
 			p := newPassBench(b, c.units, c.dead)
 			defer close(p.other)
 			p.play(7 * time.Second)
-			p.spent, p.collected = map[string]time.Duration{}, collectorTime()
+			p.spent, p.collected, p.longest = map[string]time.Duration{}, collectorTime(), 0
 			listed := p.counts.Listed
 			for b.Loop() {
 				p.play(time.Second)
@@ -39,6 +39,7 @@ func BenchmarkPass(b *testing.B) {
 				b.Errorf("%.0f units are listed and %d relayed, and the feed trails by %v", units, p.counts.Relayed, lag.Duration())
 			}
 			p.spent["collector"] = collectorTime() - p.collected
+			b.ReportMetric(p.longest.Seconds()*1e3, "longest-pass-ms")
 			for name, total := range p.spent {
 				b.ReportMetric(float64(total.Nanoseconds())/1e3/units, name+"-us/unit")
 			}
@@ -73,9 +74,9 @@ type passBench struct {
 	blocks      []*consensus.Block // certified, and not final
 	events      []Event
 
-	other     chan func()
-	spent     map[string]time.Duration
-	collected time.Duration
+	other              chan func()
+	spent              map[string]time.Duration
+	collected, longest time.Duration
 }
 
 func newPassBench(b *testing.B, units, dead int) *passBench {
@@ -101,10 +102,12 @@ func newPassBench(b *testing.B, units, dead int) *passBench {
 	return p
 }
 
-func (p *passBench) timed(name string, work func()) {
+func (p *passBench) timed(name string, work func()) time.Duration {
 	began := time.Now()
 	work()
-	p.spent[name] += time.Since(began)
+	took := time.Since(began)
+	p.spent[name] += took
+	return took
 }
 
 func (p *passBench) play(length time.Duration) {
@@ -120,7 +123,7 @@ func (p *passBench) play(length time.Duration) {
 		case 5:
 			p.events = append(p.events, p.agree, p.tick)
 		}
-		p.timed("voter", func() { p.Pass(now, arrivals, p.events) })
+		p.longest = max(p.longest, p.timed("voter", func() { p.Pass(now, arrivals, p.events) }))
 	}
 }
 

@@ -104,7 +104,7 @@ type Config struct {
 	AwaitFrames func(peer int, frontier protocol.Stamp)
 	// Nonce must differ at every start. Zero draws a random one.
 	Nonce uint64
-	// Observe, if set, is told of each block as it is published. It must be quick.
+	// Observe, if set, is told of each block that has been published, on the Store stage.
 	Observe func(Trace)
 	// Published, if set, is told what the ledger made of each block, as that is published. It may only read.
 	Published func(*ledger.Ordered)

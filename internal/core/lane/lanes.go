@@ -297,8 +297,8 @@ func (l *Lanes) ReadUntil(peer int) protocol.Stamp {
 
 // Full reports whether the own lane must wait for a block before it grows.
 func (l *Lanes) Full() bool {
-	open, txs := l.Open()
-	return len(open) > maxBacklogSegments/2 || txs > maxBacklogTxs/2
+	c := &l.chains[l.self]
+	return c.backlog > maxBacklogTxs/2 || len(c.segments) > maxBacklogSegments/2 && len(from(c.segments, c.final.Height+1)) > maxBacklogSegments/2
 }
 
 // Acks returns the height to which this node vouches that it holds each lane.

@@ -20,6 +20,7 @@ const (
 // Packed is a segment as it travels: a header, and a mention for each entry. It becomes
 // a Segment once the run of each is found, and the signed hash has confirmed them.
 type Packed struct {
+	stuck stuck
 	Header
 	Hash protocol.Hash
 	Txs  int // how many units it lists
@@ -39,6 +40,14 @@ type Packed struct {
 	room    *room   // has runs and keys, unless it is nil
 	// The signed hash has confirmed the runs found, or has refuted them.
 	confirmed, refuted bool
+}
+
+// stuck is the run at which the last Search ended, if so many are still lacking. Each pass asks about
+// every segment that waits, and this answers without its entries or the pool's table being loaded.
+type stuck struct {
+	key     pool.Key
+	lacks   int
+	changes uint64 // of the pool, by then
 }
 
 type named struct {
@@ -324,6 +333,9 @@ const (
 // first that it cannot find. Unlike Guess, it finds a transaction that came
 // within a longer frame.
 func (p *Packed) Search(in *pool.Pool) Finding {
+	if s := &p.stuck; s.lacks > 0 && s.lacks == len(p.missing) && !in.MayHaveLearnt(s.key, s.changes) {
+		return Lacking
+	}
 	var keys [32]pool.Key
 	for step := 0; len(p.missing) > 0; step++ {
 		rest, last := p.missing[:len(p.missing)-1], p.missing[len(p.missing)-1]
@@ -336,6 +348,10 @@ func (p *Packed) Search(in *pool.Pool) Finding {
 			in.Warm(p.keysOf(p.missing[max(len(p.missing)-len(keys), 0):], keys[:]))
 		}
 		if p.runs[last] = p.Usable(in.Find(p.name(last))); !p.found(last) {
+			p.stuck = stuck{p.keys[last], len(p.missing), in.Changes()}
+			if in.Clashes(p.keys[last]) { // which may end with nothing learnt
+				p.stuck.lacks = 0
+			}
 			return Lacking
 		}
 		p.missing = rest

@@ -36,6 +36,7 @@ func (p *Pool) enter(r, namesake *Run) (size int) {
 		r.place = p.runs.put(r)
 	} else {
 		r.place = p.runs.add(r, r.Name())
+		p.learn(r.Key())
 		if tx := r.Txs[0]; len(r.Txs) == 1 && tx.inRun() {
 			tx.place, state.bytes = r.place, uint32(unitBytes+len(tx.Body))
 			if p.bundles++; tx.Body != nil {
@@ -53,6 +54,7 @@ func (p *Pool) holdTx(tx *Tx) *Tx {
 	if !p.txs.has(tx.place, tx) {
 		known := p.txs.find(tx.Name())
 		if known == nil {
+			p.learn(tx.key())
 			if tx.place = p.txs.add(tx, tx.Name()); tx.Body != nil {
 				p.bodies++
 			}

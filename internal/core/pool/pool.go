@@ -17,6 +17,8 @@ const (
 	usualLingerBytes = 512 << 20
 	// unitBytes is about what a usual format 1 transaction takes, with its records and entries.
 	unitBytes = 512
+	// A pass learns about a tenth as many keys as there are classes.
+	learntBits = 10
 )
 
 // Pool finds transactions and runs by name, for as long as they are held.
@@ -35,6 +37,8 @@ type Pool struct {
 	bundles         int
 	bundleBytes     int // unitBytes for each, and their bodies
 	changes, bodies uint64
+	// learnt has the low bits of changes, as of the last time that a key of some class became findable.
+	learnt [1 << learntBits]uint32
 
 	// Scratch space.
 	keys      []Key
@@ -76,6 +80,18 @@ func (p *Pool) Load() int { return p.txs.count + p.bundleBytes/unitBytes }
 
 // Changes counts the times that the pool has learnt a run or a body.
 func (p *Pool) Changes() uint64 { return p.changes }
+
+func (p *Pool) classOf(key Key) *uint32 { return &p.learnt[p.runs.mix(key)>>(8*ShortSize-learntBits)] }
+
+func (p *Pool) learn(key Key) {
+	p.changes++
+	*p.classOf(key) = uint32(p.changes)
+}
+
+// MayHaveLearnt is false if no run or stub with a key has come since Changes had a value. It costs far less than Find.
+func (p *Pool) MayHaveLearnt(key Key, since uint64) bool {
+	return uint64(uint32(p.changes)-*p.classOf(key)) < p.changes-since
+}
 
 // Bodies counts the bodies that it has learnt.
 func (p *Pool) Bodies() uint64 { return p.bodies }
@@ -152,7 +168,6 @@ func (p *Pool) Adopt(draft *Run) *Run {
 	size := p.enter(draft, nil)
 	p.lingering.Push(aging{p.now, draft.place, uint32(size)})
 	p.lingerBytes += size
-	p.changes++
 	return draft
 }
 
@@ -161,6 +176,7 @@ func (p *Pool) merge(tx, namesake *Tx) {
 	if tx.Bare() && !namesake.Bare() {
 		namesake.dropUnverified()
 		tx.ID, tx.stub = namesake.ID, namesake.stub
+		p.learn(tx.key())
 	}
 	if tx.Body == nil && namesake.Body != nil {
 		tx.Body = namesake.Body

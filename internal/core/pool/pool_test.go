@@ -271,3 +271,62 @@ func TestAShortNameIsGuessedToMeanTheNewerRunOnceTheOlderIsLongListed(t *testing
 		}
 	}
 }
+
+func TestThePoolSaysThatItMayHaveLearntAKeyWheneverItHas(t *testing.T) {
+	p, a, b, c := New(), item(1, 1), item(2, 2), item(3, 3)
+	for number, step := range []struct {
+		draft *Run
+		gives []*Run
+	}{
+		{Draft(a), []*Run{Draft(a)}},
+		{Draft(bare(b), bare(c)), []*Run{Draft(b), Draft(b, c)}},
+		{Draft(c, b), []*Run{Draft(b), Draft(c), Draft(c, b)}},
+		{Draft(b, c), []*Run{Draft(b, c)}},
+	} {
+		before := p.Changes()
+		p.Adopt(step.draft)
+		for _, run := range step.gives {
+			if !p.MayHaveLearnt(run.Key(), before) || p.MayHaveLearnt(run.Key(), p.Changes()) {
+				t.Errorf("step %d: a key is said to be learnt at the wrong time", number)
+			}
+		}
+	}
+}
+
+// One run that is held for long keeps its page from lapsing, and a liar can have one in each.
+func TestRunsThatAreHeldForLongDoNotFillTheBuckets(t *testing.T) {
+	p := New()
+	for i := range uint64(40 * leastBuckets * bucketSlots / 4) {
+		if run := p.Adopt(Draft(item(i, i))); i%pageCells == 0 {
+			p.Hold(run)
+		}
+		if i%100 == 0 {
+			p.Tick(p.now + 2*linger)
+		}
+	}
+	if buckets := len(*p.runs.buckets.Load()); len(p.runs.others) > 2 || buckets > leastBuckets {
+		t.Errorf("%d runs are held in %d buckets, and %d have no slot", p.runs.count, buckets, len(p.runs.others))
+	}
+}
+
+func TestAPoolThatHasItsRoomAllocatesNothingToFindAndLetGo(t *testing.T) {
+	const count, rounds = 3000, 20
+	p, drafts := New(), make([]*Run, count*(rounds+1))
+	p.Reserve(2 * count)
+	for i := range drafts {
+		it := item(uint64(i), uint64(i))
+		it.Ref[0] |= 0x80
+		it.ID, it.Body = protocol.ID(it.Ref), make([]byte, protocol.BundleHeaderSize)
+		drafts[i] = Draft(it)
+	}
+	perRound := testing.AllocsPerRun(rounds, func() {
+		for _, draft := range drafts[:count] {
+			p.Adopt(draft)
+		}
+		drafts = drafts[count:]
+		p.Tick(p.now + 2*linger)
+	})
+	if perRound > 5 || p.Len() != 0 || p.Load() != 0 { // a tick begins a generation
+		t.Errorf("%v objects are made for %d bundles, and %d are left", perRound, count, p.Len())
+	}
+}

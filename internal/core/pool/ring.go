@@ -91,7 +91,7 @@ func (r *ring[T]) clear(at place) {
 // grow makes the ring at least so many pages long.
 func (r *ring[T]) grow(pages int) {
 	had := len(r.lap)
-	if pages <= had {
+	if pages = (pages + 3) &^ 3; pages <= had { // so that the laps are whole words
 		return
 	}
 	if pages*pageCells > 1<<cellBits {

@@ -144,6 +144,6 @@ func (p *Pool) Identify(r *Run) {
 	if r.Bare && !slices.ContainsFunc(r.Txs, (*Tx).Bare) {
 		r.SetRecord(r.Loc(), 0)
 		r.setBare(false)
-		p.changes++
+		p.learn(r.Key())
 	}
 }

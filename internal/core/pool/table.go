@@ -100,6 +100,16 @@ func (t *table[T]) warm(keys []Key) {
 	}
 }
 
+// warmLaps is for adding values with some keys, once warm has been called for them.
+func (t *table[T]) warmLaps(keys []Key) {
+	for _, key := range keys {
+		b := t.bucketOf(t.mix(key))
+		for i := range bucketLoad {
+			load(&t.lap[place(b[i].Load()).page()&^3])
+		}
+	}
+}
+
 // findEach sets values[i] to the value in the slot of keys[i], which may have another key, or to nil. It takes up to warmSpan.
 func (t *table[T]) findEach(keys []Key, values []*T) {
 	var mixes [warmSpan]mixed

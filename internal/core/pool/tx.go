@@ -53,7 +53,8 @@ const (
 
 // Reach notes that units have come to a stage.
 func Reach(txs []*Tx, stage Stage) {
-	for _, tx := range txs {
+	for i, tx := range txs {
+		WarmAhead(txs, i)
 		tx.Reached = max(tx.Reached, stage)
 	}
 }

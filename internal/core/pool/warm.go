@@ -62,6 +62,7 @@ func (p *Pool) Expect(drafts ...*Run) {
 	WarmUnits(drafts)
 	p.runs.warm(keys)
 	WarmHeaders(drafts)
+	p.runs.warmLaps(keys)
 	keys = keys[:0]
 	for _, draft := range drafts {
 		if draft.Source != nil {

@@ -133,7 +133,8 @@ func (r *Recorder) logSingles() {
 func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 	oldest := ^wal.Loc(0)
 	var unlogged []*pool.Tx
-	for _, tx := range txs {
+	for i, tx := range txs {
+		pool.WarmAhead(txs, i)
 		switch {
 		case tx.Record >= r.floor:
 			oldest = min(oldest, tx.Record)
