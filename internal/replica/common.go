@@ -22,6 +22,7 @@ type common struct {
 	now   Moment
 	seat  seat
 	state State
+	head  protocol.Result // the highest that is known to be final
 
 	pool     *pool.Pool
 	checker  *pool.Checker

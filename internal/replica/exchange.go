@@ -20,11 +20,12 @@ type exchange struct {
 	listing   listingForExchange
 	execution executionForExchange
 
-	inbox   inbox
-	wants   wants
-	detour  detour
-	served  [protocol.MaxOperators]budget.Meter
-	outlets [protocol.MaxOperators]outlet
+	inbox    inbox
+	wants    wants
+	detour   detour
+	carriers [protocol.MaxOperators]carrier // by lane
+	served   [protocol.MaxOperators]budget.Meter
+	outlets  [protocol.MaxOperators]outlet
 	// skipped is the frontier below which segments are not worth reading, or zero. Links read it.
 	skipped atomic.Int64
 	// namedUntil is how long each peer gets whole names, since short ones have misled it.

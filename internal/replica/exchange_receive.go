@@ -118,31 +118,3 @@ func (xc *exchange) accuse(f *lane.Fork) {
 	xc.Env.Send(Everyone, peer.Lane, f.Append([]byte{tagFork}))
 	xc.grown = true
 }
-
-// chaseSegments asks for the segments that the lanes lack, unless they are here and only wait to be worked on.
-func (xc *exchange) chaseSegments() {
-	if xc.state == Joining {
-		return
-	}
-	waited, late := xc.waitedFor(), 0
-	for l := range xc.Genesis.N() {
-		if waited[l] > grace || xc.inbox.senders[l].unread.Load() > 1 || xc.backedUp(l) {
-			late++
-		}
-	}
-	for _, request := range xc.lanes.Requests(xc.unread()) {
-		l := request.Lane
-		// Another copy would lack the same runs. Yet its sender may be lying about them, and a block must not wait for that.
-		if waited[l] > 0 && waited[l] < waitAgain && !request.Blocking {
-			continue
-		}
-		// If most lanes are late, so is this operator, and more copies would keep it so. Liars' lanes would fall behind the rest.
-		coming := waited[l] > 0 || (xc.inbox.senders[l].unread.Load() > 0 || xc.backedUp(l)) && xc.lanes.Unbroken(l)
-		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
-			continue
-		}
-		request = xc.inbox.beforeWaiting(request)
-		xc.counts.Requested++
-		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
-	}
-}

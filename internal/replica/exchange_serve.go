@@ -74,6 +74,10 @@ func (xc *exchange) serveSegments(q lane.Request) {
 	defer xc.endAnswer(q.Peer)
 	segments, txs := 0, 0
 	for s := range xc.lanes.Answer(q) {
+		// Such a chain is about to be replaced. The peer would refuse it as too old, and ask again.
+		if q.Lane == xc.Self && !q.Blocking && s.Height > xc.lanes.Taken().Height && s.Frontier < xc.head.Time-strandedAfter {
+			continue
+		}
 		if segments++; segments > maxServedSegments || txs > maxServedTxs || len(a.unread) >= maxUnread {
 			return
 		}

@@ -18,6 +18,8 @@ const (
 	// instead, if a final one has been stuck for stuckAfter or is lateAfter old.
 	stuckAfter = 1500 * time.Millisecond
 	lateAfter  = 6 * time.Second
+	// Peers that have a later checkpoint offer it within offersWithin.
+	offersWithin = time.Second
 	// joinBuffer is how much of the lanes is kept while a checkpoint is fetched.
 	joinBuffer = 8 * protocol.Second
 	// After a start, old data waits until the node is in step, for up to startYield. After
@@ -32,8 +34,8 @@ const (
 
 // joining is the way back for a node that is too far behind to replay.
 //
-// Until peers prove that they have a later checkpoint, or the network is seen to go on past one,
-// the node carries on as usual: the network may be waiting for its vote to make one.
+// Unless peers soon prove that they have a later checkpoint, the node carries
+// on as usual: the network may be waiting for its vote to make one.
 type joining struct {
 	service *catchup.Service
 	now     atomic.Int64 // the replica's time, for other goroutines
@@ -43,7 +45,7 @@ type joining struct {
 	height    uint64
 	head      protocol.Result // when the search began
 	began     time.Duration
-	fetching  bool // one has been found, or is sure to be
+	fetching  bool // one has been found, or is about to be
 	restoring bool // the ledger is being rebuilt from it
 
 	landed   bool // it has jumped to one, and not been in step since
@@ -88,7 +90,7 @@ func (ex *execution) offer(checkpoint []byte, certificate *protocol.Certificate)
 func (ex *execution) startJoining(why string) {
 	if j := &ex.joining; !j.searching && !j.restoring {
 		ex.Logger.Info("looking for a checkpoint", "reason", why)
-		j.searching, j.height, j.head, j.began = true, ex.chain.result.Height, ex.machine.Head(), ex.now.Since
+		j.searching, j.height, j.head, j.began = true, ex.chain.result.Height, ex.head, ex.now.Since
 		j.service.Join(ex.now.Since, j.height+1)
 	}
 }
@@ -144,8 +146,7 @@ func (ex *execution) whyJoin(status consensus.Status) string {
 // outrun reports whether a busy network has gone on past a later checkpoint. That costs less than
 // the blocks up to it, unless the node has just landed on one: restoring may be what takes the time.
 func (ex *execution) outrun() bool {
-	head := ex.machine.Head()
-	return !ex.joining.landed && ex.now.Clock-head.Time <= maxLag && busySpan(ex.chain.result, head, ledger.CheckpointInterval)
+	return !ex.joining.landed && ex.now.Clock-ex.head.Time <= maxLag && busySpan(ex.chain.result, ex.head, ledger.CheckpointInterval)
 }
 
 // busySpan reports whether two results are over a span apart, with manyCalls in each second.
@@ -163,7 +164,8 @@ func (ex *execution) followJoin(status consensus.Status) {
 		return
 	}
 	chosen := j.service.Status()
-	j.fetching = chosen.Vouched || ex.outrun()
+	passed := ex.head.Time-ex.chain.result.Time > ledger.CheckpointInterval
+	j.fetching = chosen.Vouched || passed && ex.now.Since-j.began < offersWithin
 	// The next checkpoint costs far less than the calls that came before the search began. But it must be on its way.
 	coming := (ex.finalLag() <= maxLag || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
 	awaits := chosen.Vouched && coming && busySpan(protocol.Result{Time: chosen.Time, Size: chosen.Size}, j.head, ledger.CheckpointInterval/4)

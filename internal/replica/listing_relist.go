@@ -9,10 +9,6 @@ import (
 	"tidewater/protocol"
 )
 
-// strandedAfter is how far the final watermark may pass an own segment that no
-// cut has taken before the lane restarts without it.
-const strandedAfter = 3 * protocol.Second
-
 // stranded reports whether the final blocks passed the own lane long ago, so
 // that it must restart. The restart normally waits for the ledger to catch up
 // and show what need not be listed again. But peers accept no more of a

@@ -79,8 +79,9 @@ func (r *Replica) noteState() {
 	if r.resumeUntil > 0 && r.machine.Status().Certified.Height >= r.resumeUntil {
 		r.resumeUntil = 0
 	}
+	r.head = r.machine.Head()
 	now := signs{joining: r.execution.hasCheckpoint(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
-		final: min(r.finalLag().Duration(), age(r.machine.Head().Time)), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
+		final: min(r.finalLag().Duration(), age(r.head.Time)), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
 	r.state = r.state.next(now)
 }
 
