@@ -41,7 +41,7 @@ func TestAStrandedChainIsServedOnlyForABlock(t *testing.T) {
 		b := newBench(t)
 		b.keep(lane.NewWriter(b.Genesis, 0, keyOf(0)).Seal(protocol.Second, make([]uint64, b.Genesis.N())), true)
 		b.head.Time = c.head
-		b.exchange.serveSegments(lane.Request{Peer: 1, Lane: 0, To: math.MaxUint64, Blocking: c.blocking})
+		b.exchange.serveSegments(lane.Request{Peer: 1, Lane: 0, From: 1, To: math.MaxUint64, Blocking: c.blocking})
 		if served := len(b.sent.work) > 0; served != c.served {
 			t.Errorf("%+v: served is %t", c, served)
 		}
