@@ -17,10 +17,9 @@ const (
 	burst = 0.75
 	// What is admitted past that costs penalty times as much, so that it does not pay to ignore a grant.
 	penalty = 1.2
-	// A frame's chance then falls by a factor of e with each taper of debt, and is none after maxTapers. A chain's falls faster.
-	taper      = 1.0
-	chainTaper = 0.2
-	maxTapers  = 3
+	// A frame's chance then falls by a factor of e with each taper of debt, and is none after maxTapers.
+	taper     = 1.0
+	maxTapers = 3
 	// Urgent bundles may run urgentLoan calls further ahead.
 	urgentLoan = protocol.MaxBundleCalls
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
@@ -39,6 +38,7 @@ type Meter struct {
 	backlog       float64
 	// offered fades over a second, and urgent is the weight of urgent bundles that the allowance has yet to cover.
 	offered, urgent float64
+	stopped         bool // see extend
 	// holes has the last refused bundle of each chain, and when its first was refused.
 	holes map[uint64]time.Duration
 }
@@ -83,22 +83,27 @@ func (m *Meter) take(cost float64, lot func() float64) bool {
 		return true
 	}
 	share := m.allowance / penalty * stride(max(m.at-m.began, 2*Interval), time.Second) / m.offered
-	return m.draw(cost, min(share, 1), taper, lot)
-}
-
-func (m *Meter) draw(cost, share, taper float64, lot func() float64) bool {
 	tapers := (m.debt + m.backlog - burst) / taper
-	if tapers > maxTapers || lot() >= share*math.Exp(-max(tapers, -0.2)) {
+	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)) {
 		return false
 	}
 	m.debt += penalty * cost
 	return true
 }
 
+// extend is take for a bundle that follows another. Lots would fill a chain with holes, and doors differ a little about where
+// each begins. So chains run until the burst is spent, and then stop until most of it is back.
+func (m *Meter) extend(cost float64) bool {
+	if m.stopped = m.debt+m.backlog > burst || m.stopped && m.debt > burst/4; !m.stopped {
+		m.debt, m.claimed = m.debt+cost, m.claimed+cost
+	}
+	return !m.stopped
+}
+
 // TakeBundle is Take for any bundle. It spends nothing on one that would only wait behind a hole.
 func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protocol.BundleHeader, id *protocol.ID) (taken bool) {
 	weight := advice.WeighBundle(header)
-	cost, lot := m.offer(now, allowance, weight), func() float64 { return Lot(id) }
+	cost := m.offer(now, allowance, weight)
 	delete(m.holes, endOf(id))
 	if advice.Urgent(id.UnitExpiry()) && m.urgent+float64(weight) <= urgentLoan+m.allowance*burst { // its other calls then wait for it
 		m.urgent, m.debt = m.urgent+float64(weight), max(m.debt, min(m.debt+cost, burst+advice.MaxDebt.Seconds()))
@@ -107,13 +112,10 @@ func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protoco
 	after, linked := header.After()
 	since, behind := m.holes[endOf(&after)]
 	if delete(m.holes, endOf(&after)); !behind || now-since > holeLife {
-		switch since = now; {
-		case !linked:
-			taken = m.take(cost, lot)
-		case m.debt+m.backlog > burst: // a chain runs until then, since lots would fill it with holes
-			taken = m.draw(cost, 1, chainTaper, lot)
-		default:
-			m.debt, m.claimed, taken = m.debt+cost, m.claimed+cost, true
+		if since = now; linked {
+			taken = m.extend(cost)
+		} else {
+			taken = m.take(cost, func() float64 { return Lot(id) })
 		}
 	}
 	if !taken {
