@@ -40,6 +40,18 @@ class SheddingTest(TestCase):
         self.now = 1750
         admit(urgent=False)
 
+    def test_a_hole_is_filled_only_by_copies_that_honest_nodes_have_not_refused(self) -> None:
+        chain, links = Chain(2000), self.nodes.links
+        chain.holes[hole := Flight(chain)] = None
+        hole.reach.copies = [Mock(link=link, counted=True) for link in links]
+        hole.refusals = dict.fromkeys(links[1:], "busy")
+        self.assertTrue(chain.holed(self.nodes.faulty))
+        del hole.refusals[links[1]]
+        hole.reach.copies.append(again := Mock(link=links[1], counted=False))
+        self.assertTrue(chain.holed(self.nodes.faulty))
+        again.counted = True
+        self.assertFalse(chain.holed(self.nodes.faulty))
+
     def test_a_stream_goes_on_once_the_feed_has_passed_it_though_proofs_are_late(self) -> None:
         chain = Chain(2000)
         admit, lost = partial(self.sender.restraint.admit, chain, 1, 1, 100, urgent=False), Flight(chain)

@@ -19,6 +19,7 @@ const counted = ({ tally, number }: Copy) => tally.counted >= number;
 export class Reach {
   /** The copies that were not refused. */
   #copies: Copy[] = [];
+  /** Those that refused their last copy. */
   #refusers: Set<Link> | undefined;
   readonly #sentAt = performance.now();
   #endedAt = Infinity;
@@ -30,6 +31,7 @@ export class Reach {
 
   add(copy: Copy): void {
     this.#copies.push(copy);
+    this.#refusers?.delete(copy.link);
   }
 
   /** Notes a refusal, or that a copy came too late. That word comes before the Tally that counts the copy. */
@@ -68,9 +70,10 @@ export class Reach {
     return { sure, unsure };
   }
 
-  /** Counts the nodes that have confirmed a copy. */
+  /** Counts the nodes that have confirmed their last copy, and not refused it since. */
   takers(): number {
-    return new Set(this.#copies.filter(counted).map(({ link }) => link)).size;
+    const last = new Map(this.#copies.map((copy) => [copy.link, copy]));
+    return [...last.values()].filter((copy) => counted(copy) && !this.#refusers?.has(copy.link)).length;
   }
 
   /** Counts the connected operators that have not been sent a copy. */

@@ -58,8 +58,8 @@ test("a stream signs nothing behind a hole, until an honest node has confirmed a
   const { clock, nodes, sender, written, newStream } = stage(t), stream = newStream(), hole = stream.send(call).seal();
   await hole.linked.then(() => hole.left);
   const confirm = ({ connection: { tally } }) => (tally.counted = tally.written), refusals = [{ id: hole.id, code: "busy" }];
+  nodes.links.forEach(confirm); // A follower counts a bundle before it knows whether it can pass it on.
   for (const link of nodes.links.slice(1)) await sender.frame(link, { kind: "refusals", refusals });
-  nodes.links.forEach(confirm);
   clock.now += 1;
   assert.throws(() => stream.send(call), { code: "busy", notSent: true });
   clock.now += 60;

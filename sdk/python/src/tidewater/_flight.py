@@ -75,6 +75,12 @@ class Flight:
     def hole(self) -> bool:
         return self.chain is not None and self in self.chain.holes
 
+    @property
+    def takers(self) -> int:
+        """How many nodes have confirmed their last copy, and not refused it since."""
+        last = {copy.link: copy for copy in self.reach.copies}
+        return sum(copy.counted and link not in self.refusals for link, copy in last.items())
+
     async def wait(self) -> list[Receipt]:
         await self.ended.wait()
         if isinstance(self.outcome, TidewaterError):
@@ -121,7 +127,7 @@ class Chain:
 
     def holed(self, faulty: int) -> bool:
         """A hole is filled once more nodes than can lie have confirmed a copy. The twin of client/sender/hole.go."""
-        while (hole := next(iter(self.holes), None)) and len({copy.link for copy in hole.reach.copies if copy.counted}) > faulty:
+        while (hole := next(iter(self.holes), None)) and hole.takers > faulty:
             del self.holes[hole]
         return bool(self.holes)
 
