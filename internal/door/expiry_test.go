@@ -172,3 +172,19 @@ func TestANodeThatIsBehindDoesNotCallAnExpiryTooFar(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinersDoorsCheckNothingThatItsCheckpointWillCover(t *testing.T) {
+	r := newRig(t, nil)
+	r.behind, r.needlessUntil = "fetching a checkpoint", r.clock()+2*protocol.Second
+	w := r.dial(1)
+	for kept, wait := range []time.Duration{time.Second, 2 * time.Second} {
+		r.wait(wait)
+		w.submit(r.SignUntil(1, 8, r.clock()+protocol.Second))
+		if r.run(); len(r.drafted) != kept {
+			t.Errorf("%d frames were checked and kept, want %d", len(r.drafted), kept)
+		}
+	}
+	if r.wait(time.Second); w.refused(protocol.CodeBehind) != 2 {
+		t.Errorf("it heard %v", w.heard)
+	}
+}

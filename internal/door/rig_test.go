@@ -20,15 +20,16 @@ import (
 type rig struct {
 	testing.TB
 	*sequencer
-	now        time.Duration
-	began      protocol.Stamp
-	behind     string
-	lag        time.Duration
-	archiveLag time.Duration
-	desk       *desk.Desk
-	door       *door.Door // the first
-	config     door.Config
-	work       []func()
+	now           time.Duration
+	began         protocol.Stamp
+	behind        string
+	needlessUntil protocol.Stamp
+	lag           time.Duration
+	archiveLag    time.Duration
+	desk          *desk.Desk
+	door          *door.Door // the first
+	config        door.Config
+	work          []func()
 
 	drafted []desk.Frame
 	listed  []listing
@@ -66,7 +67,7 @@ func newRigOn(network *sequencer, t testing.TB, configure func(*door.Config, *de
 
 func (r *rig) clock() protocol.Stamp { return r.began + protocol.SpanOf(r.now) }
 func (r *rig) State() desk.State {
-	return desk.State{Clock: r.clock(), Behind: r.behind, Lag: r.lag, ArchiveLag: r.archiveLag}
+	return desk.State{Clock: r.clock(), Behind: r.behind, NeedlessUntil: r.needlessUntil, Lag: r.lag, ArchiveLag: r.archiveLag}
 }
 
 func (r *rig) Positions(ids []protocol.ID, positions []uint64) {

@@ -47,7 +47,9 @@ type state struct {
 	several bool   // the desk has other doors, if only at the same URL
 	came    time.Duration
 	floor   protocol.Stamp // the clock that Heads had reached when it came
-	unheard time.Duration  // see deskapi.State
+	// For these, see deskapi.State.
+	unheard       time.Duration
+	needlessUntil protocol.Stamp
 }
 
 // headAt returns the Head to send now. A desk that has fallen silent is not ready.
@@ -59,6 +61,11 @@ func (s *state) headAt(now time.Duration) protocol.Head {
 	}
 	head.Ready = head.Ready && now-s.came < 2*protocol.SlowHeartbeat
 	return head
+}
+
+// needless reports whether the node has no use for a frame that is read now.
+func (s *state) needless(now time.Duration) bool {
+	return s.needlessUntil > 0 && s.headAt(now).Clock < s.needlessUntil
 }
 
 // swamped reports whether the feed is so late that next to nothing should be admitted.
@@ -130,7 +137,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 	}
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sheds: news.Advice > 0, cutback: news.Cutback, moved: news.Moved, several: len(news.Doors) > 1,
-			came: d.config.Now(), unheard: news.Unheard}
+			came: d.config.Now(), unheard: news.Unheard, needlessUntil: news.NeedlessUntil}
 		if s.crowdWaits(news) && next.advice == 0 {
 			next.advice = admit.AccountLimit
 		}

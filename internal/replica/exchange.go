@@ -26,8 +26,8 @@ type exchange struct {
 	carriers [protocol.MaxOperators]carrier // by lane
 	served   [protocol.MaxOperators]budget.Meter
 	outlets  [protocol.MaxOperators]outlet
-	// skipped is the frontier below which segments are not worth reading, or zero. Links read it.
-	skipped atomic.Int64
+	// skipped has the frontier below which each lane's segments are not worth reading, or zero. Links read it.
+	skipped [protocol.MaxOperators]atomic.Int64
 	// namedUntil is how long each peer gets whole names, since short ones have misled it.
 	namedUntil [protocol.MaxOperators]time.Duration
 }

@@ -66,7 +66,7 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 }
 
 // skips reports whether the checkpoint that is being taken covers a segment. It is safe from any goroutine.
-func (xc *exchange) skips(h *lane.Header) bool { return int64(h.Frontier) < xc.skipped.Load() }
+func (xc *exchange) skips(h *lane.Header) bool { return int64(h.Frontier) < xc.skipped[h.Lane].Load() }
 
 // charge blames a peer for work that came to nothing, unless this node is the one that cannot keep up.
 func (xc *exchange) charge(from, futile int) {

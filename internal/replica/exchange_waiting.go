@@ -35,12 +35,12 @@ func (xc *exchange) hold(from int, w *waiting) bool {
 	return true
 }
 
-// skipBefore spares the last segments, since the checkpoint's cut may leave a far lane's for later blocks.
-func (xc *exchange) skipBefore(checkpoint protocol.Stamp) {
-	in, frontier := &xc.inbox, max(checkpoint-protocol.SpanOf(nearHead), 0)
-	xc.skipped.Store(int64(frontier))
-	for _, q := range in.queues {
-		in.sift(q, 1, func(w *waiting) bool { return w.Frontier < frontier })
+func (xc *exchange) skipBefore(frontier func(lane int) protocol.Stamp) {
+	for l := range xc.Genesis.N() {
+		xc.skipped[l].Store(int64(frontier(l)))
+	}
+	for _, q := range xc.inbox.queues {
+		xc.inbox.sift(q, 1, func(w *waiting) bool { return xc.skips(&w.Header) })
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,14 +21,16 @@ const (
 	lateAfter  = 6 * time.Second
 	// Peers that have a later checkpoint offer it within offersWithin.
 	offersWithin = time.Second
+	// The blocks after a checkpoint can read segments, and output frames, from up to about landingSlack before its time.
+	landingSlack = protocol.Second / 2
 	// joinBuffer is how much of the lanes is kept while a checkpoint is fetched.
 	joinBuffer = 8 * protocol.Second
 	// After a start, old data waits until the node is in step, for up to startYield. After
 	// a blackout its peers need their processors too, and all receipts wait for them.
 	// It waits as long after a join, while nothing becomes final.
 	startYield = 10 * time.Second
-	// A second with manyCalls takes longer to fetch and order than to pass over in a join.
-	manyCalls = 1 << 14
+	// A second with busyCalls takes longer to fetch and order than to pass over in a join.
+	busyCalls = 1 << 14
 	// catchupTick is how often catch-up is driven.
 	catchupTick = 20 * time.Millisecond
 )
@@ -48,7 +51,8 @@ type joining struct {
 	fetching  bool // one has been found, or is about to be
 	restoring bool // the ledger is being rebuilt from it
 
-	landed   bool // it has jumped to one, and not been in step since
+	landing  protocol.Stamp // the time of the checkpoint that it expects to take, or zero
+	landed   bool           // it has jumped to one, and not been in step since
 	joinedAt time.Duration
 }
 
@@ -116,7 +120,8 @@ func (ex *execution) tickJoining() {
 		ex.followJoin(status)
 	}
 	if !ex.hasCheckpoint() {
-		ex.exchange.skipBefore(0)
+		j.landing = 0
+		ex.exchange.skipBefore(func(int) protocol.Stamp { return 0 })
 	}
 }
 
@@ -146,13 +151,13 @@ func (ex *execution) whyJoin(status consensus.Status) string {
 // outrun reports whether a busy network has gone on past a later checkpoint. That costs less than
 // the blocks up to it, unless the node has just landed on one: restoring may be what takes the time.
 func (ex *execution) outrun() bool {
-	return !ex.joining.landed && ex.now.Clock-ex.head.Time <= maxLag && busySpan(ex.chain.result, ex.head, ledger.CheckpointInterval)
+	return !ex.joining.landed && ex.now.Clock-ex.head.Time <= maxLag && ex.busySpan(ex.chain.result, ex.head, ledger.CheckpointInterval)
 }
 
-// busySpan reports whether two results are over a span apart, with manyCalls in each second.
-func busySpan(from, to protocol.Result, span protocol.Stamp) bool {
+// busySpan reports whether two results are over a span apart, with busyCalls in each second.
+func (ex *execution) busySpan(from, to protocol.Result, span protocol.Stamp) bool {
 	apart := to.Time - from.Time
-	return apart > span && float64(to.Size-from.Size) > manyCalls*apart.Duration().Seconds()
+	return apart > span && float64(to.Size-from.Size) > float64(cmp.Or(ex.BusyCalls, busyCalls))*apart.Duration().Seconds()
 }
 
 // followJoin restores the checkpoint once it is here. Until then it picks the one to land on, and skips all that comes before.
@@ -168,18 +173,21 @@ func (ex *execution) followJoin(status consensus.Status) {
 	j.fetching = chosen.Vouched || passed && ex.now.Since-j.began < offersWithin
 	// The next checkpoint costs far less than the calls that came before the search began. But it must be on its way.
 	coming := (ex.finalLag() <= maxLag || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
-	awaits := chosen.Vouched && coming && busySpan(protocol.Result{Time: chosen.Time, Size: chosen.Size}, j.head, ledger.CheckpointInterval/4)
+	awaits := chosen.Vouched && coming && ex.busySpan(protocol.Result{Time: chosen.Time, Size: chosen.Size}, j.head, ledger.CheckpointInterval/4)
 	j.service.AwaitNext(awaits)
 	if !chosen.Vouched || ex.state != Joining {
 		return
 	}
-	landing := chosen.Time
+	j.landing = chosen.Time
 	if awaits {
-		landing = (landing/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
+		j.landing = (j.landing/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
 	}
 	ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
-	ex.exchange.skipBefore(landing)
+	ex.exchange.skipBefore(func(int) protocol.Stamp { return j.landing - landingSlack })
 }
+
+// needlessUntil is Status.NeedlessUntil.
+func (ex *execution) needlessUntil() protocol.Stamp { return max(ex.joining.landing-landingSlack, 0) }
 
 func (ex *execution) restoreJoined(joined *catchup.Joined) {
 	if !ex.requireRules(joined.Checkpoint.Block) {
@@ -190,7 +198,7 @@ func (ex *execution) restoreJoined(joined *catchup.Joined) {
 		return
 	}
 	ex.joining.restoring = true
-	ex.exchange.skipBefore(joined.Certificate.Result.Time)
+	ex.exchange.skipBefore(func(lane int) protocol.Stamp { return joined.Checkpoint.Block.Cut[lane].Frontier })
 	fetched := ex.now.Since
 	ex.Env.Go(Order, func() Event {
 		state, err := ex.rebuild(joined.Checkpoint, joined.Window)

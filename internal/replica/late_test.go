@@ -119,6 +119,7 @@ func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *tes
 	certificate := new(protocol.Certificate)
 	certificate.Result.Time = 2 * protocol.Second
 	b.Start()
+	b.execution.chain.base.Block.Cut[writer].Frontier = certificate.Result.Time
 	b.execution.restoreJoined(&catchup.Joined{Checkpoint: b.execution.chain.base, Certificate: certificate})
 	if b.fetchAndRelay(); b.counts.Wanted != 1 || !bytes.Contains(b.sent.last, madeUp(2).Key().AppendShort(nil)) {
 		t.Errorf("%d runs were wanted, the last by %x", b.counts.Wanted, b.sent.last)

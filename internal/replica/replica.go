@@ -97,6 +97,8 @@ type Config struct {
 	RetainTxs int
 	// UnprovenCalls, unless zero, is how many final calls may await a later block's certificate before the node takes a checkpoint instead.
 	UnprovenCalls int
+	// BusyCalls, unless zero, replaces the rate of calls from which a join is quicker than ordering a few seconds of them.
+	BusyCalls int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
 	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait

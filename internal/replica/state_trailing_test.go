@@ -61,12 +61,12 @@ func TestAJoinerSkipsTheSegmentsThatItsCheckpointCovers(t *testing.T) {
 	b.now.Clock = 3 * protocol.Second
 	b.lanes.SetTime(b.now.Time)
 	b.deliver(1, b.segment(1, true))
-	b.exchange.skipBefore(2 * protocol.Second)
+	b.exchange.skipBefore(func(int) protocol.Stamp { return 2 * protocol.Second })
 	b.take(2, b.segment(2, false))
 	if b.pass(time.Second); b.counts.Wanted > 0 || b.lanes.Frontier(2) > 0 {
 		t.Errorf("it wanted %d runs, and holds a lane up to %v", b.counts.Wanted, b.lanes.Frontier(2))
 	}
-	b.exchange.skipBefore(0)
+	b.exchange.skipBefore(func(int) protocol.Stamp { return 0 })
 	if b.take(2, b.segment(2, false)); b.lanes.Frontier(2) == 0 {
 		t.Error("it skips them after the join too")
 	}
@@ -124,7 +124,7 @@ func TestOnlyABusyNetworkThatGoesOnPastACheckpointIsJoinedAtOnce(t *testing.T) {
 		{Time: 13 * protocol.Second, Size: 4000}:    false,
 		{}:                                          false,
 	} {
-		if busySpan(own, head, ledger.CheckpointInterval) != want {
+		if newBench(t).execution.busySpan(own, head, ledger.CheckpointInterval) != want {
 			t.Errorf("with the head at %v and %d positions, it says %t", head.Time.Duration(), head.Size, !want)
 		}
 	}

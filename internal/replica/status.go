@@ -39,6 +39,8 @@ type Status struct {
 	State State
 	// Behind says why the node cannot serve clients, or is empty. Some causes are no matter of State.
 	Behind string
+	// NeedlessUntil is the time until which a join has no use for clients' frames, or zero.
+	NeedlessUntil protocol.Stamp
 	// Result is that of the last block published.
 	Result protocol.Result
 	Excuse Excuse
@@ -63,7 +65,7 @@ type Status struct {
 
 // Status returns a snapshot. Call it between passes.
 func (r *Replica) Status() Status {
-	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), State: r.state,
+	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), State: r.state, NeedlessUntil: r.execution.needlessUntil(),
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(), Crossover: r.execution.storedCrossover(),
 		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()

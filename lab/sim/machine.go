@@ -122,6 +122,9 @@ func (p *process) open() (err error) {
 	if p.liar != nil {
 		config.Author = p.liar
 	}
+	if p.Hasty {
+		config.BusyCalls = 1
+	}
 	if p.KeyNotes {
 		config.KeyNote = p.machine
 	}

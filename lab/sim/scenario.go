@@ -27,6 +27,8 @@ type Scenario struct {
 	RetainBytes int64
 	// Cramped gives the doors and desks limits that a few transactions reach, and slow checks.
 	Cramped bool
+	// Hasty has operators join as they do under a heavy load: see replica.Config.BusyCalls.
+	Hasty bool
 	// KeyNotes lets the operators write beside their keys: see replica.KeyNote.
 	KeyNotes bool
 	// Twins are the operators whose key runs on two machines.
@@ -101,8 +103,8 @@ func (f Fault) String() string {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), liars %v, bundles %t, %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, key notes %t, slowness %d, storm of %v",
-		s.Seed, s.Operators, s.Twins, s.Lying, s.Liars, s.Bundles, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.KeyNotes, s.Slowness, s.Storm)
+	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), liars %v, bundles %t, %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, hasty %t, key notes %t, slowness %d, storm of %v",
+		s.Seed, s.Operators, s.Twins, s.Lying, s.Liars, s.Bundles, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.Hasty, s.KeyNotes, s.Slowness, s.Storm)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&b, "\n  %v", f)
 	}

@@ -49,6 +49,8 @@ type State struct {
 	// Behind is empty while the node is in step with the network. Otherwise it
 	// says why not; readiness then fails and transactions are refused.
 	Behind string
+	// NeedlessUntil is the time until which doors refuse frames unchecked, since the node is to take a checkpoint that covers them.
+	NeedlessUntil protocol.Stamp
 	// Advice and Allowance are what a follower hears from upstream. They are zero if there is none.
 	Advice, Allowance float32
 	// Lag is how far the final watermark trails Clock.

@@ -204,6 +204,8 @@ type State struct {
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.
 	Moved uint64
+	// NeedlessUntil is the time by Head.Clock until which the node has no use for frames: see desk.State.
+	NeedlessUntil protocol.Stamp
 	// Unheard is how long it is since the desk's end of a link has heard from the door. The link sets it.
 	Unheard time.Duration
 	// Beat is set on the regular ones, and Waiting then lists this door's streams

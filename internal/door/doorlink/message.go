@@ -29,6 +29,8 @@ const (
 	kindLapsed = kindUndecided + 1
 	// kindGrants comes before a delivery whose State is Granting. A long list takes several.
 	kindGrants = kindUndecided + 2
+	// kindNeedless comes before the delivery whose State.NeedlessUntil it holds.
+	kindNeedless = kindUndecided + 3
 )
 
 const (
@@ -147,6 +149,10 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 	if d.State != nil && d.State.Granting {
 		b = appendGrants(b, d.State.Grants)
 	}
+	if d.State != nil && d.State.NeedlessUntil > 0 {
+		before, start := begin(b, kindNeedless)
+		b = end(appendNumbers(before, uint64(d.State.NeedlessUntil)), start)
+	}
 	b, start := begin(b, kindDelivery)
 	b = appendCount(appendNumbers(b, d.Credit.Items, d.Credit.Bytes), len(d.Frames))
 	for _, frame := range d.Frames {
@@ -207,6 +213,7 @@ type decoder struct {
 	state    deskapi.State
 	// These are what optional messages have said of the next batch or delivery.
 	undecided        uint64
+	needlessUntil    protocol.Stamp
 	lapsed, granting bool
 	grants           []deskapi.Grant
 }
@@ -259,6 +266,9 @@ func (d *decoder) readOptional(k kind) error {
 		if len(d.fields) == 8 {
 			d.undecided = r.Uint64()
 		}
+	case kindNeedless:
+		d.needlessUntil = protocol.Stamp(min(r.Uint64(), uint64(protocol.MaxStamp)))
+		return r.Finish()
 	case kindGrants:
 		d.granting = true
 		for range r.Fit(uint64(len(d.fields)/grantSize), grantSize, deskapi.MaxGrants-len(d.grants)) {
@@ -435,6 +445,7 @@ func (d *decoder) readFrame(size int) ([]byte, error) {
 func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s := &d.state
 	s.Granting, s.Grants, d.granting, d.grants = d.granting, d.grants, false, nil
+	s.NeedlessUntil, d.needlessUntil = d.needlessUntil, 0
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
