@@ -54,7 +54,7 @@ func benchmarkLanes(b *testing.B, format, n, frames, length int) {
 	const tick, held, farthest = 10 * time.Millisecond, 500, 20
 	r, random, source := benchOf(b, n).ready(), rand.New(rand.NewPCG(1, 1)), &pool.Source{Credit: maxCredit}
 	r.listing.own.writer = lane.NewWriter(r.Genesis, 0, keyOf(0))
-	r.listing.gate.enabled = true
+	r.listing.enabled = true
 	chains := makers{key: keyOf(0).WithSigner(func([]byte) (zeros protocol.Signature) { return zeros })}
 	var door, links, voter time.Duration
 	timed := func(total *time.Duration, work func()) {

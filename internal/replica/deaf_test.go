@@ -152,7 +152,7 @@ func BenchmarkLate(b *testing.B) {
 // newBurst plays 127,000 bundles a second.
 func newBurst(t testing.TB, late time.Duration, refused bool) *deaf {
 	d, source := newDeaf(t, 1270), &pool.Source{Credit: maxCredit}
-	d.makers, d.listing.gate.enabled, d.finalRules.Bundles, d.listing.own.lonely = &makers{key: keyOf(0)}, true, true, 0
+	d.makers, d.listing.enabled, d.finalRules.Bundles, d.listing.own.lonely = &makers{key: keyOf(0)}, true, true, 0
 	d.door = func() (frames []Frame) {
 		if tick := len(d.ticks) - 1 - int(late/deafTick); tick >= 0 {
 			for _, run := range d.ticks[tick] {

@@ -31,7 +31,7 @@ func TestTheVoterLoadsNoRunThatTheOwnLaneLists(t *testing.T) {
 		c.refuse(items[2])
 		before := c.counts.Loaded
 		c.deliver(1, c.report(1, form, items...))
-		line := c.listing.relay.lines.byLane[1]
+		line := c.listing.lines.byLane[1]
 		if loaded := c.counts.Loaded - before; loaded != 1 || line.length != 1 || c.names[line.parts[0].entries[0].Run.Txs[0].ID] != "c" {
 			t.Errorf("in form %d it loaded %d runs and would relay %d, want only the refused one", form, loaded, line.length)
 		}

@@ -1,3 +1,4 @@
+//nolint:staticcheck // QF1008: naming the part says whose job a call is.
 package replica
 
 import (

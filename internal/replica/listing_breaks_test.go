@@ -63,7 +63,7 @@ func TestASpellOfBreaksMayLastLongerWhileTheOrderWaitsForStrongEdges(t *testing.
 		b := newBench(t)
 		b.orderBreaks(length, func(block int) []int {
 			if block == 50 {
-				b.listing.conduct.overdue = b.execution.chain.result.Time
+				b.listing.overdue = b.execution.chain.result.Time
 			}
 			return []int{0, 0, 0, 5000, 0, 0, 0, 0, 0}
 		})

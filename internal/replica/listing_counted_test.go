@@ -47,7 +47,7 @@ func TestNothingThatIsListedIsAnsweredBusy(t *testing.T) {
 	b := newBench(t).ready()
 	items := []pool.Item{b.frame, signedItem(t, b.Genesis, 2)}
 	b.read(Frame{Items: items[:1]})
-	b.listing.outcomes.awaited.txs = maxAwaited
+	b.listing.awaited.txs = maxAwaited
 	var told refusals
 	b.read(Frame{Items: items, Client: &told})
 	want := refusals{{ID: items[1].ID, Code: protocol.CodeBusy}, {ID: items[0].ID, Code: protocol.CodeLimit}}

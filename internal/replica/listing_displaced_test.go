@@ -34,7 +34,7 @@ func TestAStandInIsFoundOutThoughTheLaneHasRestartedAboveIt(t *testing.T) {
 			b.execution.certified(block)
 		}
 		b.execution.finalized(blocks, nil)
-		if b.listing.noteRival(); b.listing.signer.rival.waiting != c.rival {
+		if b.listing.noteRival(); b.listing.rival.waiting != c.rival {
 			t.Errorf("after a block took %s, it is behind for the reason %q", name, b.behind())
 		}
 	}
@@ -49,7 +49,7 @@ func TestAJoinThatCouldHideAStandInRepeatsTheStartUpExchange(t *testing.T) {
 		b.Start()
 		b.ready().advance(time.Second)
 		b.listing.sealLane()
-		b.listing.signer.rival.skip(10, 2000)
+		b.listing.rival.skip(10, 2000)
 		b.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: c.height}}, b.Genesis.N())})
 		b.counts.Joins = c.joins
 		if b.listing.noteRival(); b.listing.own.maySign() == c.asks {

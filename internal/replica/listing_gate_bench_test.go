@@ -38,7 +38,7 @@ func BenchmarkGate(b *testing.B) {
 					c.listing.arrive(pass)
 					c.listing.endPass()
 				}
-				for c.listing.gate.held.bytes > 0 {
+				for c.listing.held.bytes > 0 {
 					c.listing.endPass()
 				}
 				if c.counts.Listed != bundles {

@@ -51,8 +51,8 @@ func TestNoHonestReportIsSkipped(t *testing.T) {
 			c.peerLists(author, chain[honest:]...)
 		}
 		c.commitFor(time.Second)
-		if c.expectFeed(chain...); c.listing.gate.held.bytes != 0 {
-			t.Errorf("seed %d leaves %d bytes held", seed, c.listing.gate.held.bytes)
+		if c.expectFeed(chain...); c.listing.held.bytes != 0 {
+			t.Errorf("seed %d leaves %d bytes held", seed, c.listing.held.bytes)
 		}
 	}
 }
@@ -153,12 +153,12 @@ func TestWhatIsDeadIsNeitherListedNorKept(t *testing.T) {
 	c.commitFor(3 * time.Second)
 	c.take(1, c.report(1, pool.Stubs, lost))
 	c.pass(relayRetry)
-	if c.expectLane(""); c.listing.gate.held.bytes != 0 || c.exchange.wants.Stands(lack{pool.Draft(lost).Name(), true}) {
+	if c.expectLane(""); c.listing.held.bytes != 0 || c.exchange.wants.Stands(lack{pool.Draft(lost).Name(), true}) {
 		t.Error("one is still held, or the other is wanted")
 	}
 	c.sent.unsynced = nil
 	c.listing.answer()
-	if c.sync(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.outcomes.awaited.txs != 0 {
+	if c.sync(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.awaited.txs != 0 {
 		t.Errorf("the client is told %v", *client)
 	}
 }
@@ -476,7 +476,7 @@ func TestAChainThatOverflowsTheGateIsWalkedOnce(t *testing.T) {
 	c := newBench(t).onChain()
 	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.gate.execution}
 	c.listing.gate.execution = counter
-	c.listing.gate.held.bytes = maxHeldBytes - 20*heldOverhead
+	c.listing.held.bytes = maxHeldBytes - 20*heldOverhead
 	c.peerLists(1, chain[1:]...)
 	if c.expectLane(""); counter.asked > 5*len(chain) {
 		t.Errorf("%d bundles took %d steps", len(chain), counter.asked)
@@ -488,7 +488,7 @@ func TestAChainThatOverflowsTheGateIsWalkedOnce(t *testing.T) {
 func TestWhatOverflowedTheGateIsRelayedInItsTurn(t *testing.T) {
 	c := newBench(t).onChain()
 	chain := c.chain("ABCDEFGH")
-	c.listing.gate.held.bytes = maxHeldBytes - 4*heldOverhead
+	c.listing.held.bytes = maxHeldBytes - 4*heldOverhead
 	c.peerLists(1, chain[1:]...)
 	c.peerLists(2, chain...)
 	c.expectLane("ABCDEFGH")

@@ -46,8 +46,8 @@ func TestABundleIsLoggedOnceHoweverOftenItIsSent(t *testing.T) {
 	c.HeldBytes, c.pool.MaxLingerBytes = 1, 1 // each copy is evicted and forgotten
 	resend()
 	c.HeldBytes = 0
-	if resend(); c.Log.End() > start || len(*told) != 20 || c.listing.outcomes.awaited.txs > 0 {
-		t.Fatalf("before its turn %d bytes are logged, %d copies refused and %d awaited", c.Log.End()-start, len(*told), c.listing.outcomes.awaited.txs)
+	if resend(); c.Log.End() > start || len(*told) != 20 || c.listing.awaited.txs > 0 {
+		t.Fatalf("before its turn %d bytes are logged, %d copies refused and %d awaited", c.Log.End()-start, len(*told), c.listing.awaited.txs)
 	}
 	c.send(head)
 	resend()
@@ -61,7 +61,7 @@ func TestTheGateCountsShortCallsAsUsualOnes(t *testing.T) {
 	c := newBench(t).onChain()
 	c.HeldBytes = 4 << 20
 	c.flood(new(pool.Source), nil)
-	if calls := len(c.listing.gate.held.entries) * protocol.MaxBundleCalls; calls == 0 || calls > c.HeldBytes/heldCallBytes {
+	if calls := len(c.listing.held.entries) * protocol.MaxBundleCalls; calls == 0 || calls > c.HeldBytes/heldCallBytes {
 		t.Errorf("%d calls wait", calls)
 	}
 }

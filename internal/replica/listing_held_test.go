@@ -33,7 +33,7 @@ func TestNoSourceCrowdsAnotherOutOfTheGate(t *testing.T) {
 	c.flood(new(pool.Source), hog)
 	c.read(Frame{Stamp: c.now.Clock, Source: source, Items: chain[2:3], Client: honest})
 	c.peerLists(1, chain[3])
-	held := &c.listing.gate.held
+	held := &c.listing.held
 	if held.bytes > maxHeldBytes || len(*honest) > 0 || len(*hog) == 0 || (*hog)[0].Code != protocol.CodeBusy {
 		t.Errorf("%d bytes are held; %d honest bundles are refused, and %d of the floods'", held.bytes, len(*honest), len(*hog))
 	}
@@ -53,7 +53,7 @@ func TestAnEarlyCopyCostsItsOwnerNothing(t *testing.T) {
 		c.read(Frame{Stamp: c.now.Clock, Source: liar, Items: []pool.Item{item}})
 	}
 	c.read(Frame{Stamp: c.now.Clock, Items: chain[1:2], Client: owner})
-	if c.flood(new(pool.Source), nil); c.listing.gate.held.entries[heldKey{chain[1].ID, liar}] {
+	if c.flood(new(pool.Source), nil); c.listing.held.entries[heldKey{chain[1].ID, liar}] {
 		t.Fatal("the liar's copy is still held")
 	}
 	c.read(Frame{Stamp: c.now.Clock, Items: chain[:1], Client: owner})
@@ -116,7 +116,7 @@ func TestAnOperatorThatTrailsPassesNoFloodThroughTheGate(t *testing.T) {
 	c.execution.chain.steps = append(c.execution.chain.steps, &step{final: true, finalAt: c.now.Since - 2*nearHead})
 	c.noteState()
 	c.flood(new(pool.Source), told)
-	held := &c.listing.gate.held
+	held := &c.listing.held
 	if held.bytes > maxHeldBytes/4 || int(c.counts.OutOfTurn) != len(held.entries) || len(held.entries) == 0 || len(*told) == 0 {
 		t.Errorf("%d bundles went in, %d stayed and %d were refused", c.counts.OutOfTurn, len(held.entries), len(*told))
 	}

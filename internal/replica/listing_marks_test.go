@@ -30,7 +30,7 @@ func TestAForgeryIsNotTakenForALostBody(t *testing.T) {
 			b.listing.withdrawBodiless(b.execution.keyless(pending), pending)
 			b.settleDown()
 		}
-		if withdrawn := b.listing.signer.lost > 0; withdrawn != lost {
+		if withdrawn := b.listing.lost > 0; withdrawn != lost {
 			t.Errorf("the body is lost: %t, and the report is withdrawn: %t", lost, withdrawn)
 		}
 	}

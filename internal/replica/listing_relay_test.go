@@ -64,7 +64,7 @@ func TestForgeriesUseUpALanesRelaysLongBeforeGoodTransactionsWould(t *testing.T)
 		for _, tx := range run.Txs {
 			tx.Check.Settle(verdict)
 		}
-		b.listing.vetting.junk[lister].meter.Fine(junkRate, 0, junkRate.Burst)
+		b.listing.junk[lister].meter.Fine(junkRate, 0, junkRate.Burst)
 		for ; b.listing.vetting.allowed[lister].Take(b.listing.relayRate(), 0, len(run.Txs)); txs += len(run.Txs) {
 			b.listing.blameForgers(run)
 		}

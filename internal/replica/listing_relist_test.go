@@ -63,7 +63,7 @@ func (b *bench) lastChain() (stamps map[protocol.Ref]protocol.Stamp, txs int) {
 func TestABacklogKeepsItsStampsThroughRestartsOfTheLane(t *testing.T) {
 	restart := func(b *bench) *bench {
 		b = b.reopened()
-		b.listing.signer.mustRestart = true
+		b.listing.mustRestart = true
 		return b
 	}
 	for name, fault := range map[string]func(*bench) *bench{

@@ -19,10 +19,10 @@ const maxPrechecked = 1 << 16
 
 // replayOwn takes an own segment from the log.
 func (ls *listing) replayOwn(s *lane.Segment) {
-	ls.signer.noteSigned(&s.Header)
+	ls.noteSigned(&s.Header)
 	for _, e := range s.Entries.All() {
 		if e.Run.IsBundle() { // see trustOwnLane
-			ls.gate.enabled = true
+			ls.enabled = true
 		} else {
 			markListed(e.Run, true)
 		}
@@ -59,7 +59,7 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 				open = append(open, e)
 			}
 		}
-		ls.relay.noteEntries(s.Lane, open)
+		ls.noteEntries(s.Lane, open)
 	}
 	ls.precheck(own)
 }

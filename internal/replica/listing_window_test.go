@@ -65,7 +65,7 @@ func TestOneChainCatchesUpBeforeTheNextBegins(t *testing.T) {
 	c.send(first[1], first[2], second[1], second[2])
 	c.advance(time.Second)
 	c.listing.endPass()
-	c.listing.gate.woken = maxWoken // so that both turns come in one pass
+	c.listing.woken = maxWoken // so that both turns come in one pass
 	c.listing.arrive(c.Draft([]Frame{{Stamp: c.now.Clock, Source: new(pool.Source), Items: first[:1]}, {Stamp: c.now.Clock, Source: new(pool.Source), Items: second[:1]}}))
 	c.listing.endPass()
 	c.listing.endPass()

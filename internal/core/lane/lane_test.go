@@ -404,6 +404,9 @@ func FuzzReadPacked(f *testing.F) {
 	w := newWorld(f)
 	w.writers[1].List(w.run(1), start)
 	w.writers[1].List(w.run(3), start)
+	for gap := range protocol.Stamp(6) {
+		w.writers[1].List(w.run(1), start+1<<(3*gap))
+	}
 	s := w.writers[1].Seal(start, nothing)
 	for form := range pool.Bodies {
 		f.Add(s.Pack(nil, func(int) pool.Form { return form }))

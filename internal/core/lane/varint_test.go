@@ -3,7 +3,11 @@ package lane
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
 )
 
 func TestNumbersAreWrittenAsTheStandardLibraryWritesThem(t *testing.T) {
@@ -12,6 +16,28 @@ func TestNumbersAreWrittenAsTheStandardLibraryWritesThem(t *testing.T) {
 			if !bytes.Equal(appendUvarint([]byte{9}, v), binary.AppendUvarint([]byte{9}, v)) ||
 				!bytes.Equal(appendVarint(nil, int64(v)), binary.AppendVarint(nil, int64(v))) {
 				t.Errorf("%#x is written wrongly", v)
+			}
+		}
+	}
+}
+
+func TestEntriesAreReadAsTheyWerePackedWhateverTheirGaps(t *testing.T) {
+	random, w := rand.New(rand.NewPCG(7, 8)), newWorld(t)
+	for round := range 200 {
+		at := start
+		for range random.IntN(30) {
+			at += protocol.Stamp(1<<random.IntN(16) - random.IntN(2))
+			w.writers[1].List(w.run(1+random.IntN(8)/7), at)
+		}
+		s := w.writers[1].Seal(start, nothing)
+		r := protocol.NewReader(s.Pack(nil, func(int) pool.Form { return pool.Form(random.IntN(8) / 7) }))
+		p := ReadPacked(r, w.g)
+		if r.Finish() != nil || p.Txs != s.Txs || p.Len() != s.Entries.Len() {
+			t.Fatalf("round %d: %d of %d units are read: %v", round, p.Txs, s.Txs, r.Err())
+		}
+		for i, e := range s.Entries.All() {
+			if p.reports[i].Stamp != e.Stamp || p.keys[i] != e.Run.Key() {
+				t.Fatalf("round %d: entry %d has changed", round, i)
 			}
 		}
 	}

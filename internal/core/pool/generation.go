@@ -28,7 +28,7 @@ const (
 	poolSeats = 1 << 48
 )
 
-// Seat numbers the runs that a pool has had listed, in that order, with few gaps. It is never
+// Seat numbers the runs that a pool has had listed, in that order and with no gap. It is never
 // zero, and never means two runs: not in another pool of this process, nor as a Run.Number.
 type Seat uint64
 
@@ -37,25 +37,39 @@ type row [rowSeats]*Run
 
 // Rental keeps the runs of one segment findable, and gives them by their seats. The zero value keeps none.
 type Rental struct {
-	firstRow    Seat
-	rows        []*row
-	generations []*generation
-	entries     int
+	parts   []rentedPart // oldest first
+	entries int
+}
+
+// A rentedPart has its generation's rows as they were, so that another goroutine can read them while more are added.
+type rentedPart struct {
+	first Seat
+	rows  []*row
+	of    *generation
 }
 
 // Run returns the run that has one of the rented seats. It is safe from any goroutine, also once the rental has ended.
-func (r *Rental) Run(seat Seat) *Run { return r.rows[seat/rowSeats-r.firstRow][seat%rowSeats] }
+func (r *Rental) Run(seat Seat) *Run {
+	i := len(r.parts) - 1
+	for seat < r.parts[i].first {
+		i--
+	}
+	part := &r.parts[i]
+	return part.rows[(seat-part.first)/rowSeats][(seat-part.first)%rowSeats]
+}
 
 type generation struct {
 	first   Seat
+	rows    []*row
 	runs    []place
 	entries int // of the rentals that include it
 	closed  bool
 }
 
+func (g *generation) end() Seat { return g.first + Seat(len(g.runs)) }
+
 type generations struct {
 	open  []*generation // oldest first
-	rows  []*row        // of those
 	next  Seat
 	began time.Duration
 	ended [][]place // that are yet to be released, oldest first
@@ -71,7 +85,7 @@ func firstSeat() Seat { return Seat(1+pools.Add(1)%(1<<(64-stateBits)/poolSeats-
 
 func (p *Pool) beginGeneration() {
 	gs := &p.generations
-	gs.next, gs.began = (gs.next+rowSeats-1)/rowSeats*rowSeats, p.now
+	gs.began = p.now
 	next := &generation{first: gs.next}
 	if last := len(gs.open) - 1; last >= 0 {
 		next.runs = make([]place, 0, len(gs.open[last].runs)*9/8)
@@ -79,7 +93,6 @@ func (p *Pool) beginGeneration() {
 	if gs.open = append(gs.open, next); len(gs.open) > openGenerations {
 		oldest := gs.open[0]
 		gs.open, oldest.closed = slices.Delete(gs.open, 0, 1), true
-		gs.rows = slices.Delete(gs.rows, 0, int(gs.open[0].first-oldest.first)/rowSeats)
 		p.endIfUnrented(oldest)
 	}
 	gs.firstOpen.Store(uint64(gs.open[0].first))
@@ -93,7 +106,7 @@ func (p *Pool) FirstOpen() Seat { return Seat(p.generations.firstOpen.Load()) }
 
 func (p *Pool) endIfUnrented(g *generation) {
 	if g.entries == 0 && g.closed {
-		p.generations.ended, g.runs = append(p.generations.ended, g.runs), nil
+		p.generations.ended, g.runs, g.rows = append(p.generations.ended, g.runs), nil, nil
 	}
 }
 
@@ -126,10 +139,11 @@ func (p *Pool) Keep(r *Run) Seat {
 	}
 	p.Hold(r)
 	seat, taking := gs.next, gs.open[len(gs.open)-1]
-	if gs.next++; seat%rowSeats == 0 {
-		gs.rows = append(gs.rows, new(row))
+	at := len(taking.runs) % rowSeats
+	if at == 0 {
+		taking.rows = append(taking.rows, new(row))
 	}
-	gs.rows[len(gs.rows)-1][seat%rowSeats], taking.runs = r, append(taking.runs, r.place)
+	taking.rows[len(taking.rows)-1][at], taking.runs, gs.next = r, append(taking.runs, r.place), seat+1
 	store64(&r.state, uint64(seat)<<stateBits|state&(1<<stateBits-1))
 	return seat
 }
@@ -142,11 +156,10 @@ func (p *Pool) Rent(first, last Seat, entries int) Rental {
 	if !p.Open(first) {
 		panic("pool: a generation is rented after it has closed")
 	}
-	gs, base := &p.generations, p.FirstOpen()
-	rental := Rental{firstRow: first / rowSeats, rows: slices.Clone(gs.rows[(first-base)/rowSeats : (last-base)/rowSeats+1]), entries: entries}
-	for i, g := range gs.open {
-		if g.first <= last && (i == len(gs.open)-1 || first < gs.open[i+1].first) {
-			rental.generations, g.entries = append(rental.generations, g), g.entries+entries
+	gs, rental := &p.generations, Rental{entries: entries}
+	for _, g := range gs.open {
+		if max(first, g.first) < min(last+1, g.end()) {
+			rental.parts, g.entries = append(rental.parts, rentedPart{g.first, g.rows, g}), g.entries+entries
 		}
 	}
 	if len(gs.open[len(gs.open)-1].runs) >= maxGenerationRuns { // as when the log is read, and no time passes
@@ -157,7 +170,8 @@ func (p *Pool) Rent(first, last Seat, entries int) Rental {
 
 // End ends a rental.
 func (p *Pool) End(rental Rental) {
-	for _, g := range rental.generations {
+	for _, part := range rental.parts {
+		g := part.of
 		if g.entries -= rental.entries; g.entries < 0 {
 			panic("pool: a rental is ended twice")
 		}
@@ -168,5 +182,5 @@ func (p *Pool) End(rental Rental) {
 // Wasteful reports whether a rental keeps a closed generation that has more runs than all its rentals have entries.
 // It then costs less to Keep the segment's own runs under a new rental than to leave the rest in memory.
 func (p *Pool) Wasteful(rental Rental) bool {
-	return slices.ContainsFunc(rental.generations, func(g *generation) bool { return g.closed && g.entries < len(g.runs) })
+	return slices.ContainsFunc(rental.parts, func(part rentedPart) bool { return part.of.closed && part.of.entries < len(part.of.runs) })
 }

@@ -1,7 +1,9 @@
 package pool
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -57,8 +59,8 @@ func TestARentedRunIsFoundInWhateverOrderRentalsEnd(t *testing.T) {
 	for _, l := range live {
 		p.End(l.rental)
 	}
-	if passTime(p, 2*openGenerations*generationSpan); p.Len() != 0 || len(p.generations.rows) > 0 {
-		t.Errorf("%d transactions and %d rows of seats outlive their rentals", p.Len(), len(p.generations.rows))
+	if passTime(p, 2*openGenerations*generationSpan); p.Len() != 0 || len(p.generations.open) != openGenerations {
+		t.Errorf("%d transactions and %d generations outlive their rentals", p.Len(), len(p.generations.open))
 	}
 }
 
@@ -90,5 +92,23 @@ func TestATickReleasesOnlyAPartOfWhatHasEnded(t *testing.T) {
 	}
 	if passTime(p, 2*releaseTime); p.Len() != 0 {
 		t.Errorf("%d are never released", p.Len())
+	}
+}
+
+// A liar can name the oldest and the newest open run in each of thousands of short segments.
+func TestARentalTakesLittleMemoryHoweverManySeatsItSpans(t *testing.T) {
+	p := New()
+	var first, last Seat
+	for i := range uint64(100 * rowSeats) {
+		last = p.Keep(p.Adopt(Draft(item(i, i))))
+		first = cmp.Or(first, last)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 1000 {
+		p.Rent(first, last, 2)
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 1000*256 {
+		t.Errorf("a rental takes %d bytes", (after.TotalAlloc-before.TotalAlloc)/1000)
 	}
 }

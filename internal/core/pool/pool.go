@@ -182,7 +182,7 @@ func (p *Pool) merge(tx, namesake *Tx) {
 		tx.Body = namesake.Body
 		tx.Record, tx.Loc, tx.Place = namesake.Record, namesake.Loc, namesake.Place
 		p.changes, p.bodies = p.changes+1, p.bodies+1
-		if run := p.runOf(tx); run != nil {
+		if run := p.runOf(tx); run != nil && p.runs.state(run.place).bytes > 0 {
 			p.runs.state(run.place).bytes += uint32(len(tx.Body))
 			p.bundleBytes += len(tx.Body)
 		}

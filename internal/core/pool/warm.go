@@ -24,31 +24,29 @@ func (p *Pool) Warm(keys []Key) {
 	}
 }
 
-// guessSome returns the runs that the pool seems to have for up to warmSpan keys, with their transactions loaded.
-func (p *Pool) guessSome(keys []Key, room *[warmSpan]*Run) []*Run {
-	p.runs.findEach(keys, room[:])
-	found := slices.DeleteFunc(room[:len(keys)], func(r *Run) bool { return r == nil })
+// warmFound loads the runs that the pool seems to have for up to warmSpan keys, and their transactions.
+func (p *Pool) warmFound(keys []Key) {
+	var runs [warmSpan]*Run
+	p.runs.findEach(keys, runs[:])
+	found := slices.DeleteFunc(runs[:len(keys)], func(r *Run) bool { return r == nil })
 	WarmRuns(found, 0)
 	WarmUnits(found)
-	return found
 }
 
 // WarmBodies is for finding a few runs and sizing their bodies.
 func (p *Pool) WarmBodies(names []Name) {
 	var keys [warmSpan]Key
-	var runs [warmSpan]*Run
 	count := min(len(names), warmSpan)
 	for i := range count {
 		keys[i] = names[i].Key
 	}
-	p.guessSome(keys[:count], &runs)
+	p.warmFound(keys[:count])
 }
 
 // ExpectKnown is for calling Known for the bundles with some keys.
 func (p *Pool) ExpectKnown(keys []Key) {
-	var runs [warmSpan]*Run
 	for from := 0; from < len(keys); from += warmSpan {
-		p.guessSome(span(keys, from), &runs)
+		p.warmFound(span(keys, from))
 	}
 }
 

@@ -1,0 +1,68 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/logaddr"
+	"tidewater/protocol"
+)
+
+// outrun returns a long segment that a link has read before the last of its runs has come, and those runs.
+func (w *world) outrun() (*Packed, []*pool.Run) {
+	runs := make([]*pool.Run, 4*fewEntries)
+	for i := range runs {
+		runs[i] = w.run(1)
+		w.writers[1].List(runs[i], start)
+	}
+	last := pool.Draft(pool.Stub(protocol.ID{1}, protocol.Signature{1}))
+	w.writers[1].List(last, start)
+	w.makeRoutine(runs)
+	p := ReadPacked(protocol.NewReader(w.writers[1].Seal(start, nothing).Pack(nil, func(int) pool.Form { return pool.Short })), w.g)
+	p.Guess(w.pool, nil)
+	return p, append(runs, last)
+}
+
+// makeRoutine makes runs routine.
+func (w *world) makeRoutine(runs []*pool.Run) {
+	for i, run := range runs {
+		run.SetRecord(logaddr.Loc(i+1), logaddr.Loc(i+1))
+		w.pool.Keep(run)
+	}
+}
+
+func TestASegmentWhoseLastRunIsLateNeedsNoStage(t *testing.T) {
+	w := newWorld(t)
+	p, runs := w.outrun()
+	if p.Search(w.pool) != Lacking {
+		t.Fatal("it lacks nothing")
+	}
+	if w.pool.Adopt(runs[len(runs)-1]); p.Search(w.pool) != Complete || !p.Check() {
+		t.Error("what came before the late run was not hashed on the link")
+	}
+}
+
+// Or the voter would load every run of it.
+func TestASegmentThatHasWaitedPastItsTriageGetsAnother(t *testing.T) {
+	w := newWorld(t)
+	p, runs := w.outrun()
+	for now := time.Duration(0); now < 2*time.Second; now += 100 * time.Millisecond {
+		w.pool.Tick(now)
+	}
+	w.pool.Adopt(runs[len(runs)-1])
+	if w.makeRoutine(runs); p.Search(w.pool) != Laborious {
+		t.Fatal("the voter would hash it again itself, or not at all")
+	}
+	p.GuessOn(w.pool)
+	s, err := p.Unpack(w.pool.Adopt)
+	if err != nil || !s.Triage.Stands(w.pool, 1) {
+		t.Fatalf("it has no triage that stands: %v", err)
+	}
+	w.lanes.Add(s)
+	for i, e := range s.Entries.All() {
+		if e.Run != runs[i] {
+			t.Fatalf("entry %d has another's seat", i)
+		}
+	}
+}
