@@ -48,6 +48,12 @@ func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
 func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
 
+// warmFree starts to load what adding so many will need.
+func (p *pendingSet) warmFree(count int) {
+	from := min(int(p.rule.WarmFree(count)), len(p.held))
+	simd.TouchAll(p.held[from:min(from+64+count, len(p.held))])
+}
+
 // guess returns the slot that find is likely to.
 func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {
 	for i := hash & p.mask(); p.cells[i].place != 0; i = (i + 1) & p.mask() {
@@ -68,7 +74,7 @@ func (p *pendingSet) find(l *lookup) (order.Slot, bool) {
 	return 0, false
 }
 
-func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, lane int, key *key) {
+func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, lane int, calls uint16, key *key) {
 	for int(slot) >= len(p.held) {
 		p.held = append(p.held, held{})
 	}
@@ -82,7 +88,7 @@ func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, lane int, key *key) {
 		}
 	}
 	h := &p.held[slot]
-	h.tx, h.lane, h.calls, h.key = tx, int16(lane), uint16(tx.Calls()), *key
+	h.tx, h.lane, h.calls, h.key = tx, int16(lane), calls, *key
 	p.insert(pendingCell{h.hash, uint32(slot) + 1})
 }
 

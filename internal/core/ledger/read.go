@@ -24,7 +24,6 @@ const batchWork = 8 * readSpan
 // reading is the scratch space of read.
 type reading struct {
 	notes
-	places   [readSpan]uint32        // of the batch's notes in the ring
 	unread   lane.Entries            // of the segment in hand, from the batch's first
 	listings [readSpan]order.Listing // one for each of the batch's entries, which holds a place if its note does not stand for it
 	strange  []int                   // the entries that have no note
@@ -51,7 +50,9 @@ func (c *cursor) stamp() protocol.Stamp {
 // read reports a block's entries.
 func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
 	o.interleave(segments, func(lane int, c *cursor) {
-		o.unread = c.segments[0].Entries.From(c.entry)
+		if o.unread = c.segments[0].Entries.From(c.entry); c.entry == 0 {
+			o.warmNext(o.unread.Reports())
+		}
 		c.entry += o.readBatch(lane, o.unread.Reports(), out)
 	})
 	o.unread = lane.Entries{}
@@ -96,10 +97,12 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 // readBatch reports some of the first entries, and returns how many.
 func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
+	o.rule.WarmListings(o.listings[:len(entries)])
+	if len(o.strange) > 0 {
+		entries = entries[:o.warmStrangers(len(entries))]
+	}
 	listings := o.listings[:len(entries)]
-	o.rule.WarmListings(listings)
-	o.warmStrangers(entries)
-	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
+	o.warmNext(all[len(entries):])
 	for _, i := range o.several {
 		if i >= len(entries) {
 			break
@@ -135,14 +138,16 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	return len(entries)
 }
 
+// warmNext starts to load the notes of a lane's next batch, and the entries of the one after.
+func (o *Orderer) warmNext(entries []lane.Report) {
+	next := min(len(entries), readSpan)
+	simd.TouchRing(o.ring, entries[:next], unsafe.Offsetof(lane.Report{}.Number))
+	simd.TouchAll(entries[next:min(len(entries), 2*readSpan)])
+}
+
 // drawListings makes the entries' listings from their notes, and collects those that need more. It returns
 // the number of entries that make a batch of a size to fit the cache.
 func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) int {
-	places, mask := o.places[:len(entries)], uint32(len(o.ring)-1)
-	for i := range entries {
-		places[i] = uint32(entries[i].Number) & mask
-	}
-	simd.TouchNumbered(o.ring, places, 0)
 	o.strange, o.several = o.strange[:0], o.several[:0]
 	work := 0
 	for i := o.drawSingles(entries, 0, frontier); i < len(entries); i = o.drawSingles(entries, i+1, frontier) {
@@ -150,8 +155,6 @@ func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) i
 		switch l.Count, l.After = 0, noName; {
 		case note == nil:
 			l.Name, l.After, o.strange = noName, noName, append(o.strange, i)
-			o.unread.Run(i).WarmName()
-			o.unread.Run(i).Warm()
 		case l.At <= frontier || l.At < note.earliest || note.first == noName:
 		case note.after&whole != 0:
 			l.Count, o.several = int32(countOf(note)), append(o.several, i)
@@ -163,12 +166,6 @@ func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) i
 			}
 		}
 	}
-	for at, i := range o.strange {
-		if work += len(o.unread.Run(i).Txs); work >= batchWork {
-			o.strange = o.strange[:at+1]
-			return i + 1
-		}
-	}
 	return len(entries)
 }
 
@@ -177,7 +174,7 @@ func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) i
 func (o *Orderer) drawSingles(entries []lane.Report, i int, frontier protocol.Stamp) int {
 	for ring := o.ring; i < len(entries); i++ {
 		entry, l := &entries[i], &o.listings[uint8(i)]
-		at, note := entry.Stamp, &ring[o.places[uint8(i)]]
+		at, note := entry.Stamp, &ring[entry.Number&uint64(len(ring)-1)]
 		l.At, l.Name, l.After, l.Count = at, note.first, note.after, 1
 		if note.number != entry.Number || note.isSeveral() || at <= frontier || at < note.earliest || note.first == noName {
 			break
@@ -187,36 +184,39 @@ func (o *Orderer) drawSingles(entries []lane.Report, i int, frontier protocol.St
 }
 
 // warmStrangers loads the transactions of runs that have no note, and all that their searches will meet.
-func (o *Orderer) warmStrangers(entries []lane.Report) {
-	count := 0
-	for _, i := range o.strange {
-		txs := o.unread.Run(i).Txs
-		if count += len(txs); len(txs) > 1 {
-			simd.TouchAll(txs)
+// It returns how many of the batch's entries to keep, for that to fit the cache.
+func (o *Orderer) warmStrangers(kept int) int {
+	// These are on the stack, where the collector need not watch each pointer that is stored.
+	var runRoom [readSpan]*pool.Run
+	var txRoom [readSpan]*pool.Tx
+	runs, txs := runRoom[:len(o.strange)], txRoom[:0]
+	for at, i := range o.strange {
+		runs[at] = o.unread.Run(i)
+	}
+	// The only transaction of a run lies right after it.
+	for offset := uintptr(0); offset < unsafe.Sizeof(pool.Run{})+unsafe.Sizeof(pool.Tx{}); offset += 64 {
+		simd.TouchPointed(runs, 0, offset)
+	}
+	for at, run := range runs {
+		if txs = append(txs, run.Txs...); len(txs) >= batchWork {
+			o.strange, kept = o.strange[:at+1], o.strange[at]+1
+			break
 		}
 	}
-	for _, i := range o.strange {
-		pool.WarmTxs(o.unread.Run(i).Txs)
+	pool.WarmTxs(txs)
+	o.pending.warmFree(len(txs))
+	o.sights, o.guesses = slices.Grow(o.sights[:0], len(txs))[:len(txs)], o.guesses[:0]
+	for i, tx := range txs {
+		warmHeader(tx)
+		l := &o.sights[i].lookup
+		l.set(o.naming.Of(tx))
+		o.pending.warm(l.hash)
+		o.ordered.warm(&l.place)
 	}
-	o.sights, o.guesses = slices.Grow(o.sights[:0], count)[:count], o.guesses[:0]
-	sights := o.sights
-	for _, i := range o.strange {
-		for _, tx := range o.unread.Run(i).Txs {
-			warmHeader(tx)
-			l := &sights[0].lookup
-			l.set(o.naming.Of(tx))
-			o.pending.warm(l.hash)
-			o.ordered.warm(&l.place)
-			sights = sights[1:]
-		}
-	}
-	sights = o.sights
-	for _, i := range o.strange {
-		for _, tx := range o.unread.Run(i).Txs {
-			if sights[0].setAfter(tx); sights[0].linked {
-				o.pending.warm(sights[0].after.hash)
-			}
-			sights = sights[1:]
+	for i, tx := range txs {
+		s := &o.sights[i]
+		if s.read(tx); s.linked {
+			o.pending.warm(s.after.hash)
 		}
 	}
 	for i := range o.sights {
@@ -236,6 +236,7 @@ func (o *Orderer) warmStrangers(entries []lane.Report) {
 	}
 	o.rule.Warm(o.guesses)
 	o.rule.WarmRefs(o.guesses)
+	return kept
 }
 
 func warmHeader(tx *pool.Tx) {

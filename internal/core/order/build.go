@@ -36,46 +36,63 @@ const (
 func (o *Order) refreshIndex() {
 	switch x := &o.index; {
 	case x.live == 0:
-		o.rebuild(o.watermark)
+		o.rebase(o.watermark)
+		o.rebuild()
 	case len(x.entries) > 3*x.live+min(8*x.live+4096, spareColumns):
-		o.rebuild(x.base)
+		o.rebuild()
 	default:
-		o.encodeFresh(x.scale)
+		o.gatherFresh()
 		o.insertFresh()
 	}
 }
 
 // tendIndex rebuilds the index between two roots, if that looks cheaper than searching it as it is.
 func (o *Order) tendIndex() {
-	x := &o.index
-	if distance := o.root.key - x.base; max(distance, -distance) > nearRange/2 || x.searched > rebuildTiles*int64(x.live+256) {
-		o.rebuild(o.root.key)
+	if x := &o.index; o.rebase(o.root.key) || x.searched > rebuildTiles*int64(x.live+256) {
+		o.rebuild()
 	}
 }
 
-func (o *Order) rebuild(base Stamp) {
+// rebase makes a stamp the base, unless that is close to it already. If it does, the index must be rebuilt.
+func (o *Order) rebase(to Stamp) bool {
 	x := &o.index
+	if max(to-x.base, x.base-to) <= nearRange/2 {
+		return false
+	}
+	for id := range o.entries {
+		if e := &o.entries[id]; e.length > 0 {
+			o.setStamps(e, o.peek(entryID(id)), scale{to})
+		}
+	}
+	x.base = to
+	return true
+}
+
+func (o *Order) rebuild() {
 	o.stats.Rebuilds++
 	o.forgetVisits() // their shortlists name columns
-	o.fresh = x.appendLive(o.fresh)
-	o.encodeFresh(scale{base})
-	x.empty()
-	x.base = base
+	o.fresh = o.index.appendLive(o.fresh)
+	o.gatherFresh()
+	o.index.empty()
 	o.insertFresh()
 }
 
-// encodeFresh moves the fresh entries' stamps to the cluster. Only one that has a far stamp keeps a row.
-func (o *Order) encodeFresh(by scale) {
+// gatherFresh moves the fresh entries' codes to the cluster.
+func (o *Order) gatherFresh() {
 	c := &o.index.cluster
-	c.codes, c.owed = extend(c.codes[:0], len(o.fresh)*o.n+o.stride), c.owed[:0] // the last item is padded too
+	c.codes, c.owed = extend(c.codes[:0], len(o.fresh)*o.n), c.owed[:0]
 	c.lanes, c.items = o.n, c.items[:0]
 	for item, id := range o.fresh {
-		o.prefetch(o.fresh, item)
-		e := &o.entries[id]
-		if e.far = by.encode(o.kernel, c.codesOf(int64(item)), o.peek(id), 0); e.far {
-			o.stamps(id)
-		} else {
-			o.freeRow(e)
+		if item%lookahead == 0 {
+			simd.TouchNumbered(o.entries, o.fresh[min(item+4*lookahead, len(o.fresh)):min(item+5*lookahead, len(o.fresh))], 0)
+		}
+		e, codes := &o.entries[id], c.codesOf(int64(item))
+		cells := o.cells(e)
+		for lane := range codes {
+			codes[lane], cells[lane*fan] = cells[lane*fan], missingCode
+		}
+		if !e.indexed() {
+			o.nursery.free.give(int(^e.column))
 		}
 		c.items, c.owed = append(c.items, int64(item)), append(c.owed, o.isOwed(e))
 	}

@@ -13,7 +13,7 @@ func (o *Order) Drop(slots ...Slot) {
 			e := &o.entries[id]
 			if int(e.listings) <= o.f {
 				e.lanes.count(o.lonely, -1)
-			} else if e.column == nowhere {
+			} else if !e.indexed() {
 				queued = true
 			}
 			o.retire(id)

@@ -3,7 +3,6 @@ package order
 import (
 	"slices"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
 )
 
@@ -37,12 +36,9 @@ func (o *Order) Freeze() *Frozen {
 	z := &Frozen{
 		Slots: make([]Slot, 0, o.pending), Refs: make([]protocol.Ref, 0, o.pending), entryOf: make([]int32, 0, o.pending),
 		debt: o.valve.debt, frontiers: slices.Clone(o.frontiers),
-		entries: make([]frozenEntry, 0, o.pending), rows: make([]Stamp, 0, (o.index.live+len(o.rows)/o.stride-len(o.freeRows))*o.n),
+		entries: make([]frozenEntry, 0, o.pending), rows: make([]Stamp, 0, o.countShared()*o.n),
 	}
 	for id := range o.entries {
-		if ahead := &o.entries[min(id+2*lookahead, len(o.entries)-1)]; ahead.length > 0 && ahead.row != nowhere {
-			simd.Prefetch(o.row(ahead.row))
-		}
 		e := &o.entries[id]
 		if e.length == 0 && e.entry != noEntry {
 			continue
@@ -53,16 +49,24 @@ func (o *Order) Freeze() *Frozen {
 			z.add(Slot(id), &o.refs[id])
 			continue
 		}
-		frozen.first, frozen.lane, frozen.length, frozen.listings, frozen.owed = e.key, uint8(e.lanes.lowest()), e.length, e.listings, o.isOwed(e)
-		if !e.lacksRow() {
-			row := o.peek(entryID(id))
-			frozen.first, frozen.row, z.rows = row[frozen.lane], int32(len(z.rows)/o.n), append(z.rows, row...)
+		row := o.peek(entryID(id))
+		frozen.lane, frozen.length, frozen.listings, frozen.owed = uint8(e.lanes.lowest()), e.length, e.listings, o.isOwed(e)
+		if frozen.first = row[frozen.lane]; e.listings > 1 {
+			frozen.row, z.rows = int32(len(z.rows)/o.n), append(z.rows, row...)
 		}
 		for s := e.head; s != NoSlot; s = o.entries[s].next {
 			z.add(s, &o.refs[s])
 		}
 	}
 	return z
+}
+
+// countShared counts the entries that more than one lane lists.
+func (o *Order) countShared() (count int) {
+	for id := range o.entries {
+		count += oneIf(o.entries[id].length > 0) & oneIf(o.entries[id].listings > 1)
+	}
+	return count
 }
 
 func (z *Frozen) add(s Slot, ref *protocol.Ref) {

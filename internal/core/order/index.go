@@ -55,13 +55,26 @@ func (x *index) init(lanes int) { x.lanes, x.tileCells = lanes, lanes*fan }
 // top is the lowest level that has a single tile.
 func (x *index) top() int { return max(0, bits.Len(uint(len(x.entries)-1))-1) / 4 }
 
+// start returns the tiles with which a search begins. A top with two columns is not worth comparing.
+func (x *index) start() (depth, first int, which uint16) {
+	depth = x.top()
+	if columns := x.levels[depth].masks[0][pending]; bits.OnesCount16(columns) <= 2 {
+		return depth - 1, 0, columns
+	}
+	return depth, 0, 1
+}
+
 func (x *index) tile(depth, tile int) []int32 {
 	return x.levels[depth].codes[tile*x.tileCells:][:x.tileCells]
 }
 
 // column returns the codes of a level's column. Each lane's comes fan after the last.
 func (x *index) column(depth, column int) []int32 {
-	return x.levels[depth].codes[column>>4*x.tileCells+column&(fan-1):][:x.tileCells-fan+1]
+	return x.columnOf(x.levels[depth].codes, column)
+}
+
+func (x *index) columnOf(tiles []int32, column int) []int32 {
+	return tiles[column>>4*x.tileCells+column&(fan-1):][:x.tileCells-fan+1]
 }
 
 // lower brings one lane of a column, and of those above it, down to code.
@@ -72,21 +85,6 @@ func (x *index) lower(depth, column, lane int, code int32) {
 			return
 		}
 		*cell = code
-	}
-}
-
-// A cellWrite is a code on its way to a leaf.
-type cellWrite struct{ cell, leaf, code int32 }
-
-// write records one lane's new stamps.
-func (x *index) write(lane int, writes []cellWrite) {
-	leaves, above, wake, tileCells := x.levels[0].codes, x.levels[1].codes[lane*fan:], x.wake, x.tileCells
-	for _, w := range writes {
-		leaf := int(w.leaf)
-		leaves[w.cell], wake[leaf] = w.code, min(wake[leaf], w.code)
-		if above[leaf>>4*tileCells+leaf&(fan-1)] > w.code {
-			x.lower(1, leaf, lane, w.code)
-		}
 	}
 }
 
@@ -177,10 +175,8 @@ func (x *index) remove(column int) {
 	x.filed[column] = missingCode
 	x.unmark(unowed, column>>4, 1<<(column&(fan-1)))
 	for depth := range maxDepth {
-		cells, tile := x.column(depth, column), column>>4
-		for cell := 0; cell < len(cells); cell += fan {
-			cells[cell] = missingCode
-		}
+		erase(x.column(depth, column))
+		tile := column >> 4
 		mask := &x.levels[depth].masks[tile][pending]
 		if *mask &^= 1 << (column & (fan - 1)); *mask != 0 {
 			x.loosen(depth, tile)

@@ -48,7 +48,16 @@ type Listing struct {
 // Warm starts to load what Holds, or a report, will need of some transactions.
 func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
 
-// WarmRefs does the same for Ref and Has.
+// WarmFree starts to load what the next calls of Add will need, and returns about the first slot that they will give.
+func (o *Order) WarmFree(count int) Slot {
+	from := min(64*o.freeSlots.cursor, len(o.entries))
+	to := min(from+64+count, len(o.entries))
+	simd.TouchAll(o.entries[from:to])
+	simd.TouchAll(o.refs[from:to])
+	return Slot(from)
+}
+
+// WarmRefs is Warm for Ref and Has.
 func (o *Order) WarmRefs(names []Name) { simd.TouchNumbered(o.refs, names, 0) }
 
 // ReportAll is like calling Report for each pending transaction in
@@ -89,20 +98,12 @@ func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 	if i == len(listings) || o.open.count > 0 || lane != o.lane || !isNear(listings[i].At-o.index.base) {
 		return i
 	}
-	for {
-		i += o.listWhole(lane, listings[i:])
-		for _, id := range o.crossed[:o.crossings] {
-			o.endLoneliness(id)
-		}
-		if o.crossings = 0; i == len(listings) || listings[i].Count == 0 {
-			return i
-		}
-		l := &listings[i]
-		if e := &o.entries[l.Name.Slot()]; !o.Holds(l.Name) || int32(e.length) != l.Count || !e.lacksRow() {
-			return i
-		}
-		o.giveRow(entryID(l.Name.Slot()))
+	i += o.listWhole(lane, listings[i:])
+	for _, id := range o.crossed[:o.crossings] {
+		o.endLoneliness(id)
 	}
+	o.crossings = 0
+	return i
 }
 
 // listWhole is list for as many as it can take without a call, which would spill its registers. It returns how many.
@@ -122,15 +123,17 @@ func (o *Order) listWhole(lane int, listings []Listing) int {
 			}
 			break
 		}
-		if int32(e.length) != l.Count || e.lanes[half]&bit != 0 || e.lacksRow() || l.At <= frontier || l.At >= ceiling {
+		if int32(e.length) != l.Count || e.lanes[half]&bit != 0 || l.At <= frontier || l.At >= ceiling {
 			break
 		}
 		// Whether a bundle follows another is as good as random, so one that does not takes the same path.
 		if after := &entries[uint32(l.After)]; uint64(after.life^uint32(l.After>>32))|after.lanes[half]&bit == 0 {
 			break // also if it is not the first of its entry
 		}
-		e.lanes[half] |= bit
-		o.writes[uint8(o.written)] = write{l.At, e.row, e.column}
+		if e.lanes[half] |= bit; e.row != nowhere {
+			o.rows[int(e.row)*o.stride+lane] = l.At
+		}
+		o.writes[uint8(o.written)] = write{e.column, int32(l.At - o.index.base)}
 		o.written++
 		frontier = l.At + Stamp(l.Count-1)
 		spare := o.f - int(e.listings)

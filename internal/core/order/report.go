@@ -85,45 +85,38 @@ func (o *Order) listOpenRun() {
 
 // listFirst gives a transaction its first listing, in the entry before it if it continues that.
 func (o *Order) listFirst(lane int, s Slot, at Stamp) {
-	o.lonely[lane]++
-	last := o.newest
-	o.newest = s
-	if last != NoSlot {
-		e := &o.entries[o.entries[last].entry]
-		if e.lacksRow() && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
+	last, follows := o.newest, at == o.newestAt+1
+	o.newest, o.newestAt = s, at
+	if last != NoSlot && follows {
+		if e := &o.entries[o.entries[last].entry]; e.listings == 1 && e.lanes.has(lane) && e.length < maxRun {
+			o.lonely[lane]++
 			o.join(last, s)
 			return
 		}
 	}
-	id := o.newEntry(entry{key: at, row: nowhere, head: s, length: 1, listings: 1})
-	o.entries[id].lanes.add(lane)
+	o.newEntry(s, 1, 0, laneSet{})
+	o.list(entryID(s), lane, at)
 }
 
-// list adds a further lane's stamp to a whole entry.
+// list adds a lane's stamp to a whole entry.
 func (o *Order) list(id entryID, lane int, at Stamp) {
 	e := &o.entries[id]
-	if e.lacksRow() {
-		o.giveRow(id)
-	}
 	e.lanes.add(lane)
 	o.lonely[lane] += int(e.length) * oneIf(int(e.listings) <= o.f)
 	if e.listings++; int(e.listings) == o.f+1 {
 		o.endLoneliness(id)
 	}
-	if o.readyWriter(lane, 1); e.column != nowhere && !isNear(at-o.index.base) {
+	if !e.far && !isNear(at-o.index.base) {
 		o.flush()
 		o.stamps(id)
 		e.far = true
 	}
-	o.writes[o.written] = write{at, e.row, e.column}
+	if e.row != nowhere {
+		o.row(e.row)[lane] = at
+	}
+	o.readyWriter(lane, 1)
+	o.writes[o.written] = write{e.column, o.index.code(at)}
 	o.written++
-}
-
-// giveRow prepares an entry for its second listing.
-func (o *Order) giveRow(id entryID) {
-	e := &o.entries[id]
-	e.row = o.newRow(o.blank)
-	o.row(e.row)[e.lanes.lowest()], e.key = e.key, Missing
 }
 
 // endLoneliness takes an entry that f+1 lanes now list. With fewer it could block nothing that has a key.
@@ -150,21 +143,16 @@ func (o *Order) catchUp() {
 // split leaves an entry with its first keep members, and returns a new entry with the rest.
 func (o *Order) split(id entryID, keep int) entryID {
 	o.flush()
-	front := o.entries[id]
+	front := &o.entries[id]
 	last := front.head
 	for range keep - 1 {
 		last = o.entries[last].next
 	}
-	back := entry{
-		key: front.key + Stamp(keep), row: nowhere, head: o.entries[last].next, length: front.length - uint8(keep),
-		listings: front.listings, lanes: front.lanes, owed: o.isOwed(&front),
-	}
-	if !front.lacksRow() {
-		back.key, back.row = Missing, o.newRow(o.peek(id))
-		shift(o.row(back.row), Stamp(keep))
-	}
-	o.entries[last].next, o.entries[id].length = NoSlot, uint8(keep)
-	rest := o.newEntry(back)
+	back := o.newEntry(o.entries[last].next, front.length-uint8(keep), front.listings, front.lanes)
+	rest, stamps := back.entry, append(o.peeked[:0], o.peek(id)...)
+	shift(stamps, Stamp(keep))
+	o.setStamps(back, stamps, o.index.scale)
+	o.entries[last].next, front.length, back.owed = NoSlot, uint8(keep), o.isOwed(front)
 	for s := back.head; s != NoSlot; s = o.entries[s].next {
 		o.entries[s].entry = rest
 	}

@@ -120,7 +120,7 @@ func (o *Order) warmRoots() {
 	}
 	o.warmKeyed(waiting[warmAhead:][:lookahead])
 	for _, r := range waiting[warmAhead/2:][:lookahead] {
-		if e := &o.entries[r.id]; e.column&(fan-1) == 0 && e.length > 0 {
+		if e := &o.entries[r.id]; e.column&(fan-1) == 0 && e.indexed() && e.length > 0 {
 			simd.TouchAll(o.index.tile(0, int(e.column>>4)))
 		}
 	}

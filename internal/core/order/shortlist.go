@@ -59,7 +59,7 @@ func (s *searcher) listBlockers(id entryID) shortlist {
 	s.own, s.lister.most, s.most, s.stopped = int(o.entries[id].column>>4), from+o.tuning.longestList, o.f, false
 	if !o.tendSieve() || !s.sift(s.listOne) {
 		s.encode()
-		if s.listBelow(o.index.top(), 0, 1); !s.exact {
+		if s.listBelow(o.index.start()); !s.exact {
 			s.keepBlockers(from)
 		}
 	}

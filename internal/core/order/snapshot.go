@@ -173,6 +173,7 @@ func (o *Order) restore(r *reader) error {
 		o.frontiers[lane] = r.number("frontier", -1, Missing-1)
 	}
 	o.watermark = max(0, o.searcher.nth(o.frontiers, o.f))
+	o.index.base = o.watermark
 	count := r.number("transaction count", 0, Stamp(len(r.rest)/(1+len(protocol.Ref{}))))
 
 	row, written := slices.Clone(o.blank[:o.n]), make([]Stamp, o.n)

@@ -31,22 +31,21 @@ type entryID int32
 // all that a report of a frame needs.
 type entry struct {
 	slot
-	key      Stamp   // the head's key, or Missing if that is not ready; with one listing, its stamp
+	key      Stamp   // the head's key, or Missing if that is not ready
 	lanes    laneSet // that list it
-	row      int32   // of the head's stamps: from the second listing until it has a column, and then if they are far or asked for
-	column   int32   // in the index
+	row      int32   // of the head's stamps: if one is far, or they were asked for
+	column   int32   // in the index, or else in the nursery
 	visit    int32   // in walk.visits, if that visit names this entry
 	head     Slot
 	length   uint8 // zero once all are output, and where no entry begins
 	listings uint8
-	owed     bool // while it has no column
+	owed     bool // until it is indexed
 	far      bool // its column has a code that is not near
 	unready  bool // it has risen above the watermark
 	risen    bool // ready, and in Order.roots under a lower key than it has
 }
 
-// lacksRow reports whether the entry's key holds its only stamp.
-func (e *entry) lacksRow() bool { return e.row&e.column == nowhere }
+func (e *entry) indexed() bool { return e.column >= 0 }
 
 type laneSet [2]uint64
 
@@ -87,13 +86,15 @@ type store struct {
 	pending int
 	blank   []Stamp // a row with every lane missing
 	peeked  []Stamp // see peek
+	encoded []int32 // see setStamps
 
 	freeSlots freeSet
 	freeRows  []int32 // the last was used last, and may still be in the cache
 
-	lonely []int
-	newest Slot // the last to get its first listing in this block
-	open   openRun
+	lonely   []int
+	newest   Slot  // the last to get its first listing in this block
+	newestAt Stamp // that listing
+	open     openRun
 	writer
 }
 
@@ -104,6 +105,7 @@ func (s *store) initStore(lanes int) {
 		s.blank[i] = Missing
 	}
 	s.lonely, s.peeked = make([]int, lanes), slices.Clone(s.blank)[:lanes]
+	s.encoded = make([]int32, lanes, s.stride)
 	s.newest, s.open.next = NoSlot, NoSlot
 }
 
@@ -119,12 +121,13 @@ func (o *Order) Add(ref protocol.Ref) Slot {
 	return s
 }
 
-func (s *store) newEntry(e entry) entryID {
-	id := entryID(e.head)
-	e.slot, e.column = s.entries[id].slot, nowhere
-	e.entry = id
-	s.entries[id] = e
-	return id
+// newEntry takes one with no stamps yet.
+func (o *Order) newEntry(head Slot, length, listings uint8, lanes laneSet) *entry {
+	e := &o.entries[head]
+	e.entry, e.key, e.lanes, e.row, e.head = entryID(head), Missing, lanes, nowhere, head
+	e.length, e.listings, e.owed, e.far, e.unready, e.risen = length, listings, false, false, false, false
+	o.enterNursery(e)
+	return e
 }
 
 // join puts a transaction after the last member of an entry.
@@ -142,7 +145,6 @@ func (s *store) newRow(from []Stamp) int32 {
 	left := len(s.freeRows) - 1
 	row := s.freeRows[left]
 	s.freeRows = s.freeRows[:left]
-	simd.Prefetch(s.row(s.freeRows[:left+1][max(0, left-lookahead)]))
 	copy(s.row(row)[:s.stride], from[:s.stride])
 	return row
 }
@@ -153,34 +155,9 @@ func (s *store) row(row int32) []Stamp {
 	return s.rows[start : start+s.lanes : start+s.stride]
 }
 
-// stamps returns the row of an entry that at least two lanes list, and gives it one if it has none.
-func (o *Order) stamps(id entryID) []Stamp {
-	e := &o.entries[id]
-	if e.row == nowhere {
-		e.row = o.newRow(o.blank)
-		o.index.decode(o.row(e.row), o.index.column(0, int(e.column)))
-	}
-	return o.row(e.row)
-}
-
-// peek returns any entry's stamps. Unless it has a row, they last only until the next call.
-func (o *Order) peek(id entryID) []Stamp {
-	e, row := &o.entries[id], o.peeked
-	switch {
-	case e.row != nowhere:
-		return o.row(e.row)
-	case e.column != nowhere:
-		o.index.decode(row, o.index.column(0, int(e.column)))
-	default:
-		copy(row, o.blank)
-		row[e.lanes.lowest()] = e.key
-	}
-	return row
-}
-
 // isOwed reports whether an entry must be output before the batch can close.
 func (o *Order) isOwed(e *entry) bool {
-	if e.column == nowhere {
+	if !e.indexed() {
 		return e.owed
 	}
 	return !o.index.has(unowed, e.column)

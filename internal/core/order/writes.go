@@ -1,17 +1,7 @@
 package order
 
-import (
-	"unsafe"
-
-	"tidewater/internal/core/order/simd"
-)
-
-// A write is a stamp on its way to an entry's row, its column, or both. Many miss the cache, and in
-// tight loops of their own the misses overlap.
-type write struct {
-	at          Stamp
-	row, column int32
-}
+// A write is a code on its way to an entry's column. Many miss the cache, and in a tight loop of their own the misses overlap.
+type write struct{ column, code int32 }
 
 const maxWrites = 256
 
@@ -24,9 +14,6 @@ type writer struct {
 	// crossed has those of their entries that have just got f+1 listings.
 	crossed   [maxWrites]entryID
 	crossings int
-
-	toRows  [maxWrites]write
-	toCells [maxWrites]cellWrite
 }
 
 // readyWriter makes room for so many writes of a lane.
@@ -37,33 +24,34 @@ func (o *Order) readyWriter(lane, count int) {
 	}
 }
 
+// flush does not branch on where each write goes, since neighbours in a lane come from different sites.
 func (o *Order) flush() {
 	if o.written == 0 {
 		return
 	}
-	x, lane := &o.index, o.lane
-	toRows, toCells := o.sortWrites()
-	simd.TouchStrided(o.rows[lane:], o.stride, toRows, unsafe.Offsetof(write{}.row))
-	simd.TouchNumbered(x.levels[0].codes, toCells, 0)
-	rows, stride := o.rows[lane:], o.stride
-	for _, w := range toRows {
-		rows[int(w.row)*stride] = w.at
+	x := &o.index
+	tables, first, tileCells := [2][]int32{x.levels[0].codes, o.nursery.codes}, o.lane*fan, x.tileCells
+	indexed := 0
+	for _, w := range o.writes[:o.written] {
+		nursed := w.column >> 31
+		column := int(w.column ^ nursed)
+		tables[nursed&1][column>>4*tileCells+first+column&(fan-1)] = w.code
+		o.writes[uint8(indexed)] = w
+		indexed += int(nursed + 1)
 	}
-	if len(toCells) > 0 {
-		x.write(lane, toCells)
+	if o.written = 0; indexed > 0 {
+		x.lowerAbove(o.lane, o.writes[:indexed])
 	}
-	o.written = 0
 }
 
-// sortWrites does not branch on where each goes, since neighbours in a lane come from different sites.
-func (o *Order) sortWrites() ([]write, []cellWrite) {
-	scale, tileCells, first := o.index.scale, int32(o.index.tileCells), int32(o.lane*fan)
-	var rows, cells uint
-	for _, w := range o.writes[:o.written] {
-		o.toRows[rows%maxWrites] = w
-		leaf := w.column >> 4
-		o.toCells[cells%maxWrites] = cellWrite{leaf*tileCells + first + w.column&(fan-1), leaf, scale.code(w.at)}
-		rows, cells = rows+uint(uint32(^w.row)>>31), cells+uint(uint32(^w.column)>>31)
+// lowerAbove takes one lane's new codes in some leaves.
+func (x *index) lowerAbove(lane int, writes []write) {
+	above, wake, tileCells := x.levels[1].codes[lane*fan:], x.wake, x.tileCells
+	for _, w := range writes {
+		leaf := int(w.column >> 4)
+		wake[leaf] = min(wake[leaf], w.code)
+		if above[leaf>>4*tileCells+leaf&(fan-1)] > w.code {
+			x.lower(1, leaf, lane, w.code)
+		}
 	}
-	return o.toRows[:rows], o.toCells[:cells]
 }

@@ -3,6 +3,7 @@ package simd
 import (
 	"unsafe"
 
+	"math"
 	"math/bits"
 
 	"golang.org/x/sys/cpu"
@@ -112,13 +113,17 @@ func TouchAll[T any](items []T) {
 // TouchNumbered prefetches one element of table for each item. The element's
 // index is the 32-bit value at offset in the item, and may be out of range.
 func TouchNumbered[T, I any](table []T, items []I, offset uintptr) {
-	TouchStrided(table, 1, items, offset)
+	touchMasked(table, items, offset, math.MaxUint32)
 }
 
-// TouchStrided is TouchNumbered with each index multiplied by stride.
-func TouchStrided[T, I any](table []T, stride int, items []I, offset uintptr) {
+// TouchRing is TouchNumbered for a table whose length is a power of two, and with each index modulo that.
+func TouchRing[T, I any](ring []T, items []I, offset uintptr) {
+	touchMasked(ring, items, offset, uint32(len(ring)-1))
+}
+
+func touchMasked[T, I any](table []T, items []I, offset uintptr, mask uint32) {
 	if len(items) > 0 {
-		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), uintptr(stride)*unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
+		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items), mask)
 	}
 }
 
@@ -131,7 +136,7 @@ func TouchPointed[I any](items []I, offset, field uintptr) {
 }
 
 //go:noescape
-func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
+func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int, mask uint32)
 
 //go:noescape
 func touchPointed(field uintptr, pointers unsafe.Pointer, stride uintptr, count int)

@@ -289,8 +289,9 @@ line:
 	JG         line
 	RET
 
-// func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
-TEXT ·touchNumbered(SB), NOSPLIT, $0-40
+// func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int, mask uint32)
+TEXT ·touchNumbered(SB), NOSPLIT, $0-44
+	MOVL mask+40(FP), R8
 	MOVQ table+0(FP), DI
 	MOVQ size+8(FP), BX
 	MOVQ numbers+16(FP), SI
@@ -299,6 +300,7 @@ TEXT ·touchNumbered(SB), NOSPLIT, $0-40
 
 item:
 	MOVL       (SI), AX
+	ANDL       R8, AX
 	IMULQ      BX, AX
 	PREFETCHT1 (DI)(AX*1)
 	ADDQ       DX, SI

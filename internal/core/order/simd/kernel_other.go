@@ -39,4 +39,4 @@ func TouchNumbered[T, I any]([]T, []I, uintptr) {}
 
 func TouchPointed[I any]([]I, uintptr, uintptr) {}
 
-func TouchStrided[T, I any]([]T, int, []I, uintptr) {}
+func TouchRing[T, I any]([]T, []I, uintptr) {}
