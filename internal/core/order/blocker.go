@@ -91,30 +91,48 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 
 // strongest finds the edge with the greatest strength above the floor.
 func (s *searcher) strongest() edge {
-	o, best := s.o, edge{from: noEntry}
-	// Few dissenters go first: they usually win, and then the other searches end at once.
+	o := s.o
+	s.best = edge{from: noEntry}
 	for dissenters := 1; dissenters <= o.f; dissenters++ {
-		// Only a lead above this can win or tie.
-		bar, weight := o.bar(dissenters), o.Weight(dissenters)
-		if best.from != noEntry {
-			bar = max(bar, best.strength.leadFor(weight)-1)
+		s.bars[dissenters] = o.bar(dissenters)
+	}
+	more := s.eachSparse(func(from entryID) {
+		// More dissenters have a higher bar, and so cannot be enough unless as many miss a lower one.
+		for dissenters := 1; dissenters <= o.f; {
+			dissenters = max(dissenters+1, s.weigh(from, dissenters))
 		}
-		s.aim(bar)
+	})
+	// Few dissenters go first: they usually win, and then the other searches end at once.
+	for dissenters := 1; more && dissenters <= o.f; dissenters++ {
+		s.aim(s.bars[dissenters])
 		s.search(pending, dissenters, func(from entryID) {
-			if s.dissent(from, bar) > dissenters {
-				return
+			if s.weigh(from, dissenters); s.lead != s.bars[dissenters] {
+				s.aim(s.bars[dissenters])
 			}
-			found := edge{from, Strength{o.kernel.Nth(s.leads, dissenters), dissenters, weight}}
-			if best.from == noEntry {
-				best = found
-			} else if order := found.strength.compare(best.strength); order > 0 || order == 0 && o.lowerRef(from, best.from) {
-				best = found
-			}
-			bar = found.strength.Lead - 1
-			s.aim(bar)
 		})
 	}
-	return best
+	return s.best
+}
+
+// weigh makes an edge the best if it wins with so many dissenters. It returns how many miss their bar.
+func (s *searcher) weigh(from entryID, dissenters int) int {
+	o := s.o
+	missed := s.dissent(from, s.bars[dissenters])
+	if missed > dissenters {
+		return missed
+	}
+	found := edge{from, Strength{o.kernel.Nth(s.leads, dissenters), dissenters, o.Weight(dissenters)}}
+	if s.best.from != noEntry {
+		order := found.strength.compare(s.best.strength)
+		if order < 0 || order == 0 && !o.lowerRef(from, s.best.from) && (from != s.best.from || dissenters > s.best.strength.Dissenters) {
+			return missed
+		}
+	}
+	s.best = found
+	for d := 1; d <= o.f; d++ { // only a lead above this can win or tie
+		s.bars[d] = max(s.bars[d], found.strength.leadFor(o.Weight(d))-1)
+	}
+	return missed
 }
 
 // lowestInfinite finds the blocker with the lowest key among those whose edge is infinite.
@@ -124,11 +142,14 @@ func (s *searcher) lowestInfinite() entryID {
 		return root
 	}
 	best := keyed{Missing, noEntry}
-	s.searchInfinite(0, func(from entryID) {
+	found := func(from entryID) {
 		if next := (keyed{o.entries[from].key, from}); o.before(next, best) && s.isInfinite(from, 0) {
 			best = next
 		}
-	})
+	}
+	if s.earlyStamp() > o.root.key && s.eachSparse(found) {
+		s.searchInfinite(0, found)
+	}
 	return best.id
 }
 

@@ -8,7 +8,7 @@ import "math"
 // setTarget names the ready entry whose blockers the searcher looks for.
 func (s *searcher) setTarget(id entryID) {
 	s.id, s.stamps, s.hasTarget, s.early = id, nil, false, -1
-	s.within = unlisted
+	s.within, s.denseOnly = unlisted, false
 	if v := s.o.visited(id); v != nil {
 		s.within = v.shortlist
 	}
@@ -52,12 +52,22 @@ func (s *searcher) rungs(slack Stamp, yield func(dissenters int, lead Stamp) boo
 }
 
 // aboveFloor reports whether the first walk heeds an edge: it is infinite, or clears some rung.
-func (s *searcher) aboveFloor(from entryID, slack Stamp) (above bool) {
-	s.rungs(slack, func(dissenters int, lead Stamp) bool {
-		above = s.dissent(from, lead) <= dissenters
-		return !above
-	})
-	return above || s.o.valve.floor > 0 && s.isInfinite(from, slack)
+func (s *searcher) aboveFloor(from entryID, slack Stamp) bool {
+	o := s.o
+	if o.valve.floor == 0 {
+		return s.dissent(from, 0) <= o.f
+	}
+	// A higher rung has a higher bar, so no fewer dissenters.
+	for dissenters := 1; dissenters <= o.f; {
+		rung := o.f
+		for next := o.NextRung(rung); next >= dissenters; next = o.NextRung(next) {
+			rung = next
+		}
+		if dissenters = s.dissent(from, max(0, o.bar(rung)-slack)); dissenters <= rung {
+			return true
+		}
+	}
+	return s.isInfinite(from, slack)
 }
 
 // searchAboveFloor may call found more than once for an entry.

@@ -32,6 +32,9 @@ type searcher struct {
 	secondQuery   []int32
 	keyQuery      []int32 // highest, in every lane
 
+	best edge                  // that strongest has found
+	bars [MaxLanes/4 + 1]Stamp // by dissenters: what a lead must exceed to rival it
+
 	// These back what visits point to.
 	suspects  []keyed
 	weighings []weighing

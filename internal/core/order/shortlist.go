@@ -32,11 +32,11 @@ type spot struct {
 
 // lister makes shortlists.
 type lister struct {
-	spots   []spot
-	resting int // visits to go without one
-	heeded  []uint16
-	own     int // the target's leaf
-	most    int // spots
+	spots     []spot
+	resting   int  // visits to go without one
+	denseOnly bool // the search under way leaves out what eachSparse takes
+	own       int  // the target's leaf
+	room      int  // for more blockers in the shortlist that is being made
 }
 
 // aimAtVisit makes v's entry the target, with a shortlist unless that would be too long.
@@ -56,8 +56,9 @@ func (s *searcher) listBlockers(id entryID) shortlist {
 	s.setTarget(id)
 	s.aim(0)
 	s.searches++
-	s.own, s.lister.most, s.most, s.stopped = int(o.entries[id].column>>4), from+o.tuning.longestList, o.f, false
+	s.own, s.room, s.most, s.stopped = int(o.entries[id].column>>4), o.tuning.longestSifted, o.f, false
 	if !o.tendSieve() || !s.sift(s.listOne) {
+		s.room = o.tuning.longestList
 		s.encode()
 		if s.listBelow(o.index.start()); !s.exact {
 			s.keepBlockers(from)
@@ -73,7 +74,8 @@ func (s *searcher) listBlockers(id entryID) shortlist {
 func (s *searcher) listOne(id entryID) {
 	column := s.o.entries[id].column
 	s.spots = append(s.spots, spot{column >> 4, 1 << (column & (fan - 1))})
-	s.stopped = len(s.spots) > s.lister.most
+	s.room--
+	s.stopped = s.room < 0
 }
 
 // listBelow is descend for a shortlist.
@@ -92,7 +94,8 @@ func (s *searcher) listBelow(depth, first int, which uint16) {
 			continue
 		}
 		s.spots = append(s.spots, spot{int32(first + i), hits[i]})
-		s.stopped = len(s.spots) > s.lister.most
+		s.room -= bits.OnesCount16(hits[i])
+		s.stopped = s.room < 0
 	}
 }
 
@@ -121,21 +124,42 @@ func (s *searcher) each(leaf int32, columns uint16, found func(entryID)) {
 	}
 }
 
-// eachHeeded calls found for exactly those in the target's shortlist whose edges the first walk heeds.
-func (s *searcher) eachHeeded(found func(entryID)) {
-	spots := s.spots[s.within.from:s.within.to]
-	switch {
-	case s.o.valve.floor == 0:
-		for _, p := range spots {
-			s.each(p.leaf, p.columns, found)
-		}
-	default:
-		s.searchAboveFloor(0, func(id entryID) {
-			if s.aboveFloor(id, 0) {
-				found(id)
-			}
-		})
+// eachSparse calls found for the target's blockers that share their leaves with few others, which are cheaper to
+// judge one by one. It reports whether there may be more. Until the next target, searches then leave out the former.
+func (s *searcher) eachSparse(found func(entryID)) (more bool) {
+	if s.within.state != listed {
+		return true
 	}
+	masks := s.o.index.levels[0].masks
+	for _, p := range s.spots[s.within.from:s.within.to] {
+		if columns := p.columns & masks[p.leaf][pending]; s.isDense(columns) {
+			more = true
+		} else if columns != 0 {
+			s.each(p.leaf, columns, found)
+		}
+	}
+	s.denseOnly = true
+	return more
+}
+
+func (s *searcher) isDense(columns uint16) bool {
+	return bits.OnesCount16(columns) > s.o.tuning.fewColumns
+}
+
+// eachHeeded calls found for the blockers whose edges the first walk heeds, and unless sure perhaps for others.
+func (s *searcher) eachHeeded(slack Stamp, sure bool, found func(entryID)) {
+	heeded := found
+	if sure && s.o.valve.floor > 0 {
+		heeded = func(from entryID) {
+			if s.o.entries[from].key <= s.highest && s.aboveFloor(from, 0) {
+				found(from)
+			}
+		}
+	}
+	if s.eachSparse(heeded) {
+		s.searchAboveFloor(slack, heeded)
+	}
+	s.denseOnly = false
 }
 
 func (s *searcher) oweShortlist(list shortlist) {
@@ -150,8 +174,14 @@ func (s *searcher) searchShortlist(found func(entryID)) {
 	s.rescans += uint64(oneIf(s.within.to > s.within.from))
 	for i := s.within.from; i < s.within.to && !s.stopped; i++ {
 		var hits [fan]uint16
-		if p := s.spots[i]; p.columns&masks[p.leaf][s.among] != 0 && s.scan(&hits, 0, int(p.leaf), 1) != 0 {
-			hits[0] &= p.columns
+		p := s.spots[i]
+		columns := p.columns & masks[p.leaf][s.among]
+		switch {
+		case columns == 0 || s.denseOnly && !s.isDense(columns):
+		case s.lead == 0 && s.most == s.o.f && s.second == nil && s.highest == Missing:
+			s.each(p.leaf, columns, found) // the question that made the list
+		case s.scan(&hits, 0, int(p.leaf), 1) != 0:
+			hits[0] &= columns
 			s.yield(int(p.leaf), 1, &hits, found)
 		}
 	}

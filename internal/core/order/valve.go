@@ -77,8 +77,10 @@ func (v *valve) charge(steps int) {
 	v.floor = max(v.floor, floor)
 }
 
-func (v *valve) earn(outputs int) {
-	if !v.fixed {
+// earn takes some outputs, and whether f or more lanes lack them. Such outputs keep the valve shut, but do not
+// help to shut it: steps cost most when many lanes are silent or behind, and the order can then spare least.
+func (v *valve) earn(outputs int, thin bool) {
+	if !v.fixed && (v.floor == 0 || !thin) {
 		v.debt = max(v.debt-Stamp(outputs)*outputCredit, -mostCredit)
 	}
 }

@@ -133,7 +133,7 @@ func TestHonestCyclesAtAHighRateLeaveTheValveShut(t *testing.T) {
 
 func TestAQuietSpellSavesNoStepsForLater(t *testing.T) {
 	var v valve
-	v.earn(1 << 20)
+	v.earn(1<<20, true)
 	if v.debt != -mostCredit {
 		t.Errorf("the debt is %d", v.debt)
 	}
@@ -141,7 +141,10 @@ func TestAQuietSpellSavesNoStepsForLater(t *testing.T) {
 	if v.charge(int(valveBurst / stepCost)); v.floor != leastFloor {
 		t.Errorf("the floor is %d", v.floor)
 	}
-	v.earn(100)
+	if v.earn(100, true); v.debt != valveBurst {
+		t.Errorf("outputs that f lanes lack have brought an open valve's debt to %d", v.debt)
+	}
+	v.earn(100, false)
 	if v.charge(1); v.floor != leastFloor {
 		t.Errorf("within a stage the floor has moved to %d", v.floor)
 	}

@@ -1,6 +1,9 @@
 package order
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
 // inputs take the paths of large ones.
@@ -8,14 +11,16 @@ type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
 	mostVisits    int   // kept from one root to the next
 	wideFinds     int   // after which searchLastRungs gives up
-	longestList   int   // the leaves after which listBlockers gives up
+	fewColumns    int   // of a leaf in a shortlist, which are judged one by one
+	longestList   int   // the blockers after which listBlockers gives up
+	longestSifted int   // the same with a sieve, since searches then cost more
 
 	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
 	sieveLife  uint64 // in outputs
 	cellShift  uint   // a cell of the sieve is at least 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 64, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 48, longestSifted: 256, fewColumns: 4, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -68,12 +73,7 @@ func (s *searcher) findSuspects(v *visit) {
 	start := len(s.suspects)
 	trim := func() {
 		found := s.suspects[start:]
-		slices.SortFunc(found, func(a, b keyed) int {
-			if a.key != b.key {
-				return int(a.key-b.key)>>63 | 1
-			}
-			return int(a.id - b.id)
-		})
+		sortSuspects(found)
 		found = slices.Compact(found)
 		if len(found) > int(v.limit) {
 			v.cutoff, found = found[v.limit].key, found[:v.limit]
@@ -101,14 +101,24 @@ func (s *searcher) findSuspects(v *visit) {
 			}
 		}
 	}
-	if sure {
-		s.eachHeeded(found)
-	} else {
-		s.searchAboveFloor(slack, found)
-	}
+	s.eachHeeded(slack, sure, found)
 	if len(s.suspects)-start > 1 {
 		trim()
 	}
 	s.skipKeysAbove(Missing)
 	v.suspects = s.suspects[start:]
+}
+
+// sortSuspects sorts by key, and brings repeats together. Most lists are short.
+func sortSuspects(list []keyed) {
+	if len(list) > 32 {
+		slices.SortFunc(list, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.key, b.key), int(a.id-b.id)) })
+		return
+	}
+	for i, next := range list {
+		for ; i > 0 && (list[i-1].key > next.key || list[i-1].key == next.key && list[i-1].id > next.id); i-- {
+			list[i] = list[i-1]
+		}
+		list[i] = next
+	}
 }

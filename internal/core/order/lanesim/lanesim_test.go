@@ -43,7 +43,7 @@ func TestValveStaysShutWithoutCycles(t *testing.T) {
 func TestLargeScenariosKeepTheirOutput(t *testing.T) {
 	for name, want := range map[string][4]string{
 		"healthy":                       {"cdd0fdd1df6510af", "cdd0fdd1df6510af", "cdd0fdd1df6510af", "cdd0fdd1df6510af"},
-		"skew-silent5":                  {"e146144c7d070b09", "55de911cc71f350d", "b1c7ca136bf70010", "dd6f6b1645e573de"},
+		"skew-silent5":                  {"e146144c7d070b09", "55de911cc71f350d", "b1c7ca136bf70010", "821493fd0d438251"},
 		"skew-scramble5":                {"8f8760cd1103910b", "0f34722dccef0a7f", "caa3fdad2381f98b", "a6dc97f4f9a7ddbb"},
 		"skew":                          {"498c2689917f5b13", "498c2689917f5b13", "498c2689917f5b13", "498c2689917f5b13"},
 		"scramble5-loss1":               {"732fac2d9ed749d1", "78c7733d84d7cda9", "78c7733d84d7cda9", "7ab76b888c8c22e9"},
