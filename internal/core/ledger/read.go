@@ -50,9 +50,7 @@ func (c *cursor) stamp() protocol.Stamp {
 // read reports a block's entries.
 func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
 	o.interleave(segments, func(lane int, c *cursor) {
-		if o.unread = c.segments[0].Entries.From(c.entry); c.entry == 0 {
-			o.warmNext(o.unread.Reports())
-		}
+		o.unread = c.segments[0].Entries.From(c.entry)
 		c.entry += o.readBatch(lane, o.unread.Reports(), out)
 	})
 	o.unread = lane.Entries{}
@@ -102,7 +100,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 		entries = entries[:o.warmStrangers(len(entries))]
 	}
 	listings := o.listings[:len(entries)]
-	o.warmNext(all[len(entries):])
+	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
 	for _, i := range o.several {
 		if i >= len(entries) {
 			break
@@ -138,16 +136,10 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	return len(entries)
 }
 
-// warmNext starts to load the notes of a lane's next batch, and the entries of the one after.
-func (o *Orderer) warmNext(entries []lane.Report) {
-	next := min(len(entries), readSpan)
-	simd.TouchRing(o.ring, entries[:next], unsafe.Offsetof(lane.Report{}.Number))
-	simd.TouchAll(entries[next:min(len(entries), 2*readSpan)])
-}
-
 // drawListings makes the entries' listings from their notes, and collects those that need more. It returns
 // the number of entries that make a batch of a size to fit the cache.
 func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) int {
+	simd.TouchRing(o.ring, entries, unsafe.Offsetof(lane.Report{}.Number))
 	o.strange, o.several = o.strange[:0], o.several[:0]
 	work := 0
 	for i := o.drawSingles(entries, 0, frontier); i < len(entries); i = o.drawSingles(entries, i+1, frontier) {

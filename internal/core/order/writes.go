@@ -1,9 +1,17 @@
 package order
 
+import (
+	"math"
+
+	"tidewater/internal/core/order/simd"
+)
+
 // A write is a code on its way to an entry's column. Many miss the cache, and in a tight loop of their own the misses overlap.
 type write struct{ column, code int32 }
 
-const maxWrites = 256
+type cellWrite struct{ cell, code int32 }
+
+const maxWrites = math.MaxUint8 + 1
 
 // writer holds the writes of one lane.
 type writer struct {
@@ -14,6 +22,8 @@ type writer struct {
 	// crossed has those of their entries that have just got f+1 listings.
 	crossed   [maxWrites]entryID
 	crossings int
+
+	toLeaves, toNursery [maxWrites]cellWrite
 }
 
 // readyWriter makes room for so many writes of a lane.
@@ -24,24 +34,38 @@ func (o *Order) readyWriter(lane, count int) {
 	}
 }
 
-// flush does not branch on where each write goes, since neighbours in a lane come from different sites.
 func (o *Order) flush() {
 	if o.written == 0 {
 		return
 	}
-	x := &o.index
-	tables, first, tileCells := [2][]int32{x.levels[0].codes, o.nursery.codes}, o.lane*fan, x.tileCells
-	indexed := 0
+	toLeaves, toNursery := o.sortWrites()
+	leaves, nursed := o.index.levels[0].codes, o.nursery.codes
+	simd.TouchNumbered(nursed, toNursery, 0)
+	simd.TouchNumbered(leaves, toLeaves, 0)
+	if o.written = 0; len(toLeaves) > 0 {
+		o.index.lowerAbove(o.lane, o.writes[:len(toLeaves)])
+	}
+	for _, w := range toNursery {
+		nursed[w.cell] = w.code
+	}
+	for _, w := range toLeaves {
+		leaves[w.cell] = w.code
+	}
+}
+
+// sortWrites finds their cells, and keeps only those to leaves among the writes. It does not branch on
+// where each goes, since neighbours in a lane come from different sites.
+func (o *Order) sortWrites() (toLeaves, toNursery []cellWrite) {
+	first, tileCells := int32(o.lane*fan), int32(o.index.tileCells)
+	var indexed, nursed uint
 	for _, w := range o.writes[:o.written] {
-		nursed := w.column >> 31
-		column := int(w.column ^ nursed)
-		tables[nursed&1][column>>4*tileCells+first+column&(fan-1)] = w.code
-		o.writes[uint8(indexed)] = w
-		indexed += int(nursed + 1)
+		sign := w.column >> 31
+		column := w.column ^ sign
+		to := cellWrite{column>>4*tileCells + first + column&(fan-1), w.code}
+		o.toLeaves[uint8(indexed)], o.toNursery[uint8(nursed)], o.writes[uint8(indexed)] = to, to, w
+		indexed, nursed = indexed+uint(sign+1), nursed+uint(-sign)
 	}
-	if o.written = 0; indexed > 0 {
-		x.lowerAbove(o.lane, o.writes[:indexed])
-	}
+	return o.toLeaves[:indexed], o.toNursery[:nursed]
 }
 
 // lowerAbove takes one lane's new codes in some leaves.
