@@ -1,5 +1,7 @@
 # The speed of a refill
 
+[Spare cores](spare-cores.md) replaced the rates that this entry describes.
+
 The target for a refill from peers is 400 MB/s on 8 cores. It is **missed**: a refill runs at about 65.
 
 ## Method
@@ -31,7 +33,7 @@ The target leaves 17 processor seconds for all of that.
 
 1. A page of bundles is hashed once. Its entries are worked out from its bodies, so checking one against the other proved nothing.
 2. A copy of reports that reached its 192 MiB was blamed on its honest sender, which then rested, for twice as long each time. On a busy network nearly every copy is that full.
-3. The fetcher's rate follows [its room](../internal/store/README.md#room). Before, a crowded fetcher did not slow down at all.
+3. The fetcher's rate follows its room. Before, a crowded fetcher did not slow down at all.
 4. A peer with room gives one refill all of its rate, not half.
 
 A peer's total rate stays. Raising it would probe the links of every operator at once, where the fetcher risks only its own.

@@ -1,0 +1,48 @@
+# Reading the feed from far away
+
+**Problem.** Readers fell about a minute behind in a two-minute burst. At 400,000 calls a second the feed is 68 MB/s, so 17 MB are in flight over 250 ms, and 43 MB at 1,000,000.
+One connection has about 3 MB with Linux's usual buffers, and delivers nothing for a round trip after each loss. At 0.01% there are five losses a second.
+A reader's machine is not ours to tune. The aim: within 1 s of the head.
+
+**Choice.** The reader splits the feed into [strands](../docs/wire-format.md), one for each 8 ms of the round trip, once 256 KiB come in one round trip. Each then has at most 1.4 MB in flight.
+
+- Strides go by position, so strands need nothing in common at the node, may use different doors, and share its cache of pages with other readers.
+- A stride has whole units. Cutting at the position would send a bundle of 1,024 calls two or three times. Replays on one connection use the same strides.
+- Strides are short, at 768 positions, so that every strand sends in each round trip and keeps its window.
+- The reader reads only the strand whose turn it is. The rest waits in the kernel, so there is no queue to bound.
+- All strands go to one node. Several would need the reader's judgement of slow nodes to be written again.
+
+Two more things held readers back. One that trailed by 131,072 positions, a third of a second of a burst, counted as reading the past, and had 1/32 of the cores in an overload. That now begins at 2 million.
+And a reader left each node before TCP had reached its speed. It now waits 12 round trips, for as long as bytes come.
+
+A stream of pages over HTTP would have needed no change to the door, but a second way to follow. It was not built.
+
+## Measurements
+
+`BenchmarkLiveFeed` runs a real door, desk, archive and reader over a **modelled** link: 250 ms, slow start, a window of 3 MiB, and a round trip's stall at each loss. Its window does not shrink at a loss, which is BBR's way.
+The machine's kernel could not delay packets, so no real TCP has been tried. Blocks come at 150,000 calls a second, and then in a burst of 15 s. One run each.
+
+| Build | Burst, as far as the machine could make it | Age of pages in the burst: median | Worst |
+|---|---|---|---|
+| 799a5473 | About 360,000 | 19 s | 25 s |
+| Strands (0e1f0e5c), on the same two cores | About 265,000 | 0.38 s | 0.73 s |
+| Strands, on ten cores | 612,000 | 0.37 s | 0.83 s |
+
+The least possible is 0.125 s, and 0.375 s behind a loss. A new reader is up to 5 s behind at first, and current after 7 s. The benchmark's one goroutine could not make 1,000,000.
+
+**A wrong guess:** that the reader could decide to split at the end of each window in which it judges a node. It had left the node by then. It now looks once a round trip.
+
+## Replaying
+
+Pages were verified side by side already. The node was the limit: it rebuilt two pages at a time, and now takes [its spare cores](spare-cores.md). Three alternate runs of each, in calls a second:
+
+| Set-up | 799a5473 | Now |
+|---|---|---|
+| A reader with 8 cores of its own, without IFMA, in bundles of four, from a real operator | 1.29 to 1.33 million | 1.92 to 2.00 million |
+| `BenchmarkReplay`: reader and node share 8 cores of a busy Zen 5 | 0.95 to 0.98 million | 1.51 to 2.15 million |
+| The same with `-warm`, where the node does nearly nothing | 1.18 to 2.46 million | 1.97 to 2.40 million |
+
+**The aim of 2,500,000 is missed.** The reader's cores are full: a call takes 3.7 µs without IFMA, and 1.9 to 2.3 on the Zen 5, from 4.5 and 2.4. Two thirds of that is signatures.
+Checking five pages' signatures together would save about 13%. A reader allocates about 320 bytes a call, which are the page that its handler may keep.
+
+The TypeScript and Python clients take no strands. They verify under 60,000 calls a second.
