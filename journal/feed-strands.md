@@ -24,9 +24,11 @@ The machine's kernel could not delay packets, so no real TCP has been tried. Blo
 
 | Build | Burst, as far as the machine could make it | Age of pages in the burst: median | Worst |
 |---|---|---|---|
-| 799a5473 | About 360,000 | 19 s | 25 s |
-| Strands (0e1f0e5c), on the same two cores | About 265,000 | 0.38 s | 0.73 s |
-| Strands, on ten cores | 612,000 | 0.37 s | 0.83 s |
+| 799a5473, on two cores | About 380,000 | 19 s | 25 s |
+| Strands (0e1f0e5c), on the same two | About 280,000 | 0.38 s | 0.73 s |
+| Strands, on ten cores | 398,000 | 0.25 s | 0.45 s |
+| The same | 612,000 | 0.37 s | 0.83 s |
+| The same | 710,000 | 0.37 s | 1.06 s |
 
 The least possible is 0.125 s, and 0.375 s behind a loss. A new reader is up to 5 s behind at first, and current after 7 s. The benchmark's one goroutine could not make 1,000,000.
 
@@ -44,5 +46,7 @@ Pages were verified side by side already. The node was the limit: it rebuilt two
 
 **The aim of 2,500,000 is missed.** The reader's cores are full: a call takes 3.7 µs without IFMA, and 1.9 to 2.3 on the Zen 5, from 4.5 and 2.4. Two thirds of that is signatures.
 Checking five pages' signatures together would save about 13%. A reader allocates about 320 bytes a call, which are the page that its handler may keep.
+
+A follower with 7 cores replayed 1.25 million calls a second into a folder in memory, from 1.03, in one run each. The one goroutine that stores is its limit, and half of that hashes the tree again.
 
 The TypeScript and Python clients take no strands. They verify under 60,000 calls a second.

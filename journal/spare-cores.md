@@ -49,7 +49,7 @@ That leaves out the two or three seconds of the kill and the join, which had 180
 |---|---|
 | A draft is synced outside its lock (87cd0951) | `BenchmarkFill`: 254 to 333 MB/s before, and 405 to 431 after, in three alternate runs |
 | Condensing reports reads bundles back without proving them again (e8cf4547) | That reading was 51% of a fetcher's profile, and is 16%. The segments' hashes check what it gives. |
-| A turn counts its thread's processor time (f94b8c5d) | Five operators on four cores, one away for 30 s: ready in 22 s, from 36. One run each, beside other work. |
+| A turn counts its thread's processor time (f94b8c5d) | Five operators on four cores, one away for 30 s: ready in 22 and 25 s, from 36 in one run, beside other work. |
 | A copy of reports may have 8 MiB on its way, each core may fetch one, and it may be as short as 64 blocks | Not timed by itself. They matter on long links among 21. |
 
 ## Wrong guesses
