@@ -43,6 +43,13 @@ On the Zen 5, in one run with bundles of eight, 20,000 tx/s and its data in memo
 Every call was ordered. Traders' p99 for each second was 161 to 170 ms before, and 165 to 187 during the refill: the worst second of each run was 7%, 9% and 12% higher.
 That leaves out the two or three seconds of the kill and the join, which had 180 to 280 ms in every build.
 
+## A restart among 21
+
+On 21 machines of 8 Zen 3 cores round the world, at 150,000 tx/s, one operator was away for 5 s (b91f1883, one run). It was in step 2.6 s after its start, had its 1.24 million positions at 11 s, and its reports at 19 s.
+Before, those two took 33 s and 20 s more. **The aim of 5 s is missed.** Its profile shows the refill on about one core, the least share, though its peers' machines were 37% idle.
+Timers that ran 2 ms late then set that share, whatever was idle. That is the likely cause, and the rule is gone, but the run has not been repeated.
+If both parts kept one core busy they need 16 processor seconds, and three quarters of the first is signatures. So three spare cores of that kind cannot reach the aim.
+
 ## Other changes
 
 | Change | Gain by itself |
@@ -60,5 +67,5 @@ That leaves out the two or three seconds of the kill and the join, which had 180
 ## What remains
 
 - Reports wait until the feed is whole, and each is decoded twice. They took 2 to 2.7 s of the times above, and cost more among 21.
-- Nothing here ran on long links, among 21, or through a link that the refill could fill. While most links have queues the floors still apply, as they did before.
+- Nothing here ran through a link that the refill could fill. While most links have queues the floors still apply, as they did before.
 - Work of idle priority that is not also niced looks busy, so a refill beside it keeps to an eighth of the cores.

@@ -86,11 +86,8 @@ func (c *crowding) spareShare(used float64) float64 {
 
 // shareOf takes the cores that there are, and those that would be idle without the work in question.
 func (c *crowding) shareOf(cores, left float64) float64 {
-	switch {
-	case c.overloaded.Load():
+	if c.overloaded.Load() {
 		return refusingShare * cores
-	case c.crowded.Load():
-		return crowdedShare * cores
 	}
 	return max(left-keptIdle*cores, crowdedShare*cores)
 }

@@ -22,7 +22,7 @@ func TestWorkThatCanWaitGetsWhatTradingLeaves(t *testing.T) {
 		late       time.Duration
 		shedding   bool
 		left, want float64 // of 8 cores
-	}{{0.3, 0, false, 6, 5}, {0.8, 0, false, 1.5, 1}, {1, 0, false, 6, 1}, {0.1, 5 * time.Millisecond, false, 6, 1}, {0.5, 0, true, 6, 0.25}} {
+	}{{0.3, 0, false, 6, 5}, {0.8, 0, false, 1.5, 1}, {1, 0, false, 0, 1}, {0.1, 5 * time.Millisecond, false, 6, 5}, {0.5, 0, true, 6, 0.25}} {
 		crowd := &crowding{real: true}
 		for look := range time.Duration(20) {
 			crowd.trading.Store(true)
