@@ -46,9 +46,10 @@ That leaves out the two or three seconds of the kill and the join, which had 180
 ## A restart among 21
 
 On 21 machines of 8 Zen 3 cores round the world, at 150,000 tx/s, one operator was away for 5 s (b91f1883, one run). It was in step 2.6 s after its start, had its 1.24 million positions at 11 s, and its reports at 19 s.
-Before, those two took 33 s and 20 s more. **The aim of 5 s is missed.** Its profile shows the refill on about one core, the least share, though its peers' machines were 37% idle.
-Timers that ran 2 ms late then set that share, whatever was idle. That is the likely cause, and the rule is gone, but the run has not been repeated.
-If both parts kept one core busy they need 16 processor seconds, and three quarters of the first is signatures. So three spare cores of that kind cannot reach the aim.
+Before, those two took 33 s and 20 s more. **The aim of 5 s is missed.** Its machine had 2.3 cores idle before the kill, and 1.2 to 1.7 during the refill, which used about one.
+The positions took some 8 processor seconds, three quarters of them for signatures. The reports took about 5, by the process's extra use, and so were not bound by their share alone.
+With every idle core, that is over 5 s besides the join. So the aim needs cheaper checks, or more spare cores.
+In that run, timers that were 2 ms late also cut the share to its least, whatever was idle. That rule is gone (cd7ed3a2), and the run has not been repeated.
 
 ## Other changes
 
