@@ -5,7 +5,7 @@ So a transaction waited for the latest of n-f lanes, and then for the leader. An
 
 **Design.** A lane seals as its frontier passes a multiple of the tick on the steered clock. The leader proposes as the watermark passes one. No message or quorum changed, and clocks that disagree cost only time.
 
-- **The frontier decides, not the clock.** At the multiple the replica has its own door cut a batch, and seals when that is handed over. A door that is late or hung gets half a tick. A door's linger is now at most 3/10 of the tick.
+- **The frontier decides, not the clock.** At the multiple the replica has its own door cut a batch, and seals when that is handed over. A door that is late or hung gets half a tick ([now two](parts-of-the-wait.md#the-world-under-load)). A door's linger is now at most 3/10 of the tick.
 - **The leader's budget is 3/4 of a tick for a block that enters a new tick.** At a whole tick, blocks come exactly as fast as the budget refills, so one late block makes all later ones late.
 - **The leader waits up to a quarter of a tick for lanes that are due,** to judge by their last segments. With exactly n-f lanes in each block, the order would never see the last f in time, and liars that seal early would be 5 of 16. A dead or far lane is not waited for.
   It changed p50 by at most 1 ms. Tilt was not measured again.
