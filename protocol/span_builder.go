@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -12,12 +14,19 @@ const (
 	partLevels = 6
 )
 
-// SpanBuilder is Edge.Extend for entries that are still being made. It hashes long
-// runs of them on other goroutines meanwhile. It belongs to one goroutine, and Finish must be called.
+// SpanBuilder is Edge.Extend for entries that are still being made. Idle cores hash long
+// runs of them meanwhile. It belongs to one goroutine, and Finish must be called.
 type SpanBuilder struct {
-	span  *Span
-	next  uint64 // the first position that is not being hashed
-	parts sync.WaitGroup
+	span     *Span
+	next     uint64 // the first position that is in no part
+	parts    []*spanPart
+	unhashed sync.WaitGroup // of parts
+}
+
+// spanPart is hashed by whoever comes to it first. On a full machine its own goroutine may be long in starting.
+type spanPart struct {
+	from, to uint64
+	taken    atomic.Bool
 }
 
 // NewSpanBuilder begins the span of at most count entries that follow before.
@@ -40,8 +49,17 @@ func (b *SpanBuilder) Offer(entries []Entry) {
 	s := b.span
 	from, to := b.next, (s.start+uint64(len(entries)))&^(partLeaves-1)
 	if to >= from+partLeaves {
-		b.next = to
-		b.parts.Go(func() { s.hashPart(entries, from, to) })
+		part := &spanPart{from: from, to: to}
+		b.next, b.parts = to, append(b.parts, part)
+		b.unhashed.Add(1)
+		go b.take(part, entries)
+	}
+}
+
+func (b *SpanBuilder) take(part *spanPart, entries []Entry) {
+	if !part.taken.Swap(true) {
+		b.span.hashPart(entries, part.from, part.to)
+		b.unhashed.Done()
 	}
 }
 
@@ -50,7 +68,10 @@ func (b *SpanBuilder) Finish(entries []Entry) *Span {
 	s := b.span
 	end := s.start + uint64(len(entries))
 	s.hashPart(entries, b.next, end)
-	b.parts.Wait()
+	for _, part := range slices.Backward(b.parts) {
+		b.take(part, entries)
+	}
+	b.unhashed.Wait()
 	s.end, s.size, s.levels = end, end, s.levels[:bits.Len64(end)]
 	for k := range s.levels {
 		if s.levels[k] = s.levels[k][:end>>k-s.first(k)]; k > partLevels {

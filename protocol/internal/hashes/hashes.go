@@ -1,4 +1,5 @@
-// Package hashes computes the SHA-256 of many short inputs, sixteen at a time where the processor has AVX-512.
+// Package hashes computes the SHA-256 of many short inputs, sixteen at a time where the processor has AVX-512,
+// or two at a time where it has the SHA extensions.
 package hashes
 
 import (
@@ -19,7 +20,7 @@ func Sum(count int, input Input, output Output) { sumAll(count, input, output) }
 // bytes, so the lanes keep step and are padded once. That takes a third less time than Sum.
 func SumAlike[S ~[sha256.Size]byte](sums []S, input Input) {
 	done := sumAlike(sums, input)
-	sumEach(len(sums)-done, func(b []byte, i int) []byte { return input(b, done+i) }, func(i int, sum [sha256.Size]byte) { sums[done+i] = sum })
+	Sum(len(sums)-done, func(b []byte, i int) []byte { return input(b, done+i) }, func(i int, sum [sha256.Size]byte) { sums[done+i] = sum })
 }
 
 var spareBytes = sync.Pool{New: func() any { return new([]byte) }}

@@ -40,7 +40,7 @@ func worthLanes(count int) bool {
 
 func sumAll(count int, input Input, output Output) {
 	if !worthLanes(count) {
-		sumEach(count, input, output)
+		sumFew(count, input, output)
 		return
 	}
 	// Inputs differ in length, so a branch for each lane would often be mispredicted. idle has a bit for each instead.
@@ -84,7 +84,7 @@ func sumAlike[S ~[sha256.Size]byte](sums []S, input Input) (done int) {
 		group := sums[done:min(done+laneCount, len(sums))]
 		for at := range group {
 			if b := input(ls.bytes[at][:0], done+at); done == 0 {
-				padded = ls.begin(at, len(b))
+				padded = pad(&ls.bytes[at], len(b))
 			}
 		}
 		ls.state = firstStates
@@ -103,17 +103,22 @@ func sumAlike[S ~[sha256.Size]byte](sums []S, input Input) (done int) {
 	return done
 }
 
-// begin pads a lane's input, and returns its new length.
-func (ls *lanes) begin(lane, length int) (padded int) {
+// pad pads an input, and returns its new length.
+func pad(bytes *[laneBytes]byte, length int) (padded int) {
 	padded = (length + leastPadding + sha256.BlockSize - 1) &^ (sha256.BlockSize - 1)
-	padding := ls.bytes[lane][length:padded]
+	padding := bytes[length:padded]
 	clear(padding)
 	padding[0] = 0x80
 	binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(length))
+	return padded
+}
+
+// begin starts a lane on its input, and returns the padded length.
+func (ls *lanes) begin(lane, length int) (padded int) {
 	for i := range ls.state {
 		ls.state[i][lane] = firstState[i]
 	}
-	return padded
+	return pad(&ls.bytes[lane], length)
 }
 
 func (ls *lanes) sum(lane int) (sum [sha256.Size]byte) {
