@@ -14,6 +14,7 @@ type link struct {
 
 	woken     bool      // Transport.Wake was called, and Take not since
 	lost      time.Time // when the last connection or dial ended
+	moving    bool      // that was a connection, and another door is yet to be tried
 	mustProbe bool
 	tallies   tallies
 	patience  time.Duration // of the last probe
@@ -81,7 +82,7 @@ const (
 // Down notes the end of a connection, or of a dial.
 func (s *Sender) Down(node int, cause Cause, now time.Time) {
 	l := s.links[node]
-	l.lost = now
+	l.lost, l.moving = now, l.up && s.transport.HasOtherDoor(node)
 	if cause == Forged {
 		l.shun(now)
 	}

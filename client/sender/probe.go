@@ -81,9 +81,9 @@ func (l *link) hurry(now time.Time) {
 	}
 }
 
-// mayConnect reports whether some node's last failure is too old to refuse a call on. An idle client dials seldom.
+// mayConnect reports whether some node has another door to try, or a failure too old to refuse a call on. An idle client dials seldom.
 func (s *Sender) mayConnect(now time.Time) bool {
-	return slices.ContainsFunc(s.links, func(l *link) bool { return now.Sub(l.lost) > 2*busyBackoff })
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.moving || now.Sub(l.lost) > 2*busyBackoff })
 }
 
 // Refresh asks for the Heads that are old, and hurries the dials of the nodes that are down.

@@ -164,3 +164,13 @@ func TestTheEndOfAnOverloadBringsNoStormOfWatches(t *testing.T) {
 		t.Errorf("it asked %d times", v.asked)
 	}
 }
+
+func TestAStreamGoesOnWhileItMovesToOtherDoorsAndNotOnceTheyHaveFailed(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.transport = deadlines{set: map[int]time.Time{}}
+	for _, sent := range []bool{true, false} {
+		if v.cutOff(); v.place(1) != nil != sent {
+			t.Errorf("its sending should be %v", sent)
+		}
+	}
+}

@@ -10,6 +10,7 @@ from yarl import URL
 from tidewater import Genesis, TidewaterError
 from tidewater._frames import Advice, Allowance, Head
 from tidewater._json import Value
+from tidewater._link import Link
 from tidewater._nodes import Nodes
 from tidewater._restraint import Restraint
 
@@ -30,6 +31,20 @@ class NodesTest(IsolatedAsyncioTestCase):
             link._hear(Advice(1))
             link._hear(Allowance(1))
             self.assertEqual((nodes.shedding(), nodes.allowance()), wanted)
+
+    async def test_a_node_is_reachable_while_the_client_moves_to_another_door_and_not_once_that_has_failed(self) -> None:
+        doors, seen = Mock(several=True), []
+        link = Link(doors, Mock())
+
+        async def connect() -> None:
+            seen.append(link.reachable)
+            if len(seen) > 1:
+                raise TidewaterError("unreachable", "no") if len(seen) == 2 else EOFError
+
+        doors.connect = connect
+        with patch.object(link, "_serve", return_value=0), self.assertRaises(EOFError):
+            await link.keep(Mock())
+        self.assertEqual(seen[1:], [True, False])
 
     async def test_a_stranded_client_asks_former_addresses_for_handovers(self) -> None:
         nodes = Nodes(self.genesis, Mock(), [])

@@ -68,8 +68,10 @@ export class Link {
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
   #restUntil = 0;
-  /** When the last connection or dial ended. */
+  /** When the last dial failed, or the last connection if there is no other door. */
   #lostAt = Infinity;
+  /** A connection has just ended, and another door is yet to be tried. */
+  #moving = false;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
@@ -145,7 +147,8 @@ export class Link {
 
   async pause(ms: number, signal: AbortSignal): Promise<void> {
     const over = new AbortController(), release = onAbort(signal, () => { over.abort(); });
-    this.#pause = { since: (this.#lostAt = performance.now()), over };
+    this.#pause = { since: performance.now(), over };
+    [this.#lostAt, this.#moving] = [this.#moving ? -Infinity : this.#pause.since, false];
     await sleep(ms, over.signal);
     this.#pause = undefined;
     release();
@@ -173,6 +176,7 @@ export class Link {
   /** Notes the end of a connection. */
   lose(connection: Connection, livedMs: number): void {
     this.#misses = connection.overdueMs >= this.patienceMs && livedMs < 4 * this.patienceMs ? this.#misses + 1 : 0;
+    this.#moving = this.doors.several;
     this.doors.fail(connection.route);
     this.avoid();
   }

@@ -43,6 +43,12 @@ test("only a busy client leaves a silent door at once, and not one that sheds", 
   assert.deepEqual([patience(10, Infinity), patience(10, 500), patience(1000, Infinity), patience(1000, 500)], [300, 3000, 3000, 9000]);
 });
 
+test("a node is reachable while the client moves to another door, and not once that has failed", async () => {
+  const link = new Link({ several: true, connectMs: 0, fail() {} }), reachableAfterPause = () => link.pause(0, new AbortController().signal).then(() => link.reachable);
+  link.lose({ overdueMs: 0 }, 0);
+  assert.deepEqual([await reachableAfterPause(), await reachableAfterPause()], [true, false]);
+});
+
 test("a stream keeps to the allowance, and cancels pass it", (t) => {
   const { clock, nodes, newStream } = stage(t), { chain } = newStream(), admit = (urgent) => chain.admit([{ account: "", weight: 100 }], 100, urgent);
   nodes.allowance = 100;

@@ -96,6 +96,7 @@ class Link:
         self.head_at = self._heard_at = self._spoke_at = self._paused_at = 0.0
         self._penalty_ms = _FIRST_PENALTY_MS
         self._unanswered = self._overdue_ms = self._misses = 0
+        self._moving = False  # its connection has ended, and another door is yet to be tried
         self._probe_due = False
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
@@ -107,8 +108,8 @@ class Link:
 
     @property
     def reachable(self) -> bool:
-        """It is connected, or its last failure is too old to refuse a call on. An idle client dials seldom."""
-        return self.head is not None or stopwatch() - self._paused_at > 2 * _BUSY_REDIAL_MS
+        """It is connected or moving, or its last failure is too old to refuse a call on. An idle client dials seldom."""
+        return self.head is not None or self._moving or stopwatch() - self._paused_at > 2 * _BUSY_REDIAL_MS
 
     @property
     def gone(self) -> bool:
@@ -181,10 +182,11 @@ class Link:
             try:
                 connection = await self.doors.connect()
             except TidewaterError as error:
-                self.problem = str(error)
+                self.problem, self._moving = str(error), False
             else:
                 if await self._serve(connection, listener) > _DEAD_MS:
                     pause_ms = _FIRST_REDIAL_MS
+                self._moving = self.doors.several
                 listener.lost(self)
             self._paused_at = stopwatch()
             self._hurry.clear()
