@@ -343,29 +343,30 @@ func TestARefusalNeedsAllButTheFaulty(t *testing.T) {
 	}
 }
 
-func TestAdviceNeedsOneMoreThanCanLie(t *testing.T) {
+func TestAnAllowanceNeedsOneMoreThanCanLie(t *testing.T) {
 	s := newStage(t, false, ws.Upgrader{})
 	member, streams := s.join(0)
 	nonce := uint64(0)
 	for advisers := 1; advisers <= 2; advisers++ {
-		// The receipt that follows the advice shows that it has been read.
+		// The receipt that follows the allowance shows that it has been read.
 		nonce++
 		marker := s.send(member, nonce, 10)
 		for heard := uint64(0); heard != nonce; {
 			heard = s.hearSubmit(streams[advisers-1]).Txs[0].Nonce()
 		}
 		certificate, receipts := s.receipt(marker.IDs[0], 1)
-		streams[advisers-1].say(&protocol.Advice{Rate: 1e-9}, &protocol.Tally{Submits: nonce}, certificate, receipts)
+		streams[advisers-1].say(&protocol.Allowance{Rate: 1e-9}, &protocol.Tally{Submits: nonce}, certificate, receipts)
 		check(t, take(s, s.outcomes).Err)
 		nonce++
 		s.send(member, nonce, 10)
 	}
+	s.send(member, nonce+1, 10) // the first under any allowance goes
 	if outcome := take(s, s.outcomes); !errors.Is(outcome.Err, client.ErrNotSent) {
 		t.Fatalf("%+v", outcome)
 	}
 	s.crowd.Close()
 	if outcome := take(s, s.outcomes); !errors.Is(outcome.Err, client.ErrClosed) {
-		t.Fatalf("what was sent under one operator's advice ended with %v", outcome.Err)
+		t.Fatalf("what was sent under one operator's allowance ended with %v", outcome.Err)
 	}
 }
 

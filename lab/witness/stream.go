@@ -32,6 +32,7 @@ const (
 	kindCutback        = 142
 	kindTally          = 144
 	kindLate           = 145
+	kindAllowance      = 146
 
 	quietQuery = "?quiet=1"
 	neverQuery = "?never=1"
@@ -156,6 +157,9 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 		s.verdict.count(checkAdvice, 1)
 	case kindAdvice:
 		s.advised(math.Float32frombits(big.Uint32(c.take(4))))
+	case kindAllowance:
+		rate := math.Float32frombits(big.Uint32(c.take(4)))
+		s.require(checkAdvice, s.operator, rate >= 0 && rate <= math.MaxFloat32, "it allows a rate of %v", rate)
 	case kindCutback:
 		s.require(checkAdvice, s.operator, s.inquiring, "a cutback came unasked")
 		usual, rest := math.Float32frombits(big.Uint32(c.take(4))), math.Float32frombits(big.Uint32(c.take(4)))
@@ -175,7 +179,7 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 	case kindError:
 		return nil, &errorFrame{codeName(c.u8()), string(c.rest)}
 	}
-	s.afterHead = kind == kindHead
+	s.afterHead = kind == kindHead || kind == kindAllowance // advice may come with either
 	if err := c.finish(); !s.require(checkProofs, s.operator, err == nil, "%v", err) || !held {
 		return nil, errors.New("a frame did not verify")
 	}
