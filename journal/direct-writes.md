@@ -41,4 +41,4 @@ A recent page keeps its entries, its tree and 24 bytes for each unit, none of th
 
 **On a machine with warm memory, that is no gain in processor time.** The copy moved from the Store stage to those who read bodies, and admission reads them all. They have since been made to fetch 32 units at a time, which was not timed alone. Reading a cold body for its checksum takes 250 ns with prefetching, and 280 with plain loads ahead, against 60 in the cache. What is gained is 512 MiB that is never touched, less for the collector to follow, and shorter syncs.
 
-The price is that a restart reads its last seconds from the disk, and not from the cache. So does a reader over three seconds behind a burst. Among five at 150,000, an operator was in step 2.3, 1.3 and 1.7 s after its restart, against 2.3, 0.9 and 1.8 s with the cache. Those times are by the feed's size in its log. A restart in a burst was not timed.
+The price is that a restart reads its last seconds from the disk, and not from the cache. So does a reader over three seconds behind a burst. Among five at 150,000, an operator was in step 2.3, 1.3 and 1.7 s after its restart, against 2.3, 0.9 and 1.8 s with the cache. Those times are by the feed's size in its log. Scanning 470 MiB took 1.4 and 0.6 s from the disk, and 0.5 and 0.6 s from the cache. A restart in a burst reads about that much.

@@ -58,7 +58,7 @@ func (r *room) ample() uint64 {
 	if !r.busy {
 		return r.least()
 	}
-	return max(min(max(2*r.live, min(4*r.live, max(burstHeap, r.most/2))), r.most), r.least())
+	return max(min(max(2*r.live, min(6*r.live, max(burstHeap, r.most/2))), r.most), r.least())
 }
 
 // extent returns the memory that a heap takes at a goal. The runtime's own tables and the gaps take about an eighth more.

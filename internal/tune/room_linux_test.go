@@ -9,7 +9,7 @@ const mib = 1 << 20
 
 func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 	for _, c := range []struct{ live, most, goal uint64 }{
-		{50, 3400, 100}, {400, 3400, 1600}, {900, 3400, 2560}, {1600, 3400, 3200}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {2000, 12288, 6144},
+		{50, 3400, 100}, {400, 3400, 2400}, {900, 3400, 2560}, {1600, 3400, 3200}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {2000, 12288, 6144},
 	} {
 		r := room{most: c.most * mib, stride: 1}
 		r.look(c.live*mib, 0)
@@ -23,7 +23,7 @@ func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 func TestGarbageGetsOnlyMemoryThatHasBeenTouched(t *testing.T) {
 	r := room{most: 3400 * mib, stride: 1}
 	r.look(400*mib, 0)
-	for touched, want := range map[uint64]uint64{0: 600, 932: 800, 3600: 1600} {
+	for touched, want := range map[uint64]uint64{0: 600, 932: 800, 3600: 2400} {
 		r.touched = touched * mib
 		if goal := r.goal() / mib; goal != want {
 			t.Errorf("with %d MiB touched the goal is %d, not %d", touched, goal, want)
@@ -38,7 +38,7 @@ func TestWhatTheHeapWillReachIsTouchedAtOnceAndMoreOnlyByIdleCores(t *testing.T)
 		share         float64
 		cores         int
 		allowed       time.Duration
-	}{{0, 707, 1, 8, 100 * ms}, {0, 707, 1, 1, 50 * ms}, {708, 1832, 0.25, 8, 100 * ms}, {708, 1832, 0.25, 1, 25 * ms / 2}, {708, 1832, 0.5, 8, 0}} {
+	}{{0, 707, 1, 8, 100 * ms}, {0, 707, 1, 1, 50 * ms}, {708, 2732, 0.25, 8, 100 * ms}, {708, 2732, 0.25, 1, 25 * ms / 2}, {708, 2732, 0.5, 8, 0}} {
 		r := room{most: 3400 * mib}
 		r.look(400*mib, 0)
 		r.touched = c.touched * mib
@@ -71,7 +71,7 @@ func TestAFloodOfOtherFramesThanTransactionsDoesNotMakeTheHeapBusy(t *testing.T)
 
 func TestABurstFindsItsRoomTouched(t *testing.T) {
 	r := room{most: 6144 * mib}
-	r.look(800*mib, 0)
+	r.look(600*mib, 0)
 	r.touched = r.wanted()
 	if r.look(1800*mib, 0); r.touched < r.needed() || r.touched > 3500*mib {
 		t.Errorf("a burst finds %d MiB touched, and needs %d", r.touched/mib, r.needed()/mib)
