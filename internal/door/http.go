@@ -136,5 +136,5 @@ type closing struct{}
 func (closing) Message([]byte, time.Time) {}
 func (closing) Refused(error)             {}
 func (closing) Drained()                  {}
-func (closing) Wasted(int)                {}
+func (closing) Wasted(int) bool           { return true }
 func (closing) Closed(error)              {}

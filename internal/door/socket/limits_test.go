@@ -332,9 +332,9 @@ func TestOnlyPiecesThatBringNoMessageCountAsWaste(t *testing.T) {
 	})
 }
 
-func TestAFloodAfterACloseFrameIsDroppedUnparsed(t *testing.T) {
+func TestAFloodAfterACloseFrameIsDroppedUnparsedAndThenEnded(t *testing.T) {
 	eachKind(t, func(t *testing.T, k kind) {
-		conn, p := serve(t, k, Config{}, func(f *fixture) { f.patience.goodbye = long }).raw(1)
+		conn, p := serve(t, k, Config{}, func(f *fixture) { f.patience.goodbye = 2 * long }).raw(1)
 		p.Close(PolicyViolation, "")
 		must(conn.Write(bytes.Repeat(message("flood"), maxAfterClose/10)))
 		eventually(t, "it is deaf", func() bool {
@@ -343,5 +343,10 @@ func TestAFloodAfterACloseFrameIsDroppedUnparsed(t *testing.T) {
 			return p.deaf
 		})
 		expectClose(t, conn, PolicyViolation)
+		for more := make([]byte, 1<<20); len(p.closed) == 0; {
+			if _, err := conn.Write(more); errors.Is(err, errNoMore) {
+				t.Fatal("a flood that its Handler is tired of is still read")
+			}
+		}
 	})
 }

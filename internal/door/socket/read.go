@@ -47,8 +47,10 @@ func (c *Conn) handleRead(data []byte, filled bool, err error) {
 	if len(data) < shortPiece {
 		c.wasted++
 	}
-	if c.wasted = max(c.wasted, 0); c.wasted >= manyPieces && !c.closing.Load() {
-		c.handler.Wasted(c.wasted)
+	if c.wasted = max(c.wasted, 0); c.wasted >= manyPieces && !c.ended.Load() {
+		if c.handler.Wasted(c.wasted) && c.afterClose > maxAfterClose {
+			c.end(nil) // it has its cause
+		}
 		c.wasted = 0
 	}
 	if err != nil {
@@ -70,9 +72,9 @@ func (c *Conn) receive(data []byte, now time.Time) {
 		return
 	}
 	if c.closing.Load() {
-		// Nobody pays for it now. It is still read, or closing would reset the connection before the client knows why.
+		// It is still read, or closing would reset the connection before the client knows why.
 		if c.afterClose += len(data); c.afterClose > maxAfterClose {
-			c.records.partial = nil
+			c.records.partial, c.wasted = nil, c.wasted+len(data)/shortPiece
 			c.deafen()
 			return
 		}

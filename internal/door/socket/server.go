@@ -71,7 +71,8 @@ type Handler interface {
 	// after ErrText. After the others it is closed, unless the Handler does that first.
 	Refused(err error)
 	// Wasted counts, on the loop, short reads and pieces beyond a few for each message, such as pings.
-	Wasted(pieces int)
+	// So does each shortPiece of a flood that follows a close frame. That stream ends at once if the Handler is tired of it.
+	Wasted(pieces int) (tired bool)
 	// Drained says that the backlog has gone. It comes on any goroutine, and may
 	// overlap the other calls.
 	Drained()
