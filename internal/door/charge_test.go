@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -116,5 +117,17 @@ func TestAStreamPaysForItsPings(t *testing.T) {
 	}
 	if !w.paused {
 		t.Error("it is still read")
+	}
+}
+
+func TestConnectingAgainDoesNotClearAnAddressesDebt(t *testing.T) {
+	r := newRig(t, nil)
+	for range 1 + tune.Cores() {
+		r.dial(1).Wasted(200_000)
+	}
+	again, neighbour, elsewhere := r.dial(1), r.dial(1), r.dial(2)
+	neighbour.probe()
+	if !again.Wasted(1000) || neighbour.paused || elsewhere.Wasted(1000) {
+		t.Errorf("paused: the flood %t, a trader at its address %t, another address %t", again.paused, neighbour.paused, elsewhere.paused)
 	}
 }

@@ -39,6 +39,15 @@ func (m *meters) key(address netip.Addr) uint32 {
 	return binary.BigEndian.Uint32(sum[:])
 }
 
+// open gives a stream from an address in debt only a little of its trickle, or to connect again would clear the debt.
+func (m *meters) open(s *Stream, now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now = m.advance(now); m.addressOwes(s.address, now) {
+		s.trickle.Fine(trickleRate, now, trickleRate.Burst-trickleRate.PerSecond)
+	}
+}
+
 // charge spends own of a stream's budget, and shared of its address's. A stream in debt is not read.
 func (m *meters) charge(s *Stream, now time.Duration, own, shared int) {
 	m.mu.Lock()
