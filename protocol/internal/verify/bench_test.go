@@ -27,7 +27,7 @@ func measure(b *testing.B, batch *Batch, all []signed, size int) {
 
 func BenchmarkCrowd(b *testing.B) {
 	for _, name := range []string{"lanes", "library"} {
-		for _, size := range []int{1, 8, 16, 32, 64, 256, 1024, 2048} {
+		for _, size := range []int{1, 8, 16, 32, 64, 256, 512, 1024, 2048} {
 			if e := engines()[name]; e != nil {
 				b.Run(fmt.Sprintf("%s/%d", name, size), func(b *testing.B) { measure(b, newBatch(e), traffic(), size) })
 			}

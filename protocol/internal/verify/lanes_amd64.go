@@ -41,6 +41,8 @@ func (b *bySize) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 type lanes struct {
 	*scratch
 	points  []affine8
+	places  []int // of each point, among the lanes of points
+	keys    keyCache
 	digits  []digits // by term
 	buckets [][8]row // by size of digit, then lane
 }
@@ -56,12 +58,34 @@ type scratch struct {
 
 func (*lanes) overhead() int { return 8 }
 
-func (l *lanes) decode(encodings [][32]byte, _ int, onCurve []bool) {
-	l.points = resize(l.points, (len(encodings)+7)/8)
-	for out := range slices.Chunk(l.points, len(wide{})) {
-		n := min(8*len(out), len(encodings))
-		l.decoder.decode(out, encodings[:n], onCurve[:n])
-		encodings, onCurve = encodings[n:], onCurve[n:]
+// decode puts the points that it has to work out first, and then the keys that it remembers.
+func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
+	c, last := &l.keys, len(encodings)-1
+	if c.slots == nil && firstR >= leastKeysToCache {
+		c.slots = new([cachedKeys]decodedKey)
+	}
+	l.places, c.unknown = resize(l.places, len(encodings)), c.unknown[:0]
+	for i := range encodings {
+		if i < firstR && c.has(&encodings[i]) {
+			l.places[i], last = last, last-1
+		} else {
+			l.places[i], c.unknown = len(c.unknown), append(c.unknown, encodings[i])
+		}
+	}
+	l.points, c.onCurve = resize(l.points, (len(encodings)+7)/8), resize(c.onCurve, len(c.unknown))
+	for from := 0; from < len(c.unknown); from += 8 * len(wide{}) {
+		to := min(from+8*len(wide{}), len(c.unknown))
+		l.decoder.decode(l.points[from/8:(to+7)/8], c.unknown[from:to], c.onCurve[from:to])
+	}
+	for i, place := range l.places {
+		if onCurve[i] = place > last || c.onCurve[place]; place > last {
+			c.slot(&encodings[i]).load(&l.points[place/8], place%8)
+		}
+	}
+	for i, place := range l.places[:firstR] { // only now, since one may take the slot of another
+		if place <= last && onCurve[i] && c.slots != nil {
+			c.slot(&encodings[i]).store(&encodings[i], &l.points[place/8], place%8)
+		}
 	}
 }
 
@@ -144,7 +168,8 @@ func (l *lanes) fill(terms []term, digits []digits, g, width int) {
 }
 
 func (l *lanes) addPoint(p *point8, point int, negative uint8) {
-	addAffine(p, &l.points[point/8], point%8, negative)
+	place := l.places[point]
+	addAffine(p, &l.points[place/8], place%8, negative)
 }
 
 // bestWidth returns the width of digit that takes the fewest additions.

@@ -8,7 +8,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// cachedKeys is how many decoded keys the library engine keeps, at 200 bytes each.
+// cachedKeys is how many decoded keys an engine keeps, at 200 bytes each.
 const cachedKeys = 1 << 13
 
 // library is the portable engine.
