@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,7 @@ type queue struct {
 	claimed, checking int
 	made, handed      uint64
 	checkers, size    int
+	mostInHand        int64
 
 	// The loops read these without the lock.
 	weight atomic.Int64 // of the frames in hand
@@ -74,9 +76,11 @@ func (b *batches) init(limits Limits) {
 	b.proof.Store(1)
 	b.classes[proven].checkers, b.classes[proven].size = limits.Checkers, limits.Batch
 	b.classes[unproven].checkers, b.classes[unproven].size = max(1, limits.Checkers/2), limits.SmallBatch
+	// A forger gets no further than that on each new connection.
+	b.classes[proven].mostInHand, b.classes[unproven].mostInHand = limits.InHand, min(limits.InHand, unprovenInHand*int64(limits.SmallBatch))
 	for c := range b.classes {
 		b.classes[c].noteOldest()
-		b.classes[c].inHand.Store(limits.InHand)
+		b.classes[c].inHand.Store(b.classes[c].mostInHand)
 	}
 }
 
@@ -233,12 +237,9 @@ func (b *batches) linger(now, maxLinger time.Duration) time.Duration {
 	if rate < lingerRate/20 {
 		return 0
 	}
-	// The lane waits while the batch is checked.
-	q, full := &b.classes[proven], float64(fullBatch)
-	if cost := q.cost.Load() * int64(q.checkers); cost > 0 {
-		full = max(full, min(float64(maxLinger/2)/float64(cost), float64(q.size)*7/8))
-	}
-	return time.Duration(min(min(rate/lingerRate, 1)*float64(maxLinger), full/rate*float64(time.Second)))
+	// Equal parts of the half tick make fuller batches than a full one and its remainder would.
+	parts := math.Ceil(rate * maxLinger.Seconds() / (fullShare * float64(b.limits.Batch)))
+	return time.Duration(min(rate/lingerRate, 1/parts) * float64(maxLinger))
 }
 
 // cut sorts all that is on the trays into batches.
@@ -359,5 +360,5 @@ func (q *queue) noteCost(took time.Duration, count int, limits Limits) {
 		cost = old + (min(cost, 2*old)-old)/4 // a stall says little of the next batch
 	}
 	q.cost.Store(cost)
-	q.inHand.Store(min(max(int64(inHandTime)/max(cost, 1), limits.InHand/16, 1), limits.InHand))
+	q.inHand.Store(min(max(int64(inHandTime)/max(cost, 1), limits.InHand/16, 1), q.mostInHand))
 }

@@ -63,9 +63,9 @@ const (
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048
 	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
-	// They wait for over fullBatch transactions only if those are soon checked.
+	// They wait only until they can be expected to fill fullShare of a batch.
 	lingerRate = 20_000
-	fullBatch  = 768
+	fullShare  = 0.9
 	// clockSlack is how far a door's view of the node's clock may be ahead.
 	clockSlack = 200 * time.Microsecond
 	// No pulse is worth sending that would move the desk's time by under passedLittle.
@@ -78,6 +78,8 @@ const (
 	// often that number halves.
 	maxProof  = 1 << 16
 	proofLife = 2 * time.Second
+	// An unproven stream may have so many small batches in hand.
+	unprovenInHand = 4
 	// badVerdicts is how many forgeries are remembered.
 	badVerdicts = 1 << 14
 )

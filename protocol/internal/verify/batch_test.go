@@ -328,3 +328,17 @@ func FuzzBatch(f *testing.F) {
 		}
 	})
 }
+
+// Keys that share a slot of an engine's cache come in one batch, and then again with forgeries.
+func TestRememberedKeysChangeNoVerdict(t *testing.T) {
+	all := crowd(1 << 13)
+	for i := 1 << 12; i < len(all); i += 97 {
+		all[i] = all[i].shifted(big.NewInt(1))
+	}
+	for _, e := range engines() {
+		batch := newBatch(e)
+		for part := range slices.Chunk(slices.Concat(all[:1<<11], all[:1<<11], all[1<<12:][:1<<10]), 1<<10) {
+			expect(t, batch, part)
+		}
+	}
+}
