@@ -28,7 +28,7 @@ type bySize struct {
 // leastForLanes is the number of signatures from which AVX2 is quicker than the library.
 const leastForLanes = 24
 
-func (b *bySize) hash(inputs [][]byte, digests [][64]byte) { hashEach(inputs, digests) }
+func (b *bySize) hash(inputs [][]byte, digests [][64]byte) { b.many.hash(inputs, digests) }
 
 func (b *bySize) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 	if b.engine = b.few; len(encodings)-firstR >= leastForLanes {

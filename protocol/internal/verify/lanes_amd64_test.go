@@ -38,6 +38,8 @@ func TestAVX2GivesTheSameAnswers(t *testing.T) {
 		"PointOperationsMatchTheLibrary":           TestPointOperationsMatchTheLibrary,
 		"SumsMatchTheLibraryAtEveryWidth":          TestSumsMatchTheLibraryAtEveryWidth,
 		"LanesDoNotAllocate":                       TestLanesDoNotAllocate,
+		"HashesMatchTheStandardLibrary":            TestHashesMatchTheStandardLibrary,
+		"RememberedKeysChangeNoVerdict":            TestRememberedKeysChangeNoVerdict,
 		"CraftedSignaturesGetTheLibrarysVerdicts":  TestCraftedSignaturesGetTheLibrarysVerdicts,
 		"RandomBatchesGetTheLibrarysVerdicts":      TestRandomBatchesGetTheLibrarysVerdicts,
 		"ErrorsThatCancelAreFound":                 TestErrorsThatCancelAreFound,

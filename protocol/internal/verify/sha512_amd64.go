@@ -16,11 +16,22 @@ type hasher struct {
 //go:noescape
 func compress(state *[8][8]uint64, blocks *[8][128]byte, constants *[80]uint64, active uint8)
 
-func (h *hasher) hash(inputs [][]byte, digests [][64]byte) {
-	if !hasIFMA {
-		hashEach(inputs, digests)
+// compressAVX2 is compress for the four lanes from the one whose first word is state.
+//
+//go:noescape
+func compressAVX2(state *uint64, blocks *[4][128]byte, constants *[80]uint64, active uint8)
+
+func (h *hasher) compress(active uint8) {
+	if hasIFMA {
+		compress(&h.state, &h.blocks, &roundConstants, active)
 		return
 	}
+	for lane := 0; active>>lane != 0; lane += 4 {
+		compressAVX2(&h.state[0][lane], (*[4][128]byte)(h.blocks[lane:]), &roundConstants, active>>lane)
+	}
+}
+
+func (h *hasher) hash(inputs [][]byte, digests [][64]byte) {
 	for eight := range slices.Chunk(inputs, 8) {
 		for i, word := range firstState {
 			h.state[i] = [8]uint64{word, word, word, word, word, word, word, word}
@@ -33,7 +44,7 @@ func (h *hasher) hash(inputs [][]byte, digests [][64]byte) {
 			if active == 0 {
 				break
 			}
-			compress(&h.state, &h.blocks, &roundConstants, active)
+			h.compress(active)
 		}
 		for lane := range eight {
 			for i := range h.state {
