@@ -46,10 +46,10 @@ type joining struct {
 
 	searching bool // for a checkpoint above height
 	height    uint64
-	head      protocol.Result // when the search began
 	began     time.Duration
-	fetching  bool // one has been found, or is about to be
-	restoring bool // the ledger is being rebuilt from it
+	beganAt   protocol.Stamp // the same, by the clock
+	fetching  bool           // one has been found, or is about to be
+	restoring bool           // the ledger is being rebuilt from it
 
 	landing  protocol.Stamp // the time of the checkpoint that it expects to take, or zero
 	landed   bool           // it has jumped to one, and not been in step since
@@ -58,6 +58,8 @@ type joining struct {
 
 // hasCheckpoint reports whether a peer's is being fetched or restored.
 func (ex *execution) hasCheckpoint() bool { return ex.joining.fetching || ex.joining.restoring }
+
+func (ex *execution) stuck() bool { return ex.joining.searching && !ex.joining.fetching }
 
 func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
 
@@ -94,7 +96,7 @@ func (ex *execution) offer(checkpoint []byte, certificate *protocol.Certificate)
 func (ex *execution) startJoining(why string) {
 	if j := &ex.joining; !j.searching && !j.restoring {
 		ex.Logger.Info("looking for a checkpoint", "reason", why)
-		j.searching, j.height, j.head, j.began = true, ex.chain.result.Height, ex.head, ex.now.Since
+		j.searching, j.height, j.began, j.beganAt = true, ex.chain.result.Height, ex.now.Since, ex.now.trueClock()
 		j.service.Join(ex.now.Since, j.height+1)
 	}
 }
@@ -151,7 +153,7 @@ func (ex *execution) whyJoin(status consensus.Status) string {
 // outrun reports whether a busy network has gone on past a later checkpoint. That costs less than
 // the blocks up to it, unless the node has just landed on one: restoring may be what takes the time.
 func (ex *execution) outrun() bool {
-	return !ex.joining.landed && ex.now.Clock-ex.head.Time <= maxLag && ex.busySpan(ex.chain.result, ex.head, ledger.CheckpointInterval)
+	return !ex.joining.landed && ex.busySpan(ex.chain.result, ex.head, ledger.CheckpointInterval)
 }
 
 // busySpan reports whether two results are over a span apart, with busyCalls in each second.
@@ -169,11 +171,9 @@ func (ex *execution) followJoin(status consensus.Status) {
 		return
 	}
 	chosen := j.service.Status()
-	passed := ex.head.Time-ex.chain.result.Time > ledger.CheckpointInterval
+	passed := ex.head.Time-ex.chain.result.Time > ledger.CheckpointInterval || status.Certified.Height > status.Executed+uint64(ledger.CheckpointInterval/ex.tick())
 	j.fetching = chosen.Vouched || passed && ex.now.Since-j.began < offersWithin
-	// The next checkpoint costs far less than the calls that came before the search began. But it must be on its way.
-	coming := (ex.finalLag() <= maxLag || status.Behind) && ex.exchange.quorumHeard() && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
-	awaits := chosen.Vouched && coming && ex.busySpan(protocol.Result{Time: chosen.Time, Size: chosen.Size}, j.head, ledger.CheckpointInterval/4)
+	awaits := chosen.Vouched && ex.prefersNext(chosen.Time)
 	j.service.AwaitNext(awaits)
 	if !chosen.Vouched || ex.state != Joining {
 		return
@@ -184,6 +184,14 @@ func (ex *execution) followJoin(status consensus.Status) {
 	}
 	ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
 	ex.exchange.skipBefore(func(int) protocol.Stamp { return j.landing - landingSlack })
+}
+
+// prefersNext reports whether to wait for the checkpoint after one. That costs far less than
+// a second of the calls that the doors have missed, but it must be on its way.
+func (ex *execution) prefersNext(checkpoint protocol.Stamp) bool {
+	spared := ex.exchange.quorumHeard() || !ex.now.InStep // nobody counts as heard until the clock is set
+	coming := spared && ex.now.Clock-ex.head.Time <= maxLag && ex.now.Clock-checkpoint < ledger.CheckpointInterval+maxLag
+	return coming && ex.joining.beganAt-checkpoint > protocol.Second && ex.busySpan(ex.chain.result, ex.head, 0)
 }
 
 // needlessUntil is Status.NeedlessUntil.

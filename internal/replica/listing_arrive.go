@@ -119,7 +119,13 @@ func (in *intake) admit(a *Arrival) {
 	}
 	in.refuseLapsed(a, run)
 	in.place(a, run, source)
-	if run == a.run && !run.Listed() && in.forecast.behind.Load() && in.forecast.affords(run) {
+	if run.Listed() || !in.forecast.behind.Load() {
+		return
+	}
+	if !a.admitted(0) {
+		run.Relay |= kept
+	}
+	if run == a.run && in.forecast.affords(run) {
 		in.logAhead(run)
 	}
 }
@@ -140,10 +146,12 @@ func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 		a.turnAway(run, protocol.CodeBusy)
 	case a.Late || in.tooFar(a, run) || !in.own.reporting() || few && in.own.crowded() && in.forms.exclusive(a, source):
 		a.turnAway(run, protocol.CodeBehind)
-	case a.admitted(0) && in.gate.outOfTurn(run):
-		kept := *a
-		kept.run = run // a repeat's draft has a second copy of the body
-		in.gate.hold(run, source, &kept)
+	case a.admitted(0) && in.state.leftBehind() && in.gate.outOfTurn(run): // it would be final by the time that its turn came
+		a.turnAway(run, protocol.CodeBehind)
+	case a.admitted(0) && in.gate.outOfTurn(run) && !in.pickUp(run, a.Stamp):
+		held := *a
+		held.run = run // a repeat's draft has a second copy of the body
+		in.gate.hold(run, source, &held)
 		return
 	default:
 		in.own.noteDeath(run)

@@ -65,12 +65,6 @@ func (gt *gate) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 	if source == &gt.words[gt.Self] {
 		bytes = 0 // the order needs it, so it is never evicted. The room of the honest lane that lists it bounds it.
 	}
-	// An operator that trails relays nothing, so every chain waits for as long as it trails. To pass
-	// them all through a full table would cost several times as much as to list them.
-	if arrival != nil && gt.held.bytes > limit/8 && gt.state.leftBehind() {
-		arrival.turnAway(run, protocol.CodeBusy)
-		return
-	}
 	if run = gt.pool.Revive(run); !gt.held.add(run, source, arrival, bytes) {
 		return
 	}

@@ -117,7 +117,7 @@ func TestAnOperatorThatTrailsPassesNoFloodThroughTheGate(t *testing.T) {
 	c.noteState()
 	c.flood(new(pool.Source), told)
 	held := &c.listing.held
-	if held.bytes > maxHeldBytes/4 || int(c.counts.OutOfTurn) != len(held.entries) || len(held.entries) == 0 || len(*told) == 0 {
+	if c.counts.OutOfTurn > 0 || len(held.entries) > 0 || len(*told) == 0 {
 		t.Errorf("%d bundles went in, %d stayed and %d were refused", c.counts.OutOfTurn, len(held.entries), len(*told))
 	}
 }

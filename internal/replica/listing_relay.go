@@ -31,6 +31,7 @@ const (
 	renewed             // it has gained a lister since its last try
 	gated               // it is a bundle that was held on a peer's word, and the gate has not woken it
 	doubted             // it is among the doubts
+	kept                // it came from a client, and was refused only while this operator was behind
 )
 
 // relay gets into the own lane whatever another lane lists: one honest receiver

@@ -32,10 +32,14 @@ func (sg *signer) sealLane() {
 }
 
 // awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That
-// is nearly all final, and every peer would have to fetch it again. A network that needs the lane leaves nobody Trailing.
+// is nearly all final if the network has gone on, and every peer would have to fetch it again.
 func (sg *signer) awaitsLedger() bool {
 	last := sg.lanes.Latest(sg.Self)
-	return sg.state == Trailing && sg.mustRestart && last != nil && sg.execution.result().Time < last.Frontier+protocol.SpanOf(nearHead)
+	if !sg.mustRestart || last == nil || sg.execution.stuck() {
+		return false
+	}
+	past := last.Frontier + protocol.SpanOf(nearHead)
+	return sg.execution.result().Time < past && past <= sg.head.Time
 }
 
 // resting reports whether the lane may go without an empty segment.

@@ -7,18 +7,37 @@ import (
 	"tidewater/protocol"
 )
 
-// A bundle that another lane lists may follow some that the own lane lacks. This file brings those in first.
+// A bundle that a client sends or another lane lists may follow some that the own lane lacks. This file brings those in first.
+
+// pickUp lists the predecessors of a client's bundle that were kept while this operator was behind, and reports whether that gives it its turn.
+// Every busy chain has such a hole then, and to hold them all until relays had filled those would cost several times as much as to list them.
+func (in *intake) pickUp(run *pool.Run, stamp protocol.Stamp) bool {
+	var chain []*pool.Run // newest first
+	for last := run; in.gate.outOfTurn(last); {
+		if last = in.gate.predecessor(last); last == nil || last.Relay&kept == 0 {
+			return false
+		}
+		last.Relay &^= kept // so no later walk comes this way
+		chain = append(chain, last)
+	}
+	for _, earlier := range slices.Backward(chain) {
+		if in.own.reporting() && in.conduct.affordsEntry(1, false) {
+			in.own.list(earlier, stamp, pool.Short, func(int) bool { return in.Genesis.Params.TooFar(earlier.Txs[0].Expiry(), stamp) })
+		}
+	}
+	return !in.gate.outOfTurn(run)
+}
 
 // makeWay reports whether a run that another lane lists is in turn, once its unlisted predecessors have been brought in.
 // If it is not, it is held on that lane's word. A predecessor with no body here is left to its own relay, or to the sweep.
 //
-// The word is the own lane's if an honest lane lists the run, and so vouches for the chain. Otherwise a lister must pay for each.
+// The word is the own lane's if an honest lane lists the run, and so vouches for the chain. Otherwise a lister must pay for each that was not kept.
 func (rl *relay) makeWay(run *pool.Run, stamp protocol.Stamp, word int) bool {
 	var chain []*pool.Run // newest first
 	for last := run; rl.gate.outOfTurn(last); {
 		// A walk ends at what an earlier one has left waiting, or a long chain would cost its square.
 		last = rl.gate.predecessor(last)
-		if last == nil || !last.Whole() || last.Relay&gated != 0 || word != rl.Self && rl.prepare(last, rl.now.Clock) != prepared {
+		if last == nil || !last.Whole() || last.Relay&gated != 0 || word != rl.Self && last.Relay&kept == 0 && rl.prepare(last, rl.now.Clock) != prepared {
 			break
 		}
 		chain = append(chain, last)

@@ -72,8 +72,11 @@ func TestAJoinerSkipsTheSegmentsThatItsCheckpointCovers(t *testing.T) {
 	}
 }
 
-func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStands(t *testing.T) {
-	for state, waits := range map[State]bool{Trailing: true, Stalled: false, Resuming: false} {
+func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStandsOrItIsStuck(t *testing.T) {
+	for _, c := range []struct {
+		head         protocol.Stamp
+		stuck, waits bool
+	}{{2 * protocol.Second, false, true}, {protocol.Second, false, false}, {2 * protocol.Second, true, false}} {
 		b := newBench(t).ready()
 		b.listing.own.writer = lane.NewWriter(b.Genesis, 0, keyOf(0))
 		b.read(Frame{Stamp: 1, Items: []pool.Item{b.frame}})
@@ -84,13 +87,13 @@ func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStands(t *testing.
 		}
 		seal()
 		b.listing.requireRestart()
-		b.state = state
-		if seal(); (b.counts.LaneRestarts == 0) != waits {
-			t.Errorf("%v: its lane restarted %d times", state, b.counts.LaneRestarts)
+		b.head.Time, b.execution.joining.searching = c.head, c.stuck
+		if seal(); (b.counts.LaneRestarts == 0) != c.waits {
+			t.Errorf("%+v: its lane restarted %d times", c, b.counts.LaneRestarts)
 		}
 		b.execution.chain.result.Time = b.now.Clock
 		if seal(); b.counts.LaneRestarts != 1 {
-			t.Errorf("%v: once the ledger had passed the old chain, its lane restarted %d times", state, b.counts.LaneRestarts)
+			t.Errorf("%+v: once the ledger had passed the old chain, its lane restarted %d times", c, b.counts.LaneRestarts)
 		}
 	}
 }
@@ -128,4 +131,27 @@ func TestOnlyABusyNetworkThatGoesOnPastACheckpointIsJoinedAtOnce(t *testing.T) {
 			t.Errorf("with the head at %v and %d positions, it says %t", head.Time.Duration(), head.Size, !want)
 		}
 	}
+}
+
+func TestAChainIsPickedUpAtOnceOnlyFromWhatWasRefusedForBeingBehind(t *testing.T) {
+	for behind, want := range map[bool]string{true: "ABCD", false: ""} {
+		c := newBench(t).onChain()
+		chain := c.chain("ABCD")
+		c.forecast.behind.Store(behind)
+		c.refuse(chain[:3]...)
+		c.forecast.behind.Store(false)
+		c.send(chain[3])
+		if c.expectLane(want); (c.counts.OutOfTurn == 0) != behind {
+			t.Errorf("behind %t: %d bundles were held", behind, c.counts.OutOfTurn)
+		}
+	}
+}
+
+func TestOneLanesWordBringsInWhatWasKept(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("ABC")
+	c.forecast.behind.Store(true)
+	c.refuse(chain...)
+	c.peerLists(1, chain[2])
+	c.expectLane("ABC")
 }

@@ -51,8 +51,8 @@ type Config struct {
 type Status struct {
 	Joining bool
 	// These are of the checkpoint being fetched, or 0 if none is chosen.
-	Height, Size uint64
-	Time         protocol.Stamp
+	Height uint64
+	Time   protocol.Stamp
 	// Vouched says that f+1 peers offer it. Otherwise it is certified, but only
 	// liars may hold it.
 	Vouched bool
@@ -185,7 +185,7 @@ func (s *Service) Status() Status {
 		status.Joining, status.Wanted = true, count(j.window.wanted())
 		if j.checkpoint != nil {
 			status.Height, status.Vouched = j.checkpoint.height(), j.checkpoint.makers() > s.config.Genesis.F()
-			status.Time, status.Size = j.checkpoint.certificate.Result.Time, j.checkpoint.certificate.Result.Size
+			status.Time = j.checkpoint.certificate.Result.Time
 		}
 	}
 	return status
