@@ -32,3 +32,5 @@ Each process also fills only two thirds to all of its spare room, by a draw at i
 In [`solo` at 400,000](direct-writes.md#result) with 8 GiB, the core's resident memory fell from 6,940 to 6,998 MiB to 4,989 to 5,131. **The collector paid for it,** with 0.30 to 0.32 cores against 0.09 to 0.18, while a unit still allocated 5.7 kB. With the flat pool and 4 GiB for core and door together, one run on a busy machine ordered all 400,000 in 3,210 MiB, and the collector took 0.08 cores.
 
 On 21 machines with 8 GiB, an operator now had 2.7 GiB at the step and 3.7 at its end, and touching took 4% of its processor time in the step. The new network held back no call in its first seconds, though admission had changed too. The room ahead was then at most four times what is alive, which fell short of the step, so it is now six.
+
+The first version passed a small `memory`: a flooded core of 256 MiB reached 278. The runtime's limit does not count pages that it has yet to use, and the margin beyond the goal took those to 248 MiB. No more than three quarters of `memory` is now touched.

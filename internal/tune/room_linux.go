@@ -20,7 +20,7 @@ const (
 // the heap will reach before its next collection is therefore touched at once. Room for a burst is touched only with
 // cores that are idle, and garbage gets no more than has been touched. See journal/touching-memory.md.
 type room struct {
-	most    uint64 // for the heap
+	most    uint64 // that is touched
 	touched uint64
 	// stride is the share of its room that this process fills between two collections. Operators allocate
 	// alike, so with the same stride they would all collect at once.
@@ -58,17 +58,18 @@ func (r *room) ample() uint64 {
 	if !r.busy {
 		return r.least()
 	}
-	return max(min(max(2*r.live, min(6*r.live, max(burstHeap, r.most/2))), r.most), r.least())
+	return max(2*r.live, min(6*r.live, max(burstHeap, r.most/2)))
 }
 
 // extent returns the memory that a heap takes at a goal. The runtime's own tables and the gaps take about an eighth more.
 func extent(goal uint64) uint64 { return goal + goal/8 + lead }
 
-// needed returns how much is touched at once. It stays within the heap's most, though the heap may not.
-func (r *room) needed() uint64 { return extent(min(r.least(), r.most)) }
+// needed returns how much is touched at once. The runtime does not count what it has yet to use, so
+// its limit would not hold if that passed the most.
+func (r *room) needed() uint64 { return min(extent(r.least()), r.most) }
 
 // wanted returns how much is touched in the end.
-func (r *room) wanted() uint64 { return extent(min(r.ample(), r.most)) }
+func (r *room) wanted() uint64 { return min(extent(r.ample()), r.most) }
 
 // goal returns how large the heap may grow before it is collected.
 func (r *room) goal() uint64 {

@@ -9,12 +9,12 @@ const mib = 1 << 20
 
 func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 	for _, c := range []struct{ live, most, goal uint64 }{
-		{50, 3400, 100}, {400, 3400, 2400}, {900, 3400, 2560}, {1600, 3400, 3200}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {2000, 12288, 6144},
+		{50, 3400, 100}, {400, 3400, 2400}, {900, 3400, 2560}, {1600, 3400, 2993}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {2000, 12288, 6144},
 	} {
 		r := room{most: c.most * mib, stride: 1}
 		r.look(c.live*mib, 0)
 		r.touched = r.wanted()
-		if goal := r.goal() / mib; goal != c.goal || r.needed() > r.wanted() || r.wanted() > extent(r.most) {
+		if goal := r.goal() / mib; goal != c.goal || r.needed() > r.wanted() || r.wanted() > r.most {
 			t.Errorf("with %d MiB live and room for %d, the goal is %d, not %d, and %d are touched", c.live, c.most, goal, c.goal, r.touched/mib)
 		}
 	}
