@@ -63,8 +63,8 @@ type busy struct {
 }
 
 // uses returns what a connection would send of an allowance.
-func (c *Connection) uses(allowance float64) float64 {
-	if c.grant > 0 && float64(c.rate) > wanting*c.granted {
+func (d *demand) uses(c *Connection, allowance float64) float64 {
+	if d.hidden || c.grant > 0 && float64(c.rate) > wanting*c.granted {
 		return allowance
 	}
 	return min(c.using, allowance)
@@ -81,6 +81,7 @@ type light struct {
 type demand struct {
 	busy        []*Connection
 	light, sent light // rates, and the sums since the last Observe
+	hidden      bool  // the doors are too late to pass on all that is offered
 }
 
 // note adds a connection to the busy ones, if it has become one and there is room.
@@ -129,7 +130,7 @@ func stride(elapsed, span time.Duration) float64 {
 func (d *demand) at(l Level) float64 {
 	sum := d.light.reserved + l.Usual*d.light.usual + min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual)
 	for _, c := range d.busy {
-		sum += c.uses(l.allows(c))
+		sum += d.uses(c, l.allows(c))
 	}
 	return sum
 }
