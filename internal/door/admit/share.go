@@ -36,7 +36,8 @@ var open = Level{1, unlimited}
 func (l Level) Sheds() bool { return l.Share < unlimited }
 
 func (l Level) allows(c *Connection) float64 {
-	return (float64(c.reserved)+l.Usual*float64(c.usual))*c.youth + l.Share
+	owed := float64(c.reserved) + l.Usual*float64(c.usual)
+	return max(owed, min(owed, leeway*float64(c.rate))*c.youth) + l.Share
 }
 
 // Connection is what admission knows of one client's stream. It belongs to the Controller once it has been in a Frame.
