@@ -20,7 +20,7 @@ type bench struct {
 
 func newBench(level Level) *bench {
 	b := &bench{Controller: New(Config{}), random: rand.New(rand.NewPCG(5, 6))}
-	b.level = level
+	b.level, b.salt = level, 0
 	return b
 }
 
@@ -101,6 +101,7 @@ func TestRepeatsAreNeverChargedHoweverMuchComesBetween(t *testing.T) {
 
 func TestChosenFirstIDsDoNotEscapeShedding(t *testing.T) {
 	b, tx := newBench(Level{Usual: 1, Share: 4}), body(1, 200)
+	b.salt = 77
 	if got := b.rate(func() []deskapi.Item { return b.lucky(0, b.frame(40, tx)) }); got < 320 || got > 480 {
 		t.Errorf("a tenth of 4,000 a second came to %v", got)
 	}

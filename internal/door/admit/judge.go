@@ -95,6 +95,7 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 		return lot >= chance
 	}
 	var offer offer
+	var weighed, light bool // see overdrawn.light
 	sending := &c.accounts.sending
 	for i := range claims {
 		claim := &claims[i]
@@ -105,11 +106,20 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 			claim.tally.offered += claim.weight * sending.unit
 		}
 		rate, limit := max(claim.tally.offered*sending.perUnit, claim.weight), max(c.accountLimit, claim.reserved)
-		if rate > limit && loses(limit/rate) || claim.tally.admitted*sending.perUnit > hardLimit*limit {
-			codes[claim.item] = protocol.CodeRateLimited
-			c.overdrawn.refuse(claim, c.accounts)
+		usual := c.accounts.usual(claim.tally)
+		switch {
+		case rate > limit && loses(limit/rate) || claim.tally.admitted*sending.perUnit > hardLimit*limit:
+			codes[claim.item], usual = protocol.CodeRateLimited, 0
+			c.overdrawn.refuse(claim, rate/limit, c.accounts)
+		case c.overdrawn.floods(claim):
+			if usual = 0; !weighed && c.overdrawn[claim.account].held {
+				weighed, light = true, c.overdrawn.light(claims[i:], c.accounts.last)
+			}
+			if weighed && !light {
+				codes[claim.item] = protocol.CodeRateLimited
+			}
 		}
-		offer.add(claim, rate, c.accounts.usual(claim.tally), codes[claim.item] == 0)
+		offer.add(claim, rate, usual, codes[claim.item] == 0)
 	}
 	if offer.weight == 0 {
 		return

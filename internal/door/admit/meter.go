@@ -18,8 +18,9 @@ const (
 	// What is admitted past that costs penalty times as much, so that it does not pay to ignore a grant.
 	penalty = 1.2
 	// A frame's chance then falls by a factor of e with each taper of debt, and is none after maxTapers.
-	taper     = 1.0
-	maxTapers = 3
+	taper       = 1.0
+	taperFrames = 6 // or each so many frames, if they are long
+	maxTapers   = 3
 	// Urgent bundles may run urgentLoan calls further ahead.
 	urgentLoan = protocol.MaxBundleCalls
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
@@ -77,13 +78,13 @@ func (m *Meter) Take(now time.Duration, allowance, weight float32, lot func() fl
 
 // take goes mostly by the rate that is offered, which doors see alike even if they read in lumps.
 func (m *Meter) take(cost float64, lot func() float64) bool {
-	over := m.backlog > short || max(m.claimed, m.debt) > burst && m.debt > 0
+	over := m.backlog > short || max(m.claimed, m.debt) > burst
 	if m.claimed += cost; !over {
 		m.debt += cost
 		return true
 	}
 	share := m.allowance / penalty * stride(max(m.at-m.began, 2*Interval), time.Second) / m.offered
-	tapers := (m.debt + m.backlog - burst) / taper
+	tapers := (m.debt + m.backlog - burst) / min(max(taper, taperFrames*cost), taperFrames*taper)
 	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)) {
 		return false
 	}

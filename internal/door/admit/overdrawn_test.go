@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/backlog"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
@@ -41,11 +42,28 @@ func TestAnAccountThatSendsEachOperatorOtherTransactionsGetsOnlyOneLimit(t *test
 	}
 }
 
+var queueing = Load{Lag: time.Second, Strain: Strain{Window: backlog.State{Wait: time.Second, Stalled: true}}}
+
+func TestOnlyAnAccountFarOverItsLimitGetsNothingWhileWorkQueues(t *testing.T) {
+	for times, served := range map[float64]bool{1.1: true, 2: false} {
+		b, tx, admitted := newBench(open), body(1, 200), 0
+		for ; b.now < 5*time.Second; b.now += Interval {
+			b.Observe(b.now, queueing)
+			if count := b.admits(b.frame(int(times*AccountLimit*Interval.Seconds()), tx)); b.now > 4*time.Second {
+				admitted += count
+			}
+		}
+		if admitted > 0 != served {
+			t.Errorf("at %v times its limit, it got %d in a second", times, admitted)
+		}
+	}
+}
+
 func TestAnAccountThatHasFloodedCanStillCancelInAStall(t *testing.T) {
 	b, tx := newBench(open), body(1, 200)
 	b.admits(b.frame(2*AccountLimit, tx))
 	for ; b.now < 5*time.Second; b.now += Interval {
-		b.Observe(b.now, Load{Lag: time.Second})
+		b.Observe(b.now, queueing)
 		if count := b.admits(b.frame(3, tx)); b.now > time.Second && count < 3 {
 			t.Fatalf("%v after its burst, it got %d calls of 3 in", b.now, count)
 		}
@@ -58,7 +76,7 @@ func TestReplaysCostAnAccountThatHasFloodedNoCancel(t *testing.T) {
 	b.admits(replayed)
 	b.admits(b.frame(2*AccountLimit, tx))
 	for ; b.now < 5*time.Second; b.now += Interval {
-		b.Observe(b.now, Load{Lag: time.Second})
+		b.Observe(b.now, queueing)
 		for range 100 {
 			b.admits(replayed)
 		}

@@ -18,7 +18,8 @@ const (
 	wanting = 0.6
 	// smoothing is the time over which rates are averaged. It spans the pulses of trading flow.
 	smoothing = 300 * time.Millisecond
-	// The share rises by at most a factor of e in easing, so that a flood which pauses does not return unchecked.
+	// The share rises by at most a factor of e in easing, or by a budget among the busy connections in a second.
+	// So a flood which pauses does not return unchecked.
 	easing = 250 * time.Millisecond
 	// leastRate is the smallest share.
 	leastRate = 0.01
@@ -139,6 +140,9 @@ func (d *demand) at(l Level) float64 {
 // divide returns the level that admits a budget, given the last one.
 func (d *demand) divide(budget float64, last Level, elapsed time.Duration) Level {
 	most := last.Share * math.Exp(elapsed.Seconds()/easing.Seconds())
+	if budget < unlimited {
+		most = max(most, last.Share+budget*elapsed.Seconds()/float64(1+len(d.busy)))
+	}
 	if budget == unlimited && most > advice.AccountLimit || most > budget && d.at(Level{1, budget}) <= budget {
 		return open
 	}
