@@ -68,7 +68,11 @@ func (o *Order) WarmRefs(names []Name) { simd.TouchNumbered(o.refs, names, 0) }
 func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
 	o.readyWriter(lane, len(listings)-from)
 	for i := o.reportPlain(lane, listings, from); i < len(listings); i = o.reportPlain(lane, listings, i+1) {
-		switch l := &listings[i]; {
+		l := &listings[i]
+		if l.Count == 1 && o.open.next == NoSlot {
+			o.endRun() // it is whole, so nothing is split
+		}
+		switch {
 		case l.Count == 0:
 			return i
 		case l.Count > 1:
@@ -76,6 +80,11 @@ func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
 				return i
 			}
 		case !o.Holds(l.Name):
+		case o.spellsEntry(lane, listings[i:]):
+			id := o.entries[l.Name.Slot()].entry
+			o.list(id, lane, l.At)
+			i += int(o.entries[id].length) - 1
+			o.frontiers[lane] = listings[i].At
 		case o.Holds(l.After) && !o.Reported(lane, l.After.Slot()):
 			return i
 		default:
@@ -83,6 +92,35 @@ func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
 		}
 	}
 	return len(listings)
+}
+
+// spellsEntry reports whether the first listings are of all an entry's members, one by one, in turn and back to back.
+// The bundles of a session's frame come so.
+func (o *Order) spellsEntry(lane int, listings []Listing) bool {
+	entries, s, at := o.entries, listings[0].Name.Slot(), listings[0].At
+	id := entries[s].entry
+	if id < 0 || o.open.count > 0 || at <= o.frontiers[lane] || at >= Missing-maxRun {
+		return false
+	}
+	e := &entries[id]
+	if e.head != s || int(e.length) > len(listings) || e.lanes.has(lane) {
+		return false
+	}
+	first := entries[s].rank
+	for i := range listings[:e.length] {
+		l, member := &listings[i], &entries[s]
+		if l.Name != Name(member.life)<<32|Name(s) || l.At != at+Stamp(i) || l.Count != 1 {
+			return false
+		}
+		if after := &entries[l.After.Slot()]; after.life == uint32(l.After>>32) {
+			earlier := after.entry == id && int(after.rank-first) < i
+			if !earlier && (after.entry < 0 || !entries[after.entry].lanes.has(lane)) {
+				return false
+			}
+		}
+		s = member.next
+	}
+	return true
 }
 
 // WarmListings starts to load what ReportAll will need.
