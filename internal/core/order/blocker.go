@@ -145,11 +145,13 @@ func (s *searcher) lowestInfinite() entryID {
 	found := func(from entryID) {
 		if next := (keyed{o.entries[from].key, from}); o.before(next, best) && s.isInfinite(from, 0) {
 			best = next
+			s.skipKeysAbove(best.key) // far down a path, thousands may be infinite
 		}
 	}
 	if s.earlyStamp() > o.root.key && s.eachSparse(found) {
 		s.searchInfinite(0, found)
 	}
+	s.skipKeysAbove(Missing)
 	return best.id
 }
 
