@@ -51,3 +51,36 @@ func TestAskingWhatALaneHasReportedSplitsNoRun(t *testing.T) {
 		t.Error("the run was split")
 	}
 }
+
+func TestAnEntryThatIsListedOneByOneStillWaitsForEachPredecessor(t *testing.T) {
+	o := New(defaults(5))
+	var names []Name
+	for tx, at := range []Stamp{1, 2, 10, 11, 12} { // two entries
+		s := o.Add(refOf(tx))
+		o.Report(0, s, at)
+		names = append(names, o.Name(s))
+	}
+	second := func(after Name) []Listing {
+		return []Listing{{At: 20, Name: names[2], Count: 1}, {At: 21, Name: names[3], After: after, Count: 1}, {At: 22, Name: names[4], After: names[3], Count: 1}}
+	}
+	first := []Listing{{At: 1, Name: names[0], Count: 1}, {At: 2, Name: names[1], Count: 1}}
+	if o.ReportAll(1, append(first, second(names[1])...), 0) != 5 || o.Listers(names[4].Slot()) != 2 {
+		t.Error("a lane that has the predecessor is out of turn")
+	}
+	for lane, after := range map[int]Name{2: names[1], 3: names[4]} {
+		o := restored(t, o)
+		if o.ReportAll(lane, second(after), 0) != 1 || o.Reported(lane, names[3].Slot()) {
+			t.Errorf("lane %d lists a transaction ahead of its predecessor", lane)
+		}
+	}
+}
+
+func restored(t *testing.T, o *Order) *Order {
+	t.Helper()
+	snapshot, _ := o.Freeze().AppendSnapshot(nil)
+	o, err := Restore(o.params, snapshot, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return o
+}

@@ -129,17 +129,20 @@ func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint1
 	if !s.encoded {
 		s.encode()
 	}
-	query := s.query
-	if s.second != nil {
-		query = s.second // which passes fewer
+	if s.second == nil {
+		which = s.scanWith(s.query, s.most, hits, depth, first, which)
+		if s.highest != Missing {
+			which = s.narrow(s.keyQuery, 2*s.o.f, hits, depth, first, which)
+		}
+		return which
 	}
-	which = s.scanWith(query, s.most, hits, depth, first, which)
-	if s.second != nil {
-		which = s.narrow(s.query, s.most, hits, depth, first, which)
+	// Here each query passes fewer than the next.
+	if s.highest == Missing {
+		which = s.scanWith(s.second, s.most, hits, depth, first, which)
+	} else {
+		which = s.narrow(s.second, s.most, hits, depth, first, s.scanWith(s.keyQuery, 2*s.o.f, hits, depth, first, which))
 	}
-	if s.highest != Missing {
-		which = s.narrow(s.keyQuery, 2*s.o.f, hits, depth, first, which)
-	}
+	which = s.narrow(s.query, s.most, hits, depth, first, which)
 	return which
 }
 

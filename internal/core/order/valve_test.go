@@ -152,3 +152,30 @@ func TestAQuietSpellSavesNoStepsForLater(t *testing.T) {
 		t.Errorf("in the next the floor is %d", v.floor)
 	}
 }
+
+// Each forced output asks again for the lowest of them, and that once met them all.
+func TestThousandsOfInfiniteEdgesAreNotAllMet(t *testing.T) {
+	o, r := New(defaults(21)), rand.New(rand.NewPCG(1, 2))
+	var slots []Slot
+	for tx := range 20_002 {
+		slots = append(slots, o.Add(refOf(tx)))
+	}
+	root, target := slots[0], slots[1]
+	for lane := range 21 {
+		if lane < 11 {
+			o.Report(lane, root, 1)
+		}
+		for i, s := range slots[2:] {
+			o.Report(lane, s, ms+100*Stamp(i)+below(r, 90))
+		}
+		o.Report(lane, target, 300*ms)
+	}
+	o.AdvanceTo(-1, slices.Repeat([]Stamp{0}, 21), nil)
+	o.watermark = 300 * ms
+	o.refreshKeys()
+	o.findRoot()
+	before := o.Stats().Passed
+	if e := o.blocker(entryID(target), true); e.from != entryID(slots[2]) || !e.strength.Infinite() || o.Stats().Passed-before > 1000 {
+		t.Errorf("the edge is %+v, and the search met %d", e, o.Stats().Passed-before)
+	}
+}
