@@ -33,4 +33,4 @@ In [`solo` at 400,000](direct-writes.md#result) with 8 GiB, the core's resident 
 
 On 21 machines with 8 GiB, an operator now had 2.7 GiB at the step and 3.7 at its end, and touching took 4% of its processor time in the step. The new network held back no call in its first seconds, though admission had changed too. The room ahead was then at most four times what is alive, which fell short of the step, so it is now six.
 
-The first version passed a small `memory`: a flooded core of 256 MiB reached 278. The runtime's limit does not count pages that it has yet to use, and the margin beyond the goal took those to 248 MiB. No more than three quarters of `memory` is now touched.
+The first version passed a small `memory`: a flooded core of 256 MiB reached 278. The runtime's limit does not count pages that it has yet to use, and the margin beyond the goal took those to 248 MiB. A bound of three quarters of `memory` still reached 264, so the bound is now 160 MiB under that.
