@@ -95,8 +95,10 @@ func (a *Archive) readUnits(p *Page, low, high int, room *[]byte, visit func(num
 	for i := range units {
 		size += int(units[i].length)
 	}
-	*room = slices.Grow((*room)[:0], size)
-	rest := (*room)[:size]
+	if len(*room) < size {
+		*room = make([]byte, size)
+	}
+	rest := *room
 	var spans [64]wal.Span // that stay in the cache
 	for i, u := range units {
 		if i%len(spans) == 0 {
@@ -133,13 +135,31 @@ func (a *Archive) addBodies(bodies *protocol.Bodies, p *Page, low, high int) err
 	})
 }
 
-// EachUnit visits the bodies of the units that begin in a page from Recent, from a position on.
-// They lie in room, which grows to fit them.
-func (a *Archive) EachUnit(p *Page, from uint64, room *[]byte, visit func(protocol.Unit)) error {
-	low := int(from - p.Entries[0].Position)
-	return a.readUnits(p, low, len(p.Entries), room, func(number int, body protocol.Unit) {
-		if u := &p.units[number]; u.call == 0 && int(u.entry) >= low {
-			visit(body)
+// unitsBytes bounds the bodies that Units visits at a time, though one may be longer. They stay in the cache.
+const unitsBytes = 256 << 10
+
+// Units visits the bodies of the units that begin in a page from Recent, from a position on, a few at a time. visit must not keep them.
+func (a *Archive) Units(p *Page, from uint64, visit func([]protocol.Unit)) error {
+	room := rooms.Get().(*[]byte)
+	defer rooms.Put(room)
+	var bodies []protocol.Unit
+	start := int(from - p.Entries[0].Position)
+	for low, next := start, p.unitOf(start); next < len(p.units); bodies = bodies[:0] {
+		high := low
+		for size := 0; size < unitsBytes && next < len(p.units); next++ {
+			size += int(p.units[next].length)
+			_, high = p.entriesOf(next, low, len(p.Entries))
 		}
-	})
+		err := a.readUnits(p, low, high, room, func(number int, body protocol.Unit) {
+			if u := &p.units[number]; u.call == 0 && int(u.entry) >= start {
+				bodies = append(bodies, body)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		visit(bodies)
+		low = high
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"tidewater/internal/store/disk"
+	"tidewater/protocol"
 )
 
 // A body lies in its client's frame, which may be far larger than the part that is ordered.
@@ -36,5 +37,32 @@ func TestLookupsOfNeighboursDecodeTheirPieceOnce(t *testing.T) {
 	last, err := r.locate(99)
 	if check(t, err); first.piece != last.piece {
 		t.Error("it was decoded twice")
+	}
+}
+
+func TestARecentPagesUnitsComeOnceAndAFewAtATime(t *testing.T) {
+	r := newBundleRig(t, disk.NewMemory(1), Options{})
+	r.feed.PayloadBytes, r.feed.BundleCalls = 200, 5
+	r.grow(4000)
+	page, _ := r.Recent(0)
+	bodies := r.blocks[0].Proven().Bodies()
+	for _, from := range []int{0, 1, 2, 3, 3999} {
+		var got, want []string
+		for i := from; i < len(bodies.Txs); i++ {
+			if bodies.Call(i).Index == 0 {
+				want = append(want, string(bodies.Unit(i)))
+			}
+		}
+		check(t, r.Units(&page, uint64(from), func(units []protocol.Unit) {
+			if size := len(slices.Concat(units...)); size > unitsBytes+4096 {
+				t.Errorf("%d bytes came at once", size)
+			}
+			for _, unit := range units {
+				got = append(got, string(unit))
+			}
+		}))
+		if !slices.Equal(got, want) {
+			t.Errorf("from %d, %d units came, and not the %d", from, len(got), len(want))
+		}
 	}
 }

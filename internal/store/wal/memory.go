@@ -22,7 +22,7 @@ const (
 // ring, so a steady log allocates nothing and touches no new page. Log.mu guards it.
 type memory struct {
 	chunkBytes int
-	keep       int      // synced chunks
+	keep       int      // chunks, beside the last
 	chunks     []*chunk // with no gap between them, and the last reaches the end of a log that has not failed
 	spare      []*chunk
 	// Readers get nothing from below forgotten.
@@ -139,9 +139,9 @@ func (m *memory) below(loc Loc) int {
 
 // trim lets go of the oldest synced chunks. The last always stays, since it has room.
 func (m *memory) trim(synced Loc) {
-	old := max(min(m.below(synced), len(m.chunks)-1)-m.keep, 0)
+	old := max(min(m.below(synced), len(m.chunks)-1-m.keep), 0)
 	for _, c := range m.chunks[:old] {
-		if len(m.spare) < maxSpareChunks && c.readers.Load() == 0 {
+		if len(m.spare) < min(2+m.keep/16, maxSpareChunks) && c.readers.Load() == 0 {
 			m.spare = append(m.spare, c)
 		}
 	}
