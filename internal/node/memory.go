@@ -42,7 +42,7 @@ func (c Config) unprovenCalls() int { return c.memory() / 4 / (protocol.EntrySiz
 // three seconds, so a twelfth of the memory a second fills a quarter. What else a transaction
 // takes is hard to predict, so the rate also falls as the heap passes a half, to nothing at two thirds.
 func (c Config) bytesPerSecond(live int) int {
-	memory := c.memory()
+	memory := c.memory() - min(c.memory()/4, 64<<20) // less the program, and buffers that do not shrink with it
 	return max(min(memory/12, (memory/3*2-live)/2), 1)
 }
 
