@@ -33,4 +33,4 @@ In [`solo` at 400,000](direct-writes.md#result) with 8 GiB, the core's resident 
 
 On 21 machines with 8 GiB, an operator now had 2.7 GiB at the step and 3.7 at its end, and touching took 4% of its processor time in the step. The new network held back no call in its first seconds, though admission had changed too. The room ahead was then at most four times what is alive, which fell short of the step, so it is now six.
 
-A flooded core with a `memory` of 256 MiB then reached 278 to 300. I blamed the touching, whose margin came to 248 MiB that the runtime's limit does not count, and bounded it at 160 MiB under three quarters of `memory`. That was needed, and cured nothing. A profile showed 23 MiB in which admission read a whole block's bodies, and 13 MiB of the log's spare chunks. Bodies now come 256 KiB at a time, and the ring counts what is unsynced.
+A flooded core with a `memory` of 256 MiB then reached 278 to 300. I blamed the touching, whose margin came to 248 MiB that the runtime's limit does not count, and bounded it at 160 MiB under three quarters of `memory`. That was needed, and cured nothing. A profile showed 23 MiB in which admission read a whole block's bodies, and 13 MiB of the log's spare chunks. Bodies now come 256 KiB at a time, and the ring counts what is unsynced. It still reached 267 to 299, since the new admission let in twice as much and bodies alone took 137 MiB. Its bound by memory now leaves out 64 MiB that does not shrink with the setting, and six runs reached 222 to 230.
