@@ -82,7 +82,8 @@ func (gt *gate) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 
 // noteDecided takes each block as it is published.
 func (gt *gate) noteDecided(o *ledger.Ordered) {
-	for i := 0; i < len(o.Txs) && len(gt.held.entries) > 0; i++ {
+	for i := 0; i < len(o.Txs) && gt.held.count > 0; i++ {
+		pool.WarmAhead(o.Txs, i)
 		if tx := o.Txs[i]; tx.IsBundle() {
 			gt.held.open(tx.ID)
 		}

@@ -2,9 +2,8 @@ package replica
 
 import (
 	"container/heap"
-	"container/list"
-	"encoding/binary"
-	"math"
+	"hash/maphash"
+	"slices"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/fifo"
@@ -19,43 +18,45 @@ const (
 	heldOverhead = 1 << 10
 	// heldCallBytes is the least that a call counts for. All may come due at once, and each then takes memory and time, however short.
 	heldCallBytes = 128
-	// opened is the rank of those whose turn has come. One more that has to wait for the same ID takes that back.
-	opened = math.MaxInt64
 )
 
 // held is the bundles that are out of turn. It finds them by what they wait for, and by who sent them.
 // Each source has its own entry, so nobody can lose another's bundle by sending a copy of it first.
+//
+// When chains have holes, nearly every bundle passes through here. So one costs a lookup on the way in, and one on the way out.
 type held struct {
-	entries  map[heldKey]bool
-	bytes    int
-	byAfter  groups[wait]                    // the soonest to expire first
-	byOwner  groups[owner]                   // the most bytes first
-	bySource map[owner]*groups[*pool.Source] // likewise
-	// These are the keys in byAfter that have been opened. One is stale if a client's bundle has waited for it since before fresh.
-	ready, stale fifo.Queue[wait]
+	count, bytes int
+	// byAfter goes by a hash that only this process knows. A clash would only have a bundle's turn judged again.
+	byAfter  map[uint64]*hole
+	expiries expiries
+	later    map[heldKey]bool // those that came behind another with the same predecessor
+	shares   shares
+
+	// These have been opened. One is stale if a client's bundle has waited in it since before fresh.
+	ready, stale fifo.Queue[*waiters]
 	fresh        protocol.Stamp
 	// A stale chain goes on before the next begins, for up to maxWoken bundles. Taken in turns, all would stay so late that they died.
-	going fifo.Queue[wait]
+	going fifo.Queue[*waiters]
 	last  protocol.ID // that was taken of it
 	depth int
-	// tally counts the bundles by the last bits of what they wait for. It spares nearly every bundle that is listed its misses in byAfter.
-	tally [1 << 12]int32
 }
 
-func (h *held) tallyOf(id protocol.ID) *int32 {
-	return &h.tally[int(binary.BigEndian.Uint16(id[len(id)-2:]))%len(h.tally)]
+var holeSeed = maphash.MakeSeed()
+
+// hole is an ID that bundles wait for. Those on a peer's word wait apart from clients', since they need no room in the window.
+type hole struct {
+	id              protocol.ID
+	key             uint64
+	onWord, clients waiters
+	dated           bool // it is among the expiries
 }
 
-// wait is what bundles wait for. Those on a peer's word wait apart from clients', since they need no room in the window.
-type wait struct {
-	id     protocol.ID
-	onWord bool
-}
+func (h *hole) filled() bool { return h.onWord.first == nil && h.clients.first == nil }
 
-// owner is a lane, or the address of some connections.
-type owner struct {
-	word    *pool.Source
-	address uint32
+type waiters struct {
+	heldList
+	// opened says that their turn has come. One more that has to wait for the same ID takes that back.
+	opened bool
 }
 
 type heldKey struct {
@@ -65,65 +66,101 @@ type heldKey struct {
 
 type heldBundle struct {
 	heldKey
-	after   wait
 	run     *pool.Run
 	arrival *Arrival // nil if it is held on a peer's word
 	bytes   int      // that it counts for
 
-	inAfter, inOwner, inSource *list.Element
+	hole  *hole
+	share *share
+	later bool
+	links [2]struct{ before, after *heldBundle }
+}
+
+// The lists that a bundle is in.
+const (
+	amongWaiters = iota
+	inShare
+)
+
+// heldList is bundles in the order in which they came, linked through themselves.
+type heldList struct{ first, last *heldBundle }
+
+func (l *heldList) push(b *heldBundle, which int) {
+	if l.last == nil {
+		l.first = b
+	} else {
+		l.last.links[which].after = b
+	}
+	b.links[which].before, l.last = l.last, b
+}
+
+func (l *heldList) remove(b *heldBundle, which int) {
+	before, after := b.links[which].before, b.links[which].after
+	if before == nil {
+		l.first = after
+	} else {
+		before.links[which].after = after
+	}
+	if after == nil {
+		l.last = before
+	} else {
+		after.links[which].before = before
+	}
 }
 
 func heldBytes(run *pool.Run) int {
 	return max(run.BodyBytes(), run.Calls()*heldCallBytes) + heldOverhead
 }
 
-func (b *heldBundle) owner() owner {
-	if b.arrival == nil {
-		return owner{word: b.source}
+func (h *hole) waitersWith(arrival *Arrival) *waiters {
+	if arrival == nil {
+		return &h.onWord
 	}
-	return owner{address: b.source.Address}
+	return &h.clients
 }
 
 // add takes a bundle with its body, and reports whether its source did not have it here already.
 func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival, bytes int) bool {
-	key := heldKey{run.Txs[0].ID, source}
-	if h.entries[key] {
+	after, _ := run.Txs[0].After()
+	key, at := heldKey{run.Txs[0].ID, source}, h.holeOf(after)
+	w := at.waitersWith(arrival)
+	if w.first != nil && (w.first.heldKey == key || h.later[key]) {
 		return false
 	}
-	if h.entries == nil {
-		h.entries, h.bySource = map[heldKey]bool{}, map[owner]*groups[*pool.Source]{}
+	b := &heldBundle{heldKey: key, run: run, arrival: arrival, bytes: bytes, hole: at, later: w.first != nil}
+	if b.later {
+		h.later[key] = true
 	}
-	b := &heldBundle{heldKey: key, after: wait{onWord: arrival == nil}, run: run, arrival: arrival, bytes: bytes}
-	b.after.id, _ = run.Txs[0].After()
-	*h.tallyOf(b.after.id)++
-	h.entries[key], h.bytes = true, h.bytes+b.bytes
-	sources := h.bySource[b.owner()]
-	if sources == nil {
-		sources = new(groups[*pool.Source])
-		h.bySource[b.owner()] = sources
-	}
-	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(source)
-	b.inAfter, b.inOwner, b.inSource = waiters.PushBack(b), owned.PushBack(b), sent.PushBack(b)
-	h.byAfter.setRank(waiters, int64(b.after.id.UnitExpiry()))
-	h.byOwner.setRank(owned, owned.rank-int64(b.bytes))
-	sources.setRank(sent, sent.rank-int64(b.bytes))
+	w.push(b, amongWaiters)
+	w.opened, h.count, h.bytes = false, h.count+1, h.bytes+bytes
+	h.expiries.add(at, len(h.byAfter))
+	h.shares.add(b)
 	return true
 }
 
-func (h *held) remove(b *heldBundle) *heldBundle {
-	delete(h.entries, b.heldKey)
-	h.bytes -= b.bytes
-	*h.tallyOf(b.after.id)--
-	sources := h.bySource[b.owner()]
-	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(b.source)
-	waiters.Remove(b.inAfter)
-	owned.Remove(b.inOwner)
-	sent.Remove(b.inSource)
-	h.byAfter.setRank(waiters, waiters.rank)
-	h.byOwner.setRank(owned, owned.rank+int64(b.bytes))
-	if sources.setRank(sent, sent.rank+int64(b.bytes)); owned.Len() == 0 {
-		delete(h.bySource, b.owner())
+func (h *held) holeOf(id protocol.ID) *hole {
+	key := maphash.Comparable(holeSeed, id)
+	found := h.byAfter[key]
+	if found == nil {
+		if h.byAfter == nil {
+			h.byAfter, h.later = map[uint64]*hole{}, map[heldKey]bool{}
+		}
+		found = &hole{id: id, key: key}
+		h.byAfter[key] = found
 	}
+	return found
+}
+
+func (h *held) remove(b *heldBundle) *heldBundle {
+	if b.later {
+		delete(h.later, b.heldKey)
+	}
+	b.hole.waitersWith(b.arrival).remove(b, amongWaiters)
+	if b.hole.filled() {
+		delete(h.byAfter, b.hole.key)
+	}
+	h.count, h.bytes = h.count-1, h.bytes-b.bytes
+	h.shares.remove(b)
 	return b
 }
 
@@ -132,25 +169,32 @@ func (h *held) takeExcess(limit int) *heldBundle {
 	if h.bytes <= limit {
 		return nil
 	}
-	return h.remove(h.bySource[h.byOwner.ranking[0].key].ranking[0].Back().Value.(*heldBundle))
+	return h.remove(h.shares.largest().last)
 }
 
 // open gives their turn to the bundles that wait for an ID.
 func (h *held) open(id protocol.ID) {
-	if len(h.entries) == 0 || *h.tallyOf(id) == 0 {
+	if h.count == 0 {
 		return
 	}
-	for _, onWord := range []bool{true, false} {
-		waiters := h.byAfter.all[wait{id, onWord}]
-		if waiters == nil || waiters.rank == opened {
+	if at := h.byAfter[maphash.Comparable(holeSeed, id)]; at != nil {
+		h.openHole(at)
+	}
+}
+
+func (h *held) openHole(at *hole) {
+	for _, w := range [...]*waiters{&at.onWord, &at.clients} {
+		if w.first == nil || w.opened {
 			continue
 		}
-		if h.byAfter.setRank(waiters, opened); onWord || waiters.Front().Value.(*heldBundle).arrival.Stamp >= h.fresh {
-			h.ready.Push(waiters.key)
-		} else if id == h.last && h.depth < maxWoken {
-			h.going.Push(waiters.key)
-		} else {
-			h.stale.Push(waiters.key)
+		w.opened = true
+		switch {
+		case w.first.arrival == nil || w.first.arrival.Stamp >= h.fresh:
+			h.ready.Push(w)
+		case at.id == h.last && h.depth < maxWoken:
+			h.going.Push(w)
+		default:
+			h.stale.Push(w)
 		}
 	}
 }
@@ -160,21 +204,20 @@ func (h *held) hasOpened() bool { return h.ready.Len()+h.going.Len()+h.stale.Len
 
 // openDead is open for every ID that expires below a horizon.
 func (h *held) openDead(horizon protocol.Stamp) {
-	for len(h.byAfter.ranking) > 0 && h.byAfter.ranking[0].rank < int64(horizon) {
-		h.open(h.byAfter.ranking[0].key.id)
+	for len(h.expiries) > 0 && h.expiries[0].at < horizon {
+		h.openHole(h.expiries.takeSoonest())
 	}
 }
 
 // takeReady removes a bundle whose turn has come from one of its queues, or returns nil. It goes
 // round the IDs, so no crowd behind one delays the others.
-func (h *held) takeReady(ready, again *fifo.Queue[wait]) *heldBundle {
+func (h *held) takeReady(ready, again *fifo.Queue[*waiters]) *heldBundle {
 	for ready.Len() > 0 {
-		key := ready.Pop()
-		if waiters := h.byAfter.all[key]; waiters != nil && waiters.rank == opened {
-			if waiters.Len() > 1 {
-				again.Push(key)
+		if w := ready.Pop(); w.first != nil && w.opened {
+			if w.first != w.last {
+				again.Push(w)
 			}
-			return h.remove(waiters.Front().Value.(*heldBundle))
+			return h.remove(w.first)
 		}
 	}
 	return nil
@@ -192,68 +235,52 @@ func (h *held) takeStale() *heldBundle {
 	return b
 }
 
-// awaited returns the IDs that bundles wait for.
+// awaited returns the IDs that bundles wait for, but for those that the horizon has opened.
 func (h *held) awaited() (ids []protocol.ID) {
-	for _, waiters := range h.byAfter.ranking {
-		ids = append(ids, waiters.key.id)
+	for _, e := range h.expiries {
+		if !e.hole.filled() {
+			ids = append(ids, e.hole.id)
+		}
 	}
 	return ids
 }
 
-// groups are lists that are found by key, or by the lowest rank.
-type groups[K comparable] struct {
-	all     map[K]*group[K]
-	ranking ranking[K]
+// expiries is a heap of holes, the soonest to expire first. To take one out of its
+// middle would miss the cache at each level, so those that are filled go many at once.
+type expiries []expiry
+
+type expiry struct {
+	at   protocol.Stamp
+	hole *hole
 }
 
-type group[K comparable] struct {
-	list.List
-	key   K
-	rank  int64
-	place int // in the ranking
-}
-
-// of returns a key's group, which it makes if need be. Call setRank after changing it.
-func (gs *groups[K]) of(key K) *group[K] {
-	g := gs.all[key]
-	if g == nil {
-		if g = (&group[K]{key: key}); gs.all == nil {
-			gs.all = map[K]*group[K]{}
-		}
-		gs.all[key] = g
-		heap.Push(&gs.ranking, g)
-	}
-	return g
-}
-
-// setRank moves a group in the ranking, or forgets it if it is empty.
-func (gs *groups[K]) setRank(g *group[K], rank int64) {
-	if g.rank = rank; g.Len() > 0 {
-		heap.Fix(&gs.ranking, g.place)
+// add takes one of so many holes that are not filled.
+func (es *expiries) add(at *hole, holes int) {
+	const spare = 1024
+	if at.dated {
 		return
 	}
-	heap.Remove(&gs.ranking, g.place)
-	delete(gs.all, g.key)
+	if len(*es) > 2*holes+spare {
+		*es = slices.DeleteFunc(*es, func(e expiry) bool { return e.hole.filled() })
+		heap.Init(es)
+	}
+	*es, at.dated = append(*es, expiry{at.id.UnitExpiry(), at}), true
+	heap.Fix(es, len(*es)-1)
 }
 
-type ranking[K comparable] []*group[K]
-
-func (r ranking[K]) Len() int           { return len(r) }
-func (r ranking[K]) Less(i, j int) bool { return r[i].rank < r[j].rank }
-
-func (r ranking[K]) Swap(i, j int) {
-	r[i], r[j] = r[j], r[i]
-	r[i].place, r[j].place = i, j
+func (es *expiries) takeSoonest() *hole {
+	soonest := heap.Pop(es).(*hole)
+	soonest.dated = false
+	return soonest
 }
 
-func (r *ranking[K]) Push(value any) {
-	g := value.(*group[K])
-	g.place, *r = len(*r), append(*r, g)
-}
+func (es *expiries) Len() int           { return len(*es) }
+func (es *expiries) Less(i, j int) bool { return (*es)[i].at < (*es)[j].at }
+func (es *expiries) Swap(i, j int)      { (*es)[i], (*es)[j] = (*es)[j], (*es)[i] }
+func (es *expiries) Push(value any)     { *es = append(*es, value.(expiry)) }
 
-func (r *ranking[K]) Pop() any {
-	last := len(*r) - 1
-	g := (*r)[last]
-	(*r)[last], *r = nil, (*r)[:last]
-	return g
+func (es *expiries) Pop() any {
+	last := (*es)[len(*es)-1].hole
+	*es = slices.Delete(*es, len(*es)-1, len(*es))
+	return last
 }

@@ -61,7 +61,7 @@ func TestTheGateCountsShortCallsAsUsualOnes(t *testing.T) {
 	c := newBench(t).onChain()
 	c.HeldBytes = 4 << 20
 	c.flood(new(pool.Source), nil)
-	if calls := len(c.listing.held.entries) * protocol.MaxBundleCalls; calls == 0 || calls > c.HeldBytes/heldCallBytes {
+	if calls := c.listing.held.count * protocol.MaxBundleCalls; calls == 0 || calls > c.HeldBytes/heldCallBytes {
 		t.Errorf("%d calls wait", calls)
 	}
 }

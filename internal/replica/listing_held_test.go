@@ -25,6 +25,17 @@ func (c *chainBench) floodFrom(connection func() *pool.Source, client Client) {
 	}
 }
 
+func (c *chainBench) holds(id protocol.ID, source *pool.Source) bool {
+	if share := c.listing.held.shares.bySource[source]; share != nil {
+		for b := share.first; b != nil; b = b.links[inShare].after {
+			if b.id == id {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func TestNoSourceCrowdsAnotherOutOfTheGate(t *testing.T) {
 	c, honest, hog := newBench(t).onChain(), new(refusals), new(refusals)
 	chain, source := c.chain("ABCD"), new(pool.Source)
@@ -37,7 +48,7 @@ func TestNoSourceCrowdsAnotherOutOfTheGate(t *testing.T) {
 	if held.bytes > maxHeldBytes || len(*honest) > 0 || len(*hog) == 0 || (*hog)[0].Code != protocol.CodeBusy {
 		t.Errorf("%d bytes are held; %d honest bundles are refused, and %d of the floods'", held.bytes, len(*honest), len(*hog))
 	}
-	if most := -held.bySource[owner{}].ranking[0].rank; most > maxHeldBytes/2+protocol.MaxBundleSize {
+	if most := held.shares.byOwner[owner{}].parts[0].bytes; most > maxHeldBytes/2+protocol.MaxBundleSize {
 		t.Errorf("one of two floods keeps %d bytes", most)
 	}
 	c.send(chain[0])
@@ -53,7 +64,7 @@ func TestAnEarlyCopyCostsItsOwnerNothing(t *testing.T) {
 		c.read(Frame{Stamp: c.now.Clock, Source: liar, Items: []pool.Item{item}})
 	}
 	c.read(Frame{Stamp: c.now.Clock, Items: chain[1:2], Client: owner})
-	if c.flood(new(pool.Source), nil); c.listing.held.entries[heldKey{chain[1].ID, liar}] {
+	if c.flood(new(pool.Source), nil); c.holds(chain[1].ID, liar) {
 		t.Fatal("the liar's copy is still held")
 	}
 	c.read(Frame{Stamp: c.now.Clock, Items: chain[:1], Client: owner})
@@ -117,7 +128,7 @@ func TestAnOperatorThatTrailsPassesNoFloodThroughTheGate(t *testing.T) {
 	c.noteState()
 	c.flood(new(pool.Source), told)
 	held := &c.listing.held
-	if c.counts.OutOfTurn > 0 || len(held.entries) > 0 || len(*told) == 0 {
-		t.Errorf("%d bundles went in, %d stayed and %d were refused", c.counts.OutOfTurn, len(held.entries), len(*told))
+	if c.counts.OutOfTurn > 0 || held.count > 0 || len(*told) == 0 {
+		t.Errorf("%d bundles went in, %d stayed and %d were refused", c.counts.OutOfTurn, held.count, len(*told))
 	}
 }
