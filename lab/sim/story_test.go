@@ -158,7 +158,7 @@ func TestField05AllLosePowerAtEveryStep(t *testing.T) {
 	}
 }
 
-// It runs alone, since other tests would draw runs' numbers, and so spread the ledger's notes over more pages.
+// It runs alone, since other tests would draw runs' numbers, and so leave gaps in the ledger's ring of notes.
 func TestField06NothingGrowsInALongRun(t *testing.T) {
 	s := story(6 * time.Minute)
 	s.Tick, s.Gap, s.RetainBytes = 100*ms, 100*ms, 1<<20
@@ -172,8 +172,8 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 					switch kind {
 					case "protocol.Tx":
 						count /= 100 // these are the bytes of the last page, and each body has more than that
-					case "[]int16":
-						count /= 16 // the order's index grows by a leaf of 16 columns at a time; see also below
+					case "[]int32", "[]order.entryID":
+						count /= 16 // the order's index grows by a group of 16 leaves at a time; see also below
 					}
 					// Agreement takes two minutes to fill its store of final blocks.
 					if minute < 3 {
@@ -186,11 +186,11 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 		}
 		// The index's size at any moment is a matter of chance, but it empties whenever nothing is pending.
 		for end := w.now + 5*second; ; w.runUntil(w.now + s.Tick) {
-			cells := takeCensus(m.process.replica).counts()["[]int16"]
-			if cells == 0 {
+			columns := takeCensus(m.process.replica).counts()["[]order.entryID"]
+			if columns == 0 {
 				break
 			} else if w.now >= end {
-				t.Fatalf("the order's index never empties, and has %d cells", cells)
+				t.Fatalf("the order's index never empties, and has %d columns", columns)
 			}
 		}
 	})

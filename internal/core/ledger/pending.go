@@ -48,12 +48,6 @@ func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
 func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
 
-// warmFree starts to load what adding so many will need.
-func (p *pendingSet) warmFree(count int) {
-	from := min(int(p.rule.WarmFree(count)), len(p.held))
-	simd.TouchAll(p.held[from:min(from+64+count, len(p.held))])
-}
-
 // guess returns the slot that find is likely to.
 func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {
 	for i := hash & p.mask(); p.cells[i].place != 0; i = (i + 1) & p.mask() {

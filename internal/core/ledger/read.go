@@ -196,7 +196,6 @@ func (o *Orderer) warmStrangers(kept int) int {
 		}
 	}
 	pool.WarmTxs(txs)
-	o.pending.warmFree(len(txs))
 	o.sights, o.guesses = slices.Grow(o.sights[:0], len(txs))[:len(txs)], o.guesses[:0]
 	for i, tx := range txs {
 		warmHeader(tx)

@@ -56,12 +56,12 @@ func (x *index) init(lanes int) { x.lanes, x.tileCells = lanes, lanes*fan }
 func (x *index) top() int { return max(0, bits.Len(uint(len(x.entries)-1))-1) / 4 }
 
 // start returns the tiles with which a search begins. A top with two columns is not worth comparing.
-func (x *index) start() (depth, first int, which uint16) {
+func (x *index) start() (depth int, which uint16) {
 	depth = x.top()
 	if columns := x.levels[depth].masks[0][pending]; bits.OnesCount16(columns) <= 2 {
-		return depth - 1, 0, columns
+		return depth - 1, columns
 	}
-	return depth, 0, 1
+	return depth, 1
 }
 
 func (x *index) tile(depth, tile int) []int32 {

@@ -48,15 +48,6 @@ type Listing struct {
 // Warm starts to load what Holds, or a report, will need of some transactions.
 func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
 
-// WarmFree starts to load what the next calls of Add will need, and returns about the first slot that they will give.
-func (o *Order) WarmFree(count int) Slot {
-	from := min(64*o.freeSlots.cursor, len(o.entries))
-	to := min(from+64+count, len(o.entries))
-	simd.TouchAll(o.entries[from:to])
-	simd.TouchAll(o.refs[from:to])
-	return Slot(from)
-}
-
 // WarmRefs is Warm for Ref and Has.
 func (o *Order) WarmRefs(names []Name) { simd.TouchNumbered(o.refs, names, 0) }
 

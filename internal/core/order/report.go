@@ -149,7 +149,8 @@ func (o *Order) split(id entryID, keep int) entryID {
 		last = o.entries[last].next
 	}
 	back := o.newEntry(o.entries[last].next, front.length-uint8(keep), front.listings, front.lanes)
-	rest, stamps := back.entry, append(o.peeked[:0], o.peek(id)...)
+	rest, stamps := back.entry, o.peeked
+	copy(stamps, o.peek(id))
 	shift(stamps, Stamp(keep))
 	o.setStamps(back, stamps, o.index.scale)
 	o.entries[last].next, front.length, back.owed = NoSlot, uint8(keep), o.isOwed(front)

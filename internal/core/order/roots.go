@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-
-	"tidewater/internal/core/order/simd"
 )
 
 type keyed struct {
@@ -114,14 +112,7 @@ const warmAhead = 512
 
 // warmRoots starts to load what later roots will need.
 func (o *Order) warmRoots() {
-	waiting := o.roots.waiting()
-	if o.roots.first%lookahead != 0 || len(waiting) < warmAhead+lookahead {
-		return
-	}
-	o.warmKeyed(waiting[warmAhead:][:lookahead])
-	for _, r := range waiting[warmAhead/2:][:lookahead] {
-		if e := &o.entries[r.id]; e.column&(fan-1) == 0 && e.indexed() && e.length > 0 {
-			simd.TouchAll(o.index.tile(0, int(e.column>>4)))
-		}
+	if waiting := o.roots.waiting(); o.roots.first%lookahead == 0 && len(waiting) >= warmAhead+lookahead {
+		o.warmKeyed(waiting[warmAhead:][:lookahead])
 	}
 }

@@ -60,7 +60,8 @@ func (s *searcher) listBlockers(id entryID) shortlist {
 	if !o.tendSieve() || !s.sift(s.listOne) {
 		s.room = o.tuning.longestList
 		s.encode()
-		if s.listBelow(o.index.start()); !s.exact {
+		depth, which := o.index.start()
+		if s.listBelow(depth, 0, which); !s.exact {
 			s.keepBlockers(from)
 		}
 	}
