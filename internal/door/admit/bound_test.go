@@ -1,6 +1,9 @@
 package admit
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // Other programs take the processors as a surge begins, so none reads as busy and no queue shows.
 func TestWhatIsAdmittedIsFinalInTimeThoughTheCapacityFalls(t *testing.T) {
@@ -29,4 +32,17 @@ func TestNoDipOfTheLevelHolesMostChainsOnFullProcessors(t *testing.T) {
 		n.Logf("the lowest level admitted %.2f of the capacity", least)
 		n.require(least > 1.0/3 && worst.worstWait < 3*second, "the level keeps a third of the capacity open, and waits are under 3 s", worst)
 	})
+}
+
+// Shut doors would put a hole in every chain.
+func TestASurgeThatIgnoresItsAllowancesShutsNoDoor(t *testing.T) {
+	n := newNetwork(t)
+	n.run(8*second, 0.9)
+	n.run(3700*time.Millisecond, 2)
+	n.capacity = 1 // the order stalls
+	worst := n.run(300*time.Millisecond, 2).worstLag
+	n.capacity = capacity
+	if worst = max(worst, n.run(2*second, 2).worstLag); worst > MaxLag {
+		t.Errorf("the feed trailed by %v", worst)
+	}
 }

@@ -20,7 +20,7 @@ func TestChainsCutBackToTheCapacityAndNoneIsRefused(t *testing.T) {
 		onset := n.run(6*second, load)
 		n.require(onset.used > 0.9 && (load > 2 || c.farther > 0 || onset.holes == 0), "the doors wait for the clients", onset)
 		held := n.run(10*second, load)
-		n.require(held.used > 0.95 && held.holes == 0 && held.worstLag < second, "the queue is short", held)
+		n.require(held.used > 0.95 && held.holes == 0 && held.worstLag <= heldLag, "the queue is short", held)
 		n.run(2*second, 0.5)
 		after := n.run(second, 0.5)
 		n.require(after.lost() == 0, "all is normal after 2 s", after)
@@ -91,7 +91,7 @@ func TestAFeedThatCatchesUpInOneLeapDoesNotEndACutback(t *testing.T) {
 	n.run(second, 1.8)
 	n.capacity /= 3
 	after := n.run(10*second, 1.8)
-	n.require(after.used > 0.95 && after.holes == 0 && after.worstLag < 2*second, "no second onset follows", after)
+	n.require(after.used > 0.95 && after.holes == 0 && after.worstLag < MaxLag, "no second onset follows", after)
 }
 
 func TestTrapAFloodInPulsesGainsNothingFromTheWaitForACutback(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/knownbug"
 )
 
-// Too much is admitted before the doors refuse, and they then shut. A flood of format 1 costs the makers 1%.
-func TestPulsesOfBundlesThatIgnoreACutbackCostSteadyMakersLittle(t *testing.T) {
+// A queue shows only once the first calls of a surge are due, so too much is admitted, and the doors then shut.
+func TestPulsesOfBundlesThatIgnoreTheirAllowancesCostSteadyMakersLittle(t *testing.T) {
 	n := newNetwork(t)
 	n.heeding()
 	n.run(15*second, 0.4)
@@ -24,21 +24,6 @@ func TestPulsesOfBundlesThatIgnoreACutbackCostSteadyMakersLittle(t *testing.T) {
 	var seen error
 	if lost := wanted - admitted; lost > wanted/50 {
 		seen = fmt.Errorf("the makers lose %d calls of %d", lost, wanted)
-	}
-	knownbug.Always(t, seen)
-}
-
-// Shut doors put a hole in every chain, and Streams that ignore advice then get little ordered for many seconds.
-func TestASurgeThatIgnoresACutbackShutsNoDoor(t *testing.T) {
-	n := newNetwork(t)
-	n.run(8*second, 0.9)
-	n.run(3700*time.Millisecond, 2)
-	n.capacity = 1 // the order stalls
-	worst := n.run(300*time.Millisecond, 2).worstLag
-	n.capacity = capacity
-	var seen error
-	if worst = max(worst, n.run(2*second, 2).worstLag); worst > MaxLag {
-		seen = fmt.Errorf("the feed trailed by %v", worst)
 	}
 	knownbug.Always(t, seen)
 }
@@ -60,6 +45,19 @@ func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
 	var seen error
 	if lost > 0 {
 		seen = fmt.Errorf("%d calls of %d were refused, from 10 s after the syncs slowed", lost, wanted)
+	}
+	knownbug.Always(t, seen)
+}
+
+// For the same reason, a sudden surge leaves a long queue, even if it is heeded.
+func TestASuddenSurgeLeavesAShortQueue(t *testing.T) {
+	n := newNetwork(t)
+	n.room = 1.1 * capacity
+	n.heeding()
+	n.run(20*second, 0.3)
+	var seen error
+	if onset := n.run(6*second, 3); onset.worstBacklog >= n.room {
+		seen = fmt.Errorf("%d calls waited, where the room is for %d", onset.worstBacklog, n.room)
 	}
 	knownbug.Always(t, seen)
 }

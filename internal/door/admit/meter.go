@@ -18,9 +18,10 @@ const (
 	// What is admitted past that costs penalty times as much, so that it does not pay to ignore a grant.
 	penalty = 1.2
 	// A frame's chance then falls by a factor of e with each taper of debt, and is none after maxTapers.
-	taper       = 1.0
-	taperFrames = 6 // or each so many frames, if they are long
-	maxTapers   = 3
+	taper        = 1.0
+	taperFrames  = 6   // or each so many frames, if they are long
+	backlogTaper = 0.5 // and with so much backlog
+	maxTapers    = 3
 	// Urgent bundles may run urgentLoan calls further ahead.
 	urgentLoan = protocol.MaxBundleCalls
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
@@ -84,8 +85,8 @@ func (m *Meter) take(cost float64, lot func() float64) bool {
 		return true
 	}
 	share := m.allowance / penalty * stride(max(m.at-m.began, 2*Interval), time.Second) / m.offered
-	tapers := (m.debt + m.backlog - burst) / min(max(taper, taperFrames*cost), taperFrames*taper)
-	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)) {
+	tapers := (m.debt - burst) / min(max(taper, taperFrames*cost), taperFrames*taper)
+	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)-max(m.backlog-short, 0)/backlogTaper) {
 		return false
 	}
 	m.debt += penalty * cost
@@ -113,11 +114,14 @@ func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protoco
 	after, linked := header.After()
 	since, behind := m.holes[endOf(&after)]
 	if delete(m.holes, endOf(&after)); !behind || now-since > holeLife {
-		if since = now; linked {
+		if linked {
 			taken = m.extend(cost)
 		} else {
 			taken = m.take(cost, func() float64 { return Lot(id) })
 		}
+	}
+	if !behind {
+		since = now
 	}
 	if !taken {
 		if m.holes == nil || len(m.holes) >= maxHoles {

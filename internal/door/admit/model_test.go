@@ -20,6 +20,8 @@ const (
 	step = 10 * time.Millisecond
 	// capacity is the model's, unless a test changes it.
 	capacity = 12_000
+	// heldLag is the longest that the feed may trail once an overload has settled. Real machines need that much queue to stay busy.
+	heldLag = 1500 * time.Millisecond
 	// apart is how many steps later each operator sees a frame, or the feed, than the one before.
 	apart = 3
 	// grantDelay is how long a grant takes to show in the offer.

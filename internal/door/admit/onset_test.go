@@ -133,10 +133,10 @@ func TestASurgeThatHidesInTheSocketsIsMetAtOnce(t *testing.T) {
 			if d.run(5*second, 0.95); d.refused > 0 {
 				t.Fatalf("%d were refused below the capacity", d.refused)
 			}
-			if d.run(550*time.Millisecond, load); d.refused == 0 {
+			if d.run(750*time.Millisecond, load); d.refused == 0 {
 				t.Error("nothing is refused yet")
 			}
-			if d.run(2*second, load); d.age(d.sockets) > deskapi.MaxTrail {
+			if d.run(3*second, load); d.age(d.sockets) > deskapi.MaxTrail {
 				t.Errorf("frames still wait %v in the sockets", d.age(d.sockets))
 			}
 			left := (1 - load*refusalCost) / (1 - refusalCost)

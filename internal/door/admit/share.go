@@ -143,10 +143,13 @@ func (d *demand) divide(budget float64, last Level, elapsed time.Duration) Level
 	if budget < unlimited {
 		most = max(most, last.Share+budget*elapsed.Seconds()/float64(1+len(d.busy)))
 	}
-	if budget == unlimited && most > advice.AccountLimit || most > budget && d.at(Level{1, budget}) <= budget {
+	if whole := d.at(Level{1, min(most, budget)}); whole <= budget && most > min(budget, whole, advice.AccountLimit) {
 		return open
 	}
-	var l Level
+	l := Level{1, most}
+	if budget == unlimited {
+		return l
+	}
 	l.Usual = highest(leastRate, 1, func(usual float64) bool { return d.at(Level{usual, 0}) <= usualShare*budget })
 	l.Share = highest(leastRate, min(most, budget), func(share float64) bool { return d.at(Level{l.Usual, share}) <= budget })
 	return l

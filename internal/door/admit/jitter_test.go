@@ -1,0 +1,61 @@
+package admit
+
+import (
+	"testing"
+	"time"
+)
+
+// unevenly runs with a capacity that changes every 250 ms, from a fifth of its mean to nearly twice that, as real machines' does.
+func (n *network) unevenly(length time.Duration, load float64) (all outcome) {
+	const spell = 250 * time.Millisecond
+	defer func(mean float64) { n.capacity = mean }(n.capacity)
+	mean, swing := n.capacity, 0.0
+	for i := range length / spell {
+		if swing = -swing; i%2 == 0 {
+			swing = 1.6*n.random.Float64() - 0.8
+		}
+		n.capacity = mean * (1 + swing)
+		o := n.run(spell, load)
+		all.wanted, all.heldBack, all.refused, all.holes = all.wanted+o.wanted, all.heldBack+o.heldBack, all.refused+o.refused, all.holes+o.holes
+		all.used, all.worstLag = all.used+o.used*(1+swing)*float64(spell)/float64(length), max(all.worstLag, o.worstLag)
+	}
+	return all
+}
+
+// A heavier load also takes longer, with no queue.
+func TestAStepThatFitsUnevenMachinesLosesNothing(t *testing.T) {
+	each(t, []float64{0.7, 0.85}, func(n *network, load float64) {
+		n.heeding()
+		n.unevenly(8*second, load*3/8)
+		n.delay += 200 * time.Millisecond
+		o := n.unevenly(20*second, load)
+		n.require(o.lost() == 0, "nothing is lost", o)
+	})
+}
+
+func TestUnevenMachinesStayFullInAnOverload(t *testing.T) {
+	each(t, []float64{1.5, 2.5}, func(n *network, load float64) {
+		n.heeding()
+		n.unevenly(8*second, 0.35)
+		n.delay += 200 * time.Millisecond
+		n.unevenly(4*second, load)
+		held := n.unevenly(15*second, load)
+		n.require(held.used > 0.95 && held.holes < held.wanted/1000 && held.worstLag < 2*second, "the capacity is used", held)
+		n.unevenly(3*second, 0.85)
+		after := n.unevenly(8*second, 0.85)
+		n.require(after.lost() == 0, "no limit outlasts it", after)
+	})
+}
+
+// The new leader's first blocks are small.
+func TestAChangeOfLeaderWithASlowStartLosesNothing(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(8*second, 0.4)
+	lost := n.pause(900*time.Millisecond, 0.4).lost()
+	n.capacity /= 15
+	lost += n.run(500*time.Millisecond, 0.4).lost()
+	n.capacity *= 15
+	o := n.run(5*second, 0.4)
+	n.require(lost+o.lost() == 0, "nothing is lost", o)
+}
