@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
+	"tidewater/internal/door/desk"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/tune"
 	"tidewater/protocol"
@@ -255,5 +257,25 @@ func TestAFloodIsReadForItsCancelsUntilRefusalsTakeTooMuchOfTheDoor(t *testing.T
 	}
 	if s.pass(2 * time.Second); first.paused {
 		t.Error("a stream that has stopped flooding is not read")
+	}
+}
+
+// The overload is there from the new desk's first moment.
+func TestAMakerKeepsItsUsualRateThroughARestart(t *testing.T) {
+	before := newShedder(t, calm)
+	_, last := before.maker()
+	s := &shedder{level: flooded, nonce: before.nonce}
+	s.rig = newRigOn(before.sequencer, t, func(_ *door.Config, c *desk.Config) {
+		c.Admission = admit.Config{Seed: 2, Level: func() admit.Level { return s.level }}
+	})
+	s.began += protocol.SpanOf(before.now)
+	s.pass(protocol.Heartbeat)
+	w := s.dial(1)
+	for range 40 {
+		bundles := s.chain(1, 10, 10, last)
+		last = bundles[len(bundles)-1]
+		w.send(bundles...)
+		s.expectTaken(bundles...)
+		s.pass(admit.Interval)
 	}
 }

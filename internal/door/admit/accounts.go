@@ -13,8 +13,8 @@ const (
 	margin = 1.25
 	memory = 15 * time.Second
 	noise  = 3
-	// Warmup is the history that a node needs before it knows usual rates.
-	Warmup = 3 * time.Second
+	// warmup is the history that a node needs before it knows usual rates.
+	warmup = time.Second
 	// A gap in the feed counts as at most maxGap, so that no outage erases them.
 	maxGap = protocol.Second / 2
 )
@@ -93,7 +93,7 @@ func (a *accounts) remember(at protocol.Stamp, learning bool) {
 	}
 }
 
-func (a *accounts) young() bool { return a.history.age < Warmup.Seconds()/memory.Seconds() }
+func (a *accounts) young() bool { return a.history.age < warmup.Seconds()/memory.Seconds() }
 
 // feedRate returns the mean rate of all accounts together.
 func (a *accounts) feedRate() float32 { return float32(a.all) * a.perCount }

@@ -18,9 +18,9 @@ const (
 	// What is admitted past that costs penalty times as much, so that it does not pay to ignore a grant.
 	penalty = 1.2
 	// A frame's chance then falls by a factor of e with each taper of debt, and is none after maxTapers.
-	taper        = 1.0
+	taper        = 1.25
 	taperFrames  = 6   // or each so many frames, if they are long
-	backlogTaper = 0.5 // and with so much backlog
+	backlogTaper = 0.4 // and with so much backlog
 	maxTapers    = 3
 	// Urgent bundles may run urgentLoan calls further ahead.
 	urgentLoan = protocol.MaxBundleCalls
@@ -86,7 +86,7 @@ func (m *Meter) take(cost float64, lot func() float64) bool {
 	}
 	share := m.allowance / penalty * stride(max(m.at-m.began, 2*Interval), time.Second) / m.offered
 	tapers := (m.debt - burst) / min(max(taper, taperFrames*cost), taperFrames*taper)
-	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)-max(m.backlog-short, 0)/backlogTaper) {
+	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)-max(m.backlog-short/2, 0)/backlogTaper) {
 		return false
 	}
 	m.debt += penalty * cost

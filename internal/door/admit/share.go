@@ -160,7 +160,7 @@ func highest(low, high float64, fits func(float64) bool) float64 {
 	if fits(high) {
 		return high
 	}
-	for high > 1.005*low {
+	for high > 1.002*low {
 		if middle := math.Sqrt(low * high); fits(middle) {
 			low = middle
 		} else {

@@ -66,7 +66,7 @@ func Start(t testing.TB, configure func(*door.Config, *desk.Config)) *Sequencer 
 	check(t, err)
 	s.log, err = wal.Open(disk.NewMemory(1), "data", wal.Options{})
 	check(t, err)
-	s.Archive, err = archive.Open(s.log, s.Genesis, archive.Options{})
+	s.Archive, err = archive.Open(s.log, s.Genesis, archive.Options{RecentBytes: 256 << 10})
 	check(t, err)
 
 	ctx := t.Context() // a fuzz test may not be asked for it once its target runs
