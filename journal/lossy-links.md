@@ -66,6 +66,6 @@ This is a model of the map's links, with its 0.01% loss, blocking behind a lost 
 | 8 | 319, 324 | 318, 320 | 404, 525 | 398, 400 |
 | 17 | 319, 339 | 318, 320 | 423, 543 | 398, 409 |
 
-Copies now go whenever the operator is in step. In place of the lag, a queue on either connection stops them, since that is what a full link looks like. At 1,000,000 tx/s a segment has about 40 KiB, which was over the limit of 32, so version 6 of the peer protocol takes 128.
+Copies now go whenever the operator is in step. In place of the lag, a queue on either connection stops them, since that is what a full link looks like. At 1,000,000 tx/s a segment has about 40 KiB, which was over the limit of 32, so version 6 of the peer protocol (6671139b) takes 128.
 
 One machine cannot show the gain, since without load the lag stays under 600 ms. There 21 operators with five dead, at 20,000 tx/s and 0.05% loss, had p99s of 701, 673 and 687 ms before, and 790, 673 and 653 after. The host was busy in the first three runs of the six.
