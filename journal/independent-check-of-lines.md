@@ -44,4 +44,4 @@ The machine was too noisy to compare processor time.
 - A light client's probe gets its Head at once and its Tally later, so each door writes twice. A flag on the call that asks for both once it is decided would make that one write.
 - A busy client asks for a Tally only once it has a receipt that no heartbeat has covered. That receipt, and those behind it, then wait a round trip. Doors could send a busy stream its Tally sooner.
 
-Neither was built.
+[Both were then cured at the door](when-tallies-are-sent.md).

@@ -13,7 +13,7 @@ import (
 )
 
 // This is the record layer of TLS 1.3 (RFC 8446, sections 4.6.3, 5 and 7) for TLS_AES_128_GCM_SHA256.
-// takeover.go says when a stream uses it, and journal/a-cheaper-door.md why.
+// takeover.go says when a stream uses it, and journal/own-tls-records.md why.
 
 const (
 	recordHeader = 5
