@@ -24,7 +24,7 @@ It has a test in simulated time. **It was not measured under load.** These were 
 | Junk | 0.2 (15) | 0.3 (8) | 0.90 | 0.79 |
 | Replays | 0.1 (10) | 0.2 (12) | 0.87 | 0.75 |
 | Pings | 9.1 (21) | 0.2 (11) | 1.39 | 0.71 |
-| Forgeries | 13.7 (134) | FORGE1 | 1.64 | FORGE2 |
+| Forgeries | 13.7 (134) | **24 (798)** | 1.64 | 1.72 |
 
 Junk and replays were metered already. The others found four kinds of work that nobody paid for:
 
@@ -33,6 +33,15 @@ Junk and replays were metered already. The others found four kinds of work that 
 - A new connection had a fresh budget of 10 ms, for a handshake of 0.4. One from an address in debt now has 0.2 ms (aa646ed2).
 - A connection could have 8,192 frames hashed before its first signature was checked. It now has 1,024 (f27e31f6).
 
-**Wrong guess.** I expected the second to cure the forgeries. With it alone, steady frames were 9 to 10 ms late, since the forgers simply came back.
+**Forgers that connect again and again are not cured.** With only the first two changes, three runs had steady frames 9 to 10 ms late (52 to 73). The table's run has all four, and its flood wrote about 3 GB a second. Over half of the door's time was then the kernel's, which on loopback includes the flood's own sending. I did not trace its p99.
+
+In three alternating runs with one core for the door and one for the flood, at 10,000 steady frames a second, that core was full either way:
+
+| | Before | After |
+|---|---|---|
+| Stamped, ms late (p99) | 3.6 to 4.7 (14) | 0.5 to 1.1 (11 to 17) |
+| Listed | 15 to 16 (36 to 46) | **23 to 32 (66 to 83)** |
+
+So the work moved from the poller to the checkers. My guess is that a forger that is cut off sooner spoils more small batches. The next step would be to keep new streams from an address in debt in batches of their own, with a narrow window.
 
 An address in debt may still open streams, or a forger could keep its neighbours out. So handshakes can take a third of a door, as before.
