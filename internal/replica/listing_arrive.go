@@ -156,7 +156,7 @@ func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	default:
 		in.own.noteDeath(run)
 		listed := in.own.listInTurn(run, a.Stamp, in.forms.formFor(a, run, source), skip)
-		source.Credit = min(source.Credit+listed, maxCredit)
+		in.forms.credit(source, listed)
 		if listed > 0 && a.refused == nil && run.Loc() == 0 {
 			in.logAhead(run)
 		}

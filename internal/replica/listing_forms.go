@@ -17,6 +17,8 @@ const (
 	// more for a while once another has let the operators down.
 	probation     = 64
 	waryProbation = 16384
+	// Trust begins only a trial later, and a trial after a suspicion, since peers take that long to say what they lacked.
+	trial = time.Second
 	// Each transaction earns one credit, and costs letDown if peers lack it. So a
 	// steady sender is forgiven a stall, when more bytes would only make it worse.
 	letDown   = 16
@@ -66,12 +68,20 @@ func (fm *forms) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Fo
 		fm.pushes.Push(push{fm.own.writer.Height(), run.BodyBytes()})
 		fm.pushed += run.BodyBytes()
 		return pool.Bodies
-	case a.forward, partial:
+	case a.forward, partial, now < source.TrustedFrom:
 		return fm.refsWithin(&fm.refs, run)
 	case source.Credit < probation, now < fm.waryUntil && source.Credit < waryProbation:
 		return fm.refsWithin(&fm.probation, run)
 	}
 	return pool.Short
+}
+
+// credit notes that the own lane has listed so many of a connection's transactions.
+func (fm *forms) credit(source *pool.Source, listed int) {
+	if source.Credit < probation && source.Credit+listed >= probation {
+		source.TrustedFrom = max(source.TrustedFrom, fm.now.Since+trial)
+	}
+	source.Credit = min(source.Credit+listed, maxCredit)
 }
 
 // mayPush reports whether the slowest link has room for a run's bodies, after those that went with earlier segments.
@@ -110,7 +120,8 @@ func (fm *forms) asked(run *pool.Run, by int) {
 		return
 	}
 	if source.Credit -= letDown * len(run.Txs); source.Credit < 0 {
-		if source.Credit, source.PartialUntil = 0, fm.now.Since+suspicion; run.Form == pool.Short {
+		source.Credit, source.PartialUntil, source.TrustedFrom = 0, fm.now.Since+suspicion, fm.now.Since+suspicion+trial
+		if run.Form == pool.Short {
 			fm.waryUntil = fm.now.Since + suspicion
 		}
 	}

@@ -54,6 +54,7 @@ const (
 type Source struct {
 	Credit       int           // grows with what it sends, and shrinks when others lack that
 	PartialUntil time.Duration // until then, others are assumed to lack what it sends
+	TrustedFrom  time.Duration // until then, its credit is on trial
 	Address      uint32        // stands for where it comes from, and never changes
 }
 
