@@ -1,5 +1,7 @@
 # Doors first
 
+[Being behind](being-behind.md) has since removed the backlog's wait for the doors, and replaced the rule for awaiting a checkpoint.
+
 ## The problem
 
 On [21 machines](bundles-at-full-size.md#the-fifth-question), an operator that lost a quarter of its cores fell behind in a burst and stayed there. A restarted one took 4 to 7.5 s to open its log, 2 s more to begin, and two joins to be in step.

@@ -131,7 +131,7 @@ func (d dice) millis(low, high int) time.Duration {
 // that the rarer pairs of them meet too.
 func Draw(seed uint64) Scenario {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	s := Scenario{Seed: seed, Operators: 5, Tick: pick[time.Duration](d, 20, 50, 100, 100, 100, 100, 100, 100) * time.Millisecond,
+	s := Scenario{Seed: seed, Hasty: seed%2 == 0, Operators: 5, Tick: pick[time.Duration](d, 20, 50, 100, 100, 100, 100, 100, 100) * time.Millisecond,
 		MaxExpiry: d.millis(2000, 6000), Delay: d.millis(1, 120), Gap: d.millis(150, 600), Storm: d.millis(5000, 16000)}
 	if d.IntN(10) == 0 {
 		s.Operators = 9
