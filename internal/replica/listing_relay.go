@@ -222,6 +222,9 @@ func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 
 // relays reports whether the state allows the relay of a run that few or many lanes list, one of them at a stamp.
 func (rl *relay) relays(few bool, stamp protocol.Stamp) bool {
+	if due := stamp + protocol.SpanOf(nearHead); rl.execution.result().Time < due && due <= rl.head.Time {
+		return false // it is most likely in a final block that is yet to be ordered here
+	}
 	switch rl.state {
 	case InStep:
 		return true

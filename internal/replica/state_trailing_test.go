@@ -155,3 +155,13 @@ func TestOneLanesWordBringsInWhatWasKept(t *testing.T) {
 	c.peerLists(1, chain[2])
 	c.expectLane("ABC")
 }
+
+func TestNothingIsRelayedThatAFinalBlockIsAboutToShowAsOrdered(t *testing.T) {
+	b := newBench(t)
+	b.state, b.head.Time = Late, 5*protocol.Second
+	for own, want := range map[protocol.Stamp]bool{3 * protocol.Second: false, 4 * protocol.Second: true} {
+		if b.execution.chain.result.Time = own; b.listing.relays(false, 3*protocol.Second) != want || !b.listing.relays(false, b.head.Time) {
+			t.Errorf("with its ledger at %v, it relays the older run: %t", own.Duration(), !want)
+		}
+	}
+}
