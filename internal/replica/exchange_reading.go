@@ -60,13 +60,3 @@ func (xc *exchange) unread() time.Duration {
 	slices.Sort(waits)
 	return min(max(waits[xc.Genesis.F()], 0), fetch.Patience)
 }
-
-func (xc *exchange) quorumHeard() bool {
-	heard := 0
-	for from := range xc.inbox.senders {
-		if r := &xc.inbox.senders[from].reading; r.until != 0 && xc.now.Since-r.moved < waitAgain+xc.period().Duration() {
-			heard++
-		}
-	}
-	return heard >= xc.Genesis.Quorum()
-}

@@ -44,6 +44,10 @@ type joining struct {
 	now     atomic.Int64 // the replica's time, for other goroutines
 	ticked  time.Duration
 
+	// head is the watermark that was last known to be final, since headMoved.
+	head      protocol.Stamp
+	headMoved time.Duration
+
 	searching bool // for a checkpoint above height
 	height    uint64
 	began     time.Duration
@@ -110,6 +114,9 @@ func (ex *execution) tickJoining() {
 	j.now.Store(int64(ex.now.Since))
 	j.service.Yield(ex.pause())
 	j.service.Tick(ex.now.Since)
+	if ex.head.Time > j.head {
+		j.head, j.headMoved = ex.head.Time, ex.now.Since
+	}
 	j.landed = j.landed && ex.state != InStep
 	status := ex.machine.Status()
 	if why := ex.whyJoin(status); why != "" {
@@ -187,10 +194,9 @@ func (ex *execution) followJoin(status consensus.Status) {
 }
 
 // prefersNext reports whether to wait for the checkpoint after one. That costs far less than
-// a second of the calls that the doors have missed, but it must be on its way.
+// a second of the calls that the doors have missed, but it must be on its way: a network that stops may need this node.
 func (ex *execution) prefersNext(checkpoint protocol.Stamp) bool {
-	spared := ex.exchange.quorumHeard() || !ex.now.InStep // nobody counts as heard until the clock is set
-	coming := spared && ex.now.Clock-ex.head.Time <= maxLag && ex.now.Clock-checkpoint < ledger.CheckpointInterval+maxLag
+	coming := ex.now.Since-ex.joining.headMoved < nearHead && ex.now.Clock-checkpoint < ledger.CheckpointInterval+maxLag
 	return coming && ex.joining.beganAt-checkpoint > protocol.Second && ex.busySpan(ex.chain.result, ex.head, 0)
 }
 

@@ -165,3 +165,18 @@ func TestNothingIsRelayedThatAFinalBlockIsAboutToShowAsOrdered(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinerAwaitsTheNextCheckpointOnlyWhileTheNetworkGoesOn(t *testing.T) {
+	ex := &newBench(t).execution
+	ex.now.Since, ex.now.Clock, ex.joining.beganAt = time.Second, 11500*protocol.Millisecond, 11500*protocol.Millisecond
+	ex.head = protocol.Result{Time: 11 * protocol.Second, Size: 1_000_000}
+	ex.joining.landed = true // so that no search begins
+	ex.state = Trailing
+	if ex.tickJoining(); !ex.prefersNext(10*protocol.Second) || ex.prefersNext(11*protocol.Second) {
+		t.Error("it should wait unless the checkpoint is fresh")
+	}
+	ex.now.Since += nearHead
+	if ex.tickJoining(); ex.prefersNext(10 * protocol.Second) {
+		t.Error("it waits though nothing becomes final")
+	}
+}
