@@ -25,17 +25,16 @@ type carrier struct {
 }
 
 // entrust returns the requests that are worth sending, with each long gap's going to its carrier.
+// The round that picks a carrier goes to all of its holders, or one that is dead could be picked for ever.
 func (xc *exchange) entrust(requests []lane.Request) (worthwhile []lane.Request) {
 	before, read := xc.carriers, xc.now.Since-xc.unread()
 	for _, q := range requests {
-		latest, c := xc.lanes.Latest(q.Lane), &xc.carriers[q.Lane]
-		switch {
+		switch latest := xc.lanes.Latest(q.Lane); {
 		case latest == nil || latest.Height < q.From+longGap:
-		case q.To < q.From+longGap && read >= before[q.Lane].until: // each new carrier has others beside it, for the gap's start
-		case read < c.until:
-			q.Peer = c.peer
-		default:
-			*c = carrier{q.Peer, xc.now.Since + xc.RoundTrip(q.Peer) + carrierPatience}
+		case read < before[q.Lane].until:
+			q.Peer = before[q.Lane].peer
+		case q.To >= q.From+longGap:
+			xc.carriers[q.Lane] = carrier{q.Peer, xc.now.Since + xc.RoundTrip(q.Peer) + carrierPatience}
 		}
 		if !slices.Contains(worthwhile, q) {
 			worthwhile = append(worthwhile, q)

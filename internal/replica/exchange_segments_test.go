@@ -47,3 +47,15 @@ func TestAStrandedChainIsServedOnlyForABlock(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadCarrierKeepsNoOtherHolderFromBeingAsked(t *testing.T) {
+	b := newBench(t)
+	for range 100 {
+		b.sealed(1, pool.Short)
+	}
+	b.hear(1, pool.Short)
+	top := b.writers[1].Height()
+	if asked := b.exchange.entrust([]lane.Request{{Peer: 2, Lane: 1, From: top - 100, To: top}, {Peer: 1, Lane: 1, From: top - 100, To: top}}); len(asked) != 2 {
+		t.Errorf("it asked only %v", asked)
+	}
+}
