@@ -4,7 +4,7 @@ Hostile clients cost steady traders 1 to 18% of their calls at full size. This t
 
 ## What each costs
 
-21 operators of one core played the first five phases of `hostile.json` at `--rate-scale 0.15 --time-scale 0.3`, unchecked, with the old admission. These are five runs, of 799a5473 and e076026b. A sixth had a third of its control refused on a starved host, and is left out.
+21 operators of one core played the first five phases of `hostile.json` at `--rate-scale 0.15 --time-scale 0.3`, unchecked, with the old admission. These are five runs, of 799a5473 and e076026b. A sixth had two fifths of its control refused on a starved host, and is left out.
 
 | Phase | Steady calls lost | p99 beyond the control's |
 |---|---|---|
