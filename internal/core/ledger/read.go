@@ -34,7 +34,7 @@ type reading struct {
 	admitted []order.Name      // of the run that is being admitted
 	singles  []order.Listing   // of the run that is being listed one by one
 	ignored  map[*pool.Tx]bool // in this block
-	early    []*pool.Run       // whose listings were out of turn
+	early    []int             // the entries whose listings were out of turn
 }
 
 // cursor is a place in one lane's new segments.
@@ -115,7 +115,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
 		switch entry, note := &entries[i], o.noteOf(entries[i].Number); {
 		case listings[i].Count == 1:
-			o.early = append(o.early, o.unread.Run(i))
+			o.early = append(o.early, i)
 		case len(strange) > 0 && strange[0] == i:
 			strange, sights = strange[1:], o.admitRun(lane, o.unread.At(i), sights, out)
 		case note != nil && note.first == noName:
@@ -282,20 +282,15 @@ func (o *Orderer) listEach(lane int, at protocol.Stamp, note *note) {
 }
 
 func (o *Orderer) skipEarly(lane int, out *Ordered) {
-	out.OutOfTurn[lane] += len(o.early)
-	if o.config.Unheeded.Has(lane) {
-		clear(o.early)
-		o.early = o.early[:0]
-	}
-	for _, run := range o.early {
-		run.Warm()
-	}
-	for _, run := range o.early {
-		simd.Touch(unsafe.SliceData(run.Txs))
-	}
-	for _, run := range o.early {
-		out.Skipped = append(out.Skipped, Skip{lane, run.Txs[0], OutOfTurn})
-	}
-	clear(o.early)
+	early := o.early
 	o.early = o.early[:0]
+	if out.OutOfTurn[lane] += len(early); o.config.Unheeded.Has(lane) {
+		return
+	}
+	for _, i := range early {
+		simd.Touch(&o.unread.Run(i).Txs)
+	}
+	for _, i := range early {
+		out.Skipped = append(out.Skipped, Skip{lane, o.unread.Run(i).Txs[0], OutOfTurn})
+	}
 }
