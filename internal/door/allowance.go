@@ -70,6 +70,15 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 	return a.meter.Take(f.read, rate, max(float32(submit.Count), float32(len(submit.Txs))/advice.UnitBytes), func() float64 { return s.lot(f, submit) })
 }
 
+// holdsExcess reports whether a frame that is past the allowance is checked all the same, and if so marks it.
+func (s *Stream) holdsExcess(f *frame, submit protocol.PackedSubmit) bool {
+	if !f.bundled || !s.allowance.meter.Holds(submit.Bundle.Header()) {
+		return false
+	}
+	f.flags |= deskapi.Excess
+	return true
+}
+
 // lot returns a frame's admit.Lot.
 func (s *Stream) lot(f *frame, submit protocol.PackedSubmit) float64 {
 	if f.bundled {

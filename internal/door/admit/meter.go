@@ -27,6 +27,9 @@ const (
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
 	holeLife = 500 * time.Millisecond
 	maxHoles = 64
+	// As much again as the allowance is worth holding, with a burst of heldBurst. What expires copyAge before an earlier bundle is taken for a copy.
+	heldBurst = 3
+	copyAge   = protocol.Second / 20
 )
 
 // Meter holds one connection to its allowance, before any check. It belongs to whoever reads the connection.
@@ -40,7 +43,9 @@ type Meter struct {
 	backlog       float64
 	// offered fades over a second, and urgent is the weight of urgent bundles that the allowance has yet to cover.
 	offered, urgent float64
-	stopped         bool // see extend
+	held            float64        // like debt, for Holds
+	latest          protocol.Stamp // expiry
+	stopped         bool           // see extend
 	// holes has the last refused bundle of each chain, and when its first was refused.
 	holes map[uint64]time.Duration
 }
@@ -68,6 +73,7 @@ func (m *Meter) offer(now time.Duration, allowance, weight float32) float64 {
 		return min(debt, burst)*min(times, 1) + max(debt-burst, 0)*min(times, 2)
 	}
 	m.debt, m.claimed, m.urgent = settle(m.debt), min(settle(m.claimed), 2*burst), max(m.urgent-rate*elapsed, 0)
+	m.held = max(m.held-elapsed, 0)
 	m.offered, m.allowance, m.at = m.offered*math.Exp(-elapsed)+float64(weight), rate, max(now, m.at)
 	return float64(weight) / rate
 }
@@ -106,6 +112,7 @@ func (m *Meter) extend(cost float64) bool {
 func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protocol.BundleHeader, id *protocol.ID) (taken bool) {
 	weight := advice.WeighBundle(header)
 	cost := m.offer(now, allowance, weight)
+	m.latest = max(m.latest, header.Expiry())
 	delete(m.holes, endOf(id))
 	if advice.Urgent(id.UnitExpiry()) && m.urgent+float64(weight) <= urgentLoan+m.allowance*burst { // its other calls then wait for it
 		m.urgent, m.debt = m.urgent+float64(weight), max(m.debt, min(m.debt+cost, burst+advice.MaxDebt.Seconds()))
@@ -130,4 +137,14 @@ func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protoco
 		m.holes[endOf(id)] = since
 	}
 	return taken
+}
+
+// Holds reports whether a bundle that TakeBundle has just refused is worth a check. Doors stop a chain at somewhat different
+// bundles, and to fetch what another has admitted would hold up that operator's whole lane.
+func (m *Meter) Holds(header *protocol.BundleHeader) bool {
+	if _, linked := header.After(); !linked || m.held > heldBurst || header.Expiry() < m.latest-copyAge {
+		return false
+	}
+	m.held += float64(advice.WeighBundle(header)) / m.allowance
+	return true
 }

@@ -122,6 +122,9 @@ const (
 	Settled
 	// A door of release 0.6.0 may set this one too.
 	_
+	// Excess is on a Submit that is past its allowance. The desk refuses it, and the node holds it in case a peer has admitted it.
+	// A desk of release 0.6.0 grants nothing, and so never sees it.
+	Excess
 )
 
 // Event is a client's frame, or news of its stream.
