@@ -141,31 +141,29 @@ func TestAFloodGainsNothingByItsChoiceOfChainsOrLots(t *testing.T) {
 		s := newShedder(t, sharing)
 		w, root := s.granted(1), s.sign(0, 1, nil)
 		last, calls := root, 0
-		for look := range 160 {
+		for range 240 {
 			for range 4 {
 				b := next(s, root, last)
 				if s.admits(w, b) {
-					if last = b; look >= 60 {
-						calls += 10
-					}
+					last, calls = b, calls+10
 				}
 			}
 			s.pass(admit.Interval)
 		}
-		if calls > 5*250 || calls < 5*150 {
-			t.Errorf("%s: %d calls are admitted in 5 s, at 200 a second", name, calls)
+		if calls > 13*220+256 || calls < 12*150 {
+			t.Errorf("%s: %d calls are admitted in 12 s, at 200 a second", name, calls)
 		}
 	}
 }
 
-func TestNothingBehindAHoleIsCheckedAndAResendMendsIt(t *testing.T) {
+func TestLittleBehindAHoleIsCheckedAndAResendMendsIt(t *testing.T) {
 	s := newShedder(t, sharing)
-	w, chain := s.granted(1), s.chain(0, 40, 10, nil)
+	w, chain := s.granted(1), s.chain(0, 200, 10, nil)
 	w.send(chain...)
 	admitted, held := s.taken()
 	hole := len(admitted)
-	if !slices.EqualFunc(admitted, chain[:hole], func(id protocol.ID, b protocol.Bundle) bool { return id == idOf(b) }) || hole < 10 || hole > 30 || len(held) > 0 {
-		t.Fatalf("%d bundles are admitted, and %d checked in vain", hole, len(held))
+	if !slices.EqualFunc(admitted, chain[:hole], func(id protocol.ID, b protocol.Bundle) bool { return id == idOf(b) }) || hole < 10 || hole > 30 || len(held) < 60 || len(held) > 70 {
+		t.Fatalf("%d bundles are admitted, and %d held", hole, len(held))
 	}
 	s.pass(400 * time.Millisecond)
 	if s.admits(w, s.sign(0, 1, chain[len(chain)-1])) {
@@ -188,7 +186,7 @@ func TestAChainThatOnlyThisDoorRefusesIsNotFetchedForLong(t *testing.T) {
 		w.send(last)
 		s.pass(admit.Interval)
 	}
-	if admitted, held := s.taken(); len(admitted)+len(held) < 85 {
+	if admitted, held := s.taken(); len(admitted)+len(held) < 100 {
 		t.Errorf("only %d bundles of 100 reached the replica, which must fetch the rest", len(admitted)+len(held))
 	}
 }

@@ -61,7 +61,7 @@ func TestAConnectionThatHasSpentItsAllowanceCanStillCancel(t *testing.T) {
 	for range 60 {
 		s.admits(w, s.sign(1000, 1, nil))
 	}
-	s.expectCancels(w, protocol.MaxBundleCalls/2)
+	s.expectCancels(w, 200)
 }
 
 func TestAnOrderFromBeforeTheOverloadCanBeCancelled(t *testing.T) {
@@ -113,7 +113,7 @@ func TestAConnectionsAllowanceGoesToItsCancelsFirst(t *testing.T) {
 func TestAFloodOnItsConnectionCostsARestingOrderNoCancel(t *testing.T) {
 	s := newShedder(t, flooded)
 	w := s.granted(1)
-	for range 30 + protocol.MaxBundleCalls {
+	for range 300 {
 		w.send(s.urgent(0, 1, nil))
 	}
 	var seen error

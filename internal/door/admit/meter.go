@@ -23,10 +23,13 @@ const (
 	backlogTaper = 0.4 // and with so much backlog
 	maxTapers    = 3
 	// Urgent bundles may run urgentLoan calls further ahead.
-	urgentLoan = protocol.MaxBundleCalls
+	urgentLoan = 256
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
 	holeLife = 500 * time.Millisecond
 	maxHoles = 64
+	// A connection that is stopped twice in repeatTime takes turns of about longStop.
+	repeatTime = 8 * time.Second
+	longStop   = 2.2
 	// As much again as the allowance is worth holding, with a burst of heldBurst. What expires copyAge before an earlier bundle is taken for a copy.
 	heldBurst = 3
 	copyAge   = protocol.Second / 20
@@ -45,7 +48,10 @@ type Meter struct {
 	offered, urgent float64
 	held            float64        // like debt, for Holds
 	latest          protocol.Stamp // expiry
-	stopped         bool           // see extend
+	// saved is how far its debt may fall below zero, and repeatUntil how soon another stop is a repeat: see extend.
+	saved       float64
+	repeatUntil time.Duration
+	stopped     bool // see extend
 	// holes has the last refused bundle of each chain, and when its first was refused.
 	holes map[uint64]time.Duration
 }
@@ -66,13 +72,13 @@ func (m *Meter) offer(now time.Duration, allowance, weight float32) float64 {
 	rate, elapsed := leeway*float64(allowance), max(now-m.at, 0).Seconds()
 	// An allowance that has risen covers a debt sooner. One that has fallen takes longer only for what is past the burst.
 	times := m.allowance / rate
-	settle := func(debt float64) float64 {
-		if debt = max(debt-elapsed, 0); m.allowance == 0 {
+	settle := func(debt, least float64) float64 {
+		if debt = max(debt-elapsed, least); m.allowance == 0 || debt < 0 {
 			return debt
 		}
 		return min(debt, burst)*min(times, 1) + max(debt-burst, 0)*min(times, 2)
 	}
-	m.debt, m.claimed, m.urgent = settle(m.debt), min(settle(m.claimed), 2*burst), max(m.urgent-rate*elapsed, 0)
+	m.debt, m.claimed, m.urgent = settle(m.debt, -m.saved), min(settle(m.claimed, 0), 2*burst), max(m.urgent-rate*elapsed, 0)
 	m.held = max(m.held-elapsed, 0)
 	m.offered, m.allowance, m.at = m.offered*math.Exp(-elapsed)+float64(weight), rate, max(now, m.at)
 	return float64(weight) / rate
@@ -101,11 +107,30 @@ func (m *Meter) take(cost float64, lot func() float64) bool {
 
 // extend is take for a bundle that follows another. Lots would fill a chain with holes, and doors differ a little about where
 // each begins. So chains run until the burst is spent, and then stop until most of it is back.
+// Those that go on ignoring their grant stop for longer, and save up for a longer run.
 func (m *Meter) extend(cost float64) bool {
-	if m.stopped = m.debt+m.backlog > burst || m.stopped && m.debt > burst/4; !m.stopped {
+	switch {
+	case m.stopped:
+		m.stopped = m.debt > burst/4-m.saved*2/3
+	case m.debt+m.backlog > burst:
+		if m.saved = 0; m.at < m.repeatUntil {
+			m.saved = longStop
+		}
+		m.stopped, m.repeatUntil = true, m.at+repeatTime
+	}
+	if !m.stopped {
 		m.debt, m.claimed = m.debt+cost, m.claimed+cost
 	}
 	return !m.stopped
+}
+
+// hurry is take for an urgent bundle, which has the whole allowance to itself. The connection's other calls then wait for it.
+func (m *Meter) hurry(cost, weight float64) bool {
+	if m.urgent > 0 && m.urgent+weight > urgentLoan+m.allowance*burst {
+		return false
+	}
+	m.urgent, m.debt = m.urgent+weight, max(m.debt, min(m.debt+cost, burst+advice.MaxDebt.Seconds()))
+	return true
 }
 
 // TakeBundle is Take for any bundle. It spends nothing on one that would only wait behind a hole.
@@ -114,9 +139,8 @@ func (m *Meter) TakeBundle(now time.Duration, allowance float32, header *protoco
 	cost := m.offer(now, allowance, weight)
 	m.latest = max(m.latest, header.Expiry())
 	delete(m.holes, endOf(id))
-	if advice.Urgent(id.UnitExpiry()) && m.urgent+float64(weight) <= urgentLoan+m.allowance*burst { // its other calls then wait for it
-		m.urgent, m.debt = m.urgent+float64(weight), max(m.debt, min(m.debt+cost, burst+advice.MaxDebt.Seconds()))
-		return true
+	if advice.Urgent(id.UnitExpiry()) {
+		return m.hurry(cost, float64(weight))
 	}
 	after, linked := header.After()
 	since, behind := m.holes[endOf(&after)]
