@@ -10,7 +10,7 @@
 //
 // Three parts do the work, each with its own state and the files that bear its name:
 //
-//	listing    what the own lane lists: arrivals, relays, the sweep and restarts
+//	listing    what the own lane lists: arrivals, relays, the sweep and restarts (see listing.go)
 //	exchange   segments and runs, to and from peers
 //	execution  certified blocks through the ledger to the archive, and checkpoints
 //
@@ -251,8 +251,7 @@ func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 	return r.execution.positions(positions, ids)
 }
 
-// Draft does all of the work on frames that needs no state: it names them, and logs the bodies
-// of those that are admitted. It is safe from any goroutine, and keeps only the bodies and Refused.
+// Draft does all of the work on frames that needs no state. It is safe from any goroutine, and keeps only the bodies and Refused.
 func (r *Replica) Draft(frames []Frame) []Arrival { return r.listing.draft(frames) }
 
 // Room returns how many entries may wait to be final before clients are refused, if
