@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/tune"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -126,13 +125,10 @@ func (b *batches) keeps(s *Stream, now time.Duration) float64 {
 }
 
 func (d *Door) runChecker(ctx context.Context) {
-	run, stop := tune.Background()
-	defer stop()
 	timer := time.NewTimer(never)
 	defer timer.Stop()
 	for batch := d.await(ctx, timer); batch != nil; batch = d.await(ctx, timer) {
-		run(func() { d.check(batch) })
-		d.finish(batch)
+		d.Finish(batch)
 	}
 }
 
@@ -332,12 +328,8 @@ func (b *batches) busyStreams(now time.Duration) (streams []deskapi.Stream) {
 
 // Finish checks a batch, and hands over all that are then ready.
 func (d *Door) Finish(batch *Batch) {
-	d.check(batch)
-	d.finish(batch)
-}
-
-func (d *Door) finish(batch *Batch) {
 	b := &d.batches
+	d.check(batch)
 	now, q := d.config.Now(), &b.classes[batch.class]
 	b.mu.Lock()
 	q.noteCost(now-batch.claimed, batch.checks, b.limits)

@@ -30,14 +30,7 @@ func defaultLimits(config Config) Limits {
 	if config.Separate {
 		memory *= 4 // it shares none with its core
 	}
-	checkers := max(2, tune.Cores()*3/4)
-	if tune.X("small") {
-		return Limits{Checkers: checkers, Batch: 512, SmallBatch: 256, InHand: 8192, Sightings: tune.TableSize(1<<21, memory)}
-	}
-	if tune.X("few") {
-		checkers = max(2, tune.Cores()/2)
-	}
-	return Limits{Checkers: checkers, Batch: 2048, SmallBatch: 256, InHand: 8192, Sightings: tune.TableSize(1<<21, memory)}
+	return Limits{Checkers: max(2, tune.Cores()*3/4), Batch: 2048, SmallBatch: 256, InHand: 8192, Sightings: tune.TableSize(1<<21, memory)}
 }
 
 // socketLimits shares out the memory that the process may use.

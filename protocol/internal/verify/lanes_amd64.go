@@ -75,9 +75,6 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 	l.points, c.onCurve = resize(l.points, (len(encodings)+7)/8), resize(c.onCurve, len(c.unknown))
 	for from := 0; from < len(c.unknown); from += 8 * len(wide{}) {
 		to := min(from+8*len(wide{}), len(c.unknown))
-		if from%128 == 0 {
-			Yield()
-		}
 		l.decoder.decode(l.points[from/8:(to+7)/8], c.unknown[from:to], c.onCurve[from:to])
 	}
 	for i, place := range l.places {
@@ -113,7 +110,6 @@ func (l *lanes) vanishesBy(width int, short, long []term) bool {
 		for size := range l.buckets {
 			l.buckets[size] = emptyBuckets
 		}
-		Yield()
 		l.fill(long, longDigits, g, width)
 		if g < groups(weightBits, width) {
 			l.fill(short, shortDigits, g, width)
