@@ -147,7 +147,7 @@ func (f *feed) blame(l *link, err error) {
 		delete(f.tried, l.number)
 	case errors.Is(err, errNoStrands):
 		delete(f.tried, l.number)
-		l.wholeUntil.Store(new(time.Now().Add(wholeFor)))
+		l.whole.Store(l.whole.Load().next(time.Now()))
 	case protocol.CodeOf(err) == protocol.CodePruned:
 		f.pruned[l.number] = true
 	case errors.Is(err, errBadCopy):

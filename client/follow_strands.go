@@ -19,8 +19,8 @@ const (
 	// It splits once splitFlight bytes come in a round trip, and joins again after joinAfter with under a quarter of that.
 	splitFlight = 256 << 10
 	joinAfter   = 30 * time.Second
-	// A node that does not give strands is not asked for them for wholeFor.
-	wholeFor = 10 * time.Minute
+	// These bound a wholeSpell.
+	leastWhole, mostWhole = 2 * time.Second, 10 * time.Minute
 	// New connections take rampTrips round trips to reach their speed.
 	rampTrips = 12
 )
@@ -29,6 +29,21 @@ var (
 	errRestrand  = errors.New("the feed needs another number of connections")
 	errNoStrands = errors.New("the node does not split its feed")
 )
+
+// wholeSpell is a time in which no reader asks a node for strands. One lost connection looks like a node
+// that has none, so a spell is short, and doubles only if the node fails again soon after.
+type wholeSpell struct {
+	until  time.Time
+	length time.Duration
+}
+
+func (s *wholeSpell) next(now time.Time) *wholeSpell {
+	length := leastWhole
+	if s != nil && now.Sub(s.until) < joinAfter {
+		length = min(2*s.length, mostWhole)
+	}
+	return &wholeSpell{now.Add(length), length}
+}
 
 // width decides how many strands a reader takes.
 type width struct {
@@ -60,7 +75,7 @@ func (w *width) review(l *link, b braid) error {
 }
 
 func (w *width) strands(l *link, roundTrip time.Duration) int {
-	if until := l.wholeUntil.Load(); !w.split || until != nil && time.Now().Before(*until) {
+	if spell := l.whole.Load(); !w.split || spell != nil && time.Now().Before(spell.until) {
 		return 1
 	}
 	return min(max(int(roundTrip/strandTrip), 1), protocol.MaxStrands)

@@ -15,7 +15,7 @@ func Split(config Config) Config {
 // Unsplit counts the nodes that have not given c strands.
 func Unsplit(c *Client) (count int) {
 	for _, l := range c.links {
-		if l.wholeUntil.Load() != nil {
+		if l.whole.Load() != nil {
 			count++
 		}
 	}
@@ -34,6 +34,31 @@ func TestAReaderSplitsOnlyWhileMuchIsInFlight(t *testing.T) {
 			time.Sleep(c.after)
 			if w.observe(c.bytes, time.Second, c.roundTrip); w.strands(new(link), c.roundTrip) != c.want {
 				t.Errorf("%+v: it takes %d strands", c, w.strands(new(link), c.roundTrip))
+			}
+		}
+	})
+}
+
+func TestOneLostStrandCostsSecondsAndANodeWithNoneIsSeldomAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, l := feed{width: width{split: true}, tried: nodeSet{}}, new(link)
+		fail := func() time.Duration {
+			began := time.Now()
+			for f.blame(l, errNoStrands); f.width.strands(l, time.Second) == 1; {
+				time.Sleep(time.Second)
+			}
+			return time.Since(began)
+		}
+		for range 2 {
+			if whole := fail(); whole > 2*time.Second {
+				t.Errorf("after one failure it read on one connection for %v", whole)
+			}
+			asked := 0
+			for began := time.Now(); time.Since(began) < time.Hour; fail() {
+				asked++
+			}
+			if time.Sleep(time.Minute); asked > 15 {
+				t.Errorf("it asked %d times in an hour", asked)
 			}
 		}
 	})
