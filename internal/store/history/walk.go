@@ -25,10 +25,18 @@ type Walker struct {
 
 	last       *consensus.Block // the last one passed
 	segments   map[protocol.Hash]*lane.Segment
+	early      []earlySegment
 	forks      []*lane.Fork
 	checkpoint *Checkpoint // the last one read
 	at         wal.Loc     // of the record in hand
 	flaw       error       // the first thing that made a hole, other than a join
+}
+
+// earlySegment is logged before the blocks to visit. Nearly all such end in earlier blocks, and need never be rebuilt.
+type earlySegment struct {
+	wal.Record
+	lane   int
+	height uint64
 }
 
 // NewWalker returns a Walker that visits the whole blocks from a height on, in
@@ -51,10 +59,30 @@ func (w *Walker) Height() uint64 { return w.last.Height }
 // Take reads the next record, of a kind from wal.KindRun to wal.KindFork.
 func (w *Walker) Take(record wal.Record) error {
 	w.at = record.Loc
+	if record.Kind == wal.KindSegment && w.isEarly() {
+		r := open(record)
+		if h := lane.ReadHeader(r, w.scanner.Genesis); r.Err() == nil {
+			w.early = append(w.early, earlySegment{record, int(h.Lane), h.Height})
+		}
+		return unreadable(record, r.Err())
+	}
 	if err := w.scanner.prepare(record)(); err != nil {
 		return err
 	}
 	return w.err
+}
+
+func (w *Walker) isEarly() bool { return !w.scanner.outline && w.last.Height+1 < w.from }
+
+// passEarly forgets the early segments that the last block covers, and rebuilds the rest if the next is to be visited.
+func (w *Walker) passEarly() error {
+	w.early = slices.DeleteFunc(w.early, func(s earlySegment) bool { return s.height <= w.last.Cut[s.lane].Height })
+	for ; len(w.early) > 0 && !w.isEarly(); w.early = w.early[1:] {
+		if err := w.scanner.visit(w.early[0].Record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // detach strips a draft of its bodies.
@@ -70,6 +98,7 @@ func (w *Walker) pass(c *Checkpoint) {
 	// A power cut may have taken the block's own record, which comes next.
 	w.err = w.final(c.Block, c.Certificate)
 	maps.DeleteFunc(w.segments, func(_ protocol.Hash, s *lane.Segment) bool { return s.Oldest < c.Mark })
+	w.early = slices.DeleteFunc(w.early, func(s earlySegment) bool { return s.Loc < c.Mark })
 }
 
 func (w *Walker) final(b *consensus.Block, c *protocol.Certificate) error {
@@ -79,7 +108,7 @@ func (w *Walker) final(b *consensus.Block, c *protocol.Certificate) error {
 	}
 	// After a gap, the operator has joined here or a record is damaged.
 	if w.last = b; b.Height > parent.Height+1 || b.Height < w.from {
-		return nil
+		return w.passEarly()
 	}
 	block := Block{Parent: parent, Block: b, Certificate: c}
 	if w.checkpoint != nil && w.checkpoint.Block.Height == b.Height {
