@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -96,4 +98,60 @@ func TestACopyIsMadeAndReadOnlyInTurns(t *testing.T) {
 			joiner.holds(blocks)
 		})
 	}
+}
+
+// slowReads takes a millisecond for each kilobyte that it reads.
+type slowReads struct {
+	disk.FS
+	slow *atomic.Bool
+}
+
+type slowFile struct {
+	disk.File
+	slow *atomic.Bool
+}
+
+func (s slowReads) Open(name string) (disk.File, error) {
+	file, err := s.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return slowFile{file, s.slow}, nil
+}
+
+func (f slowFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.slow.Load() {
+		time.Sleep(time.Duration(len(p)) * time.Microsecond)
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestTheLogBeforeACopyKeepsNoOtherPeerWaiting(t *testing.T) {
+	g, blocks := certifiedChain(t, 9, 10)
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		log, err := wal.Open(slowReads{disk.NewMemory(1), &slow}, "log", wal.Options{FileBytes: 32 << 10})
+		check(t, err)
+		for range 100 {
+			log.Append(wal.KindConsensus, make([]byte, 32<<10))
+		}
+		for _, b := range blocks {
+			logBlock(log, b, false)
+		}
+		h, turns, ended := &holder{TB: t}, oneTurn(), make(chan error, 1)
+		check(t, h.open(log, g, 0, func(_, _ uint64) {}))
+		h.survey()
+		slow.Store(true)
+		x := NewExchange(ExchangeConfig{Reports: h.Reports, Backfill: h.backfill, Turns: turns, Send: func(int, []byte) {}})
+		p := &x.partners[1]
+		p.replaceUpload(1, span{From: 8, To: 9})
+		go func() { ended <- x.copy(1, <-p.requests) }()
+		synctest.Wait()
+		began := time.Now()
+		check(t, turns.Do(t.Context(), 2, func() error { return nil }))
+		waited := time.Since(began)
+		if check(t, <-ended); waited > time.Since(began)/20 {
+			t.Errorf("another peer waited %v, and the copy took %v", waited, time.Since(began))
+		}
+	})
 }

@@ -238,7 +238,7 @@ func (r *Reports) Recheck() error {
 	r.suspects = r.suspects[count:]
 	r.mu.Unlock()
 	for _, s := range common(doubted, 1) {
-		if err := r.walk(s, true, func(history.Block) error { return nil }); err != nil && protocol.CodeOf(err) != protocol.CodePruned {
+		if err := r.walk(s, reading{outline: true}, func(history.Block) error { return nil }); err != nil && protocol.CodeOf(err) != protocol.CodePruned {
 			return err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"tidewater/protocol"
 )
 
-// copyStint is how long a copy keeps its slot. It then ends at the next certificate,
+// copyStint is how long a copy keeps its slot after its first block. It then ends at the next certificate,
 // and the peer asks for the rest.
 const copyStint = 15 * time.Second
 
@@ -104,10 +104,13 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	if err := to.stint.Work(u.ctx); err != nil {
 		return err
 	}
-	out, next, began := history.NewCopier(to), u.blocks.From, time.Now()
-	err := x.Reports.Walk(next, math.MaxUint64, func(b history.Block) error {
+	out, next, began := history.NewCopier(to), u.blocks.From, time.Time{}
+	inTurns := reading{yield: func() error { return to.stint.Yield(u.ctx) }}
+	err := x.Reports.walk(span{From: next, To: math.MaxUint64}, inTurns, func(b history.Block) error {
 		if b.Block.Height != next {
 			return errEnough
+		} else if next == u.blocks.From {
+			began = time.Now()
 		}
 		if err := errors.Join(out.Write(b), u.ctx.Err()); err != nil {
 			return err

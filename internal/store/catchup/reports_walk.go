@@ -14,10 +14,17 @@ import (
 
 // Walk visits, in order, the blocks in [from, to] that are held.
 func (r *Reports) Walk(from, to uint64, visit func(history.Block) error) error {
-	return r.walk(span{From: from, To: min(to, math.MaxUint64-1) + 1}, false, visit)
+	return r.walk(span{From: from, To: min(to, math.MaxUint64-1) + 1}, reading{}, visit)
 }
 
-func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error) error {
+// reading is how a walk reads.
+type reading struct {
+	outline bool // See history.NewWalker.
+	// yield, if set, comes between the log's records, of which seconds' worth lie before the first block. Its error ends the walk.
+	yield func() error
+}
+
+func (r *Reports) walk(rest span, how reading, visit func(history.Block) error) error {
 	advance := func(b history.Block) error {
 		rest.From = b.Block.Height + 1
 		return visit(b)
@@ -30,14 +37,14 @@ func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error)
 		}
 		var err error
 		if source.To != 0 {
-			err = r.walkBundle(part, source, stubs, outline, advance)
+			err = r.walkBundle(part, source, stubs, how.outline, advance)
 		} else {
 			own := r.partsAt(source, span{From: part.From, To: rest.To})
 			if len(own) == 0 { // They have just moved.
 				continue
 			}
 			part = hull(own)
-			err = r.walkOwn(own, source.loc, outline, advance)
+			err = r.walkOwn(own, source.loc, how, advance)
 		}
 		if errors.Is(err, wal.ErrPruned) {
 			if now, moved := r.locate(rest); now.From == max(rest.From, part.From) && moved != source {
@@ -134,7 +141,7 @@ func readPart(bundle []byte, g *protocol.Genesis, stubs *history.Stubs, part spa
 }
 
 // walkOwn reads some parts in one pass over the log, and the bundles between them in their turn.
-func (r *Reports) walkOwn(own []span, start wal.Loc, outline bool, visit func(history.Block) error) error {
+func (r *Reports) walkOwn(own []span, start wal.Loc, how reading, visit func(history.Block) error) error {
 	all := hull(own)
 	// reach goes on to a height. What the log has not given before that is lost.
 	reach := func(height uint64) error {
@@ -146,12 +153,12 @@ func (r *Reports) walkOwn(own []span, start wal.Loc, outline bool, visit func(hi
 			if r.lose(missed); len(own) == 1 || height < own[0].To {
 				return nil
 			}
-			if err := r.walk(span{From: own[0].To, To: own[1].From}, outline, visit); err != nil {
+			if err := r.walk(span{From: own[0].To, To: own[1].From}, how, visit); err != nil {
 				return err
 			}
 		}
 	}
-	walker := history.NewWalker(r.genesis, all.From, outline, func(b history.Block) error {
+	walker := history.NewWalker(r.genesis, all.From, how.outline, func(b history.Block) error {
 		if b.Block.Height >= all.To {
 			return nil
 		} else if err := reach(b.Block.Height); err != nil || b.Block.Height < own[0].From {
@@ -162,7 +169,10 @@ func (r *Reports) walkOwn(own []span, start wal.Loc, outline bool, visit func(hi
 	})
 	var refusal error // Kept from scan, which would take visit's errors for the log's.
 	err := r.scan(start, wal.KindRun, wal.KindFork, func(record wal.Record) error {
-		if refusal = walker.Take(record); refusal != nil || walker.Height()+1 >= all.To {
+		if refusal = walker.Take(record); refusal == nil && how.yield != nil {
+			refusal = how.yield()
+		}
+		if refusal != nil || walker.Height()+1 >= all.To {
 			return errEnough
 		}
 		return nil

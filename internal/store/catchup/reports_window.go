@@ -119,7 +119,7 @@ func (r *Reports) compact(blocks []span, position uint64) error {
 	bundler := history.Bundler{Store: r.storer(position), TooLarge: func(from, to uint64) { r.lose(span{From: from, To: to + 1}) }}
 	for _, s := range blocks {
 		// Each gets volumes of its own, since a volume is as young as its newest block.
-		if err := cmp.Or(r.walk(s, false, bundler.Write), bundler.Flush(), r.feed.Seal()); err != nil {
+		if err := cmp.Or(r.walk(s, reading{}, bundler.Write), bundler.Flush(), r.feed.Seal()); err != nil {
 			return err
 		}
 		r.mu.Lock()

@@ -31,7 +31,7 @@ func WriteVolume(w io.Writer, feed *archive.Archive, positions archive.Range, re
 			}
 			return add(b, data)
 		}}
-		err := reports.walk(blocks, false, func(b history.Block) error {
+		err := reports.walk(blocks, reading{}, func(b history.Block) error {
 			lacking--
 			return bundler.Write(b)
 		})
