@@ -20,10 +20,11 @@ func (j *judge) unanswered(m *machine) string {
 }
 
 // checkListedInTime demands that a running operator stamped by its expiry all that it admitted. Promise 4 counts no later report.
+// What other lanes have ordered first needs no report, though a later frame that repeats it may be listed whole.
 func (j *judge) checkListedInTime(m *machine) {
 	for _, item := range j.clients.units {
 		at, listed := j.reports[m.operator][item.ID]
-		if !listed || at <= item.ID.UnitExpiry() || j.everFaulty(m.operator) {
+		if !listed || at <= item.ID.UnitExpiry() || j.everFaulty(m.operator) || j.repeats[report{m.operator, item.ID}] {
 			continue
 		}
 		if slices.ContainsFunc(m.process.allWires, func(w *wire) bool { return w.admitted[item.ID] && !w.closed }) {

@@ -134,3 +134,20 @@ func TestTheJudgeNoticesThatWhatWasAdmittedIsListedLate(t *testing.T) {
 		t.Errorf("the judge says %v", v)
 	}
 }
+
+// The operator's door admits a call that the other lanes have just ordered, so its lane leaves that out.
+func TestARepeatInALaterFrameIsNoLateReport(t *testing.T) {
+	t.Parallel()
+	direct(t, story(5*second, Fault{Kind: Partition, Who: []int{2}, At: 2 * second, For: 3 * second}), func(w *world) {
+		w.clients.stopped, w.shedsNothing = true, true
+		w.runUntil(3 * second)
+		item := w.fresh(second)
+		w.submit([]pool.Item{item}, []int{0, 1, 3, 4}, 0, false)
+		w.runUntil(8 * second)
+		w.machines[2].process.wire(0).admitted[item.ID] = true
+		w.submit([]pool.Item{w.fresh(2 * second), w.fresh(2 * second), item}, everyone, 0, false)
+		if w.runUntil(9 * second); w.judge.reports[2][item.ID] <= item.ID.Expiry() {
+			t.Errorf("the lane has no late repeat of %s", w.judge.describe(item.ID, w.judge.reports))
+		}
+	})
+}

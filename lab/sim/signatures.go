@@ -133,6 +133,9 @@ func (j *judge) segment(p *lane.Packed) {
 			j.listed(tx.ID)
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {
 				reports[tx.ID] = e.Stamp + protocol.Stamp(i)
+				if _, placed := j.positions[tx.ID]; !ok && placed && len(e.Run.Txs) > 1 {
+					j.repeats[report{p.Lane, tx.ID}] = true
+				}
 			}
 		}
 	}
