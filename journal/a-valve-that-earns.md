@@ -17,7 +17,7 @@ These are the steps that a valve which never opens is charged, in `BenchmarkCrow
 - **The debt may go below zero,** since a cycle's steps come before its outputs, and one block at 2,000,000 has more steps than the 4,000 that open the valve. That keeps the state at one number, and the snapshot at its version. Only edition 8 writes a negative one.
 - **Credit fades in 250 ms.** Otherwise a quiet hour would buy a liar a stall of the order.
 - **The floor never falls within a stage.** What a walk remembers of an entry holds only while edges leave.
-- **An output that f lanes lack earns nothing while the valve is open** (7ca18f79). Without that, backlogs with six or eight silent lanes cost 15 to 55% more, just when the order has least to spare.
+- **An output that f lanes lack earns nothing while the valve is open** (7ca18f79). Without that, backlogs with six or eight silent lanes cost 15 to 55% more than with a fixed budget, just when the order has least to spare.
 
 | Not built | Why |
 |---|---|
@@ -26,7 +26,7 @@ These are the steps that a valve which never opens is charged, in `BenchmarkCrow
 | Charge a step by its blockers | Counting them all is the cost that is to be avoided |
 
 **Result.** The valve stays shut with routes within 20 ms at 400,000, 1,000,000 and 2,000,000, and with five dead and 0.1% loss at 1,000,000, where it was open for 99% of units.
-There 20% of units are forced out of a cycle, and the longest wait is 238 ms against 225. A shut valve was the cheaper one in all these.
+There 20% of units are forced out of a cycle, and the longest wait is 238 ms against 225. The stage was no slower in any of these.
 
 Tilt is from `go run ./lab/races -rate R -races 350 -v -run '(one-frankfurt|five-spread)/calm'`, with single transactions and one seed. Each cell has the longest lead overturned, and the share won of races led by under 2 ms.
 

@@ -35,7 +35,7 @@ search that each transaction has brought that to 10 us.
 To save searches, the first walk tries only f, f/2, ... 1 dissenters. So at n = 21, three or four liars gain as much from an
 open valve as five.
 
-[Later](tilt.md), dissenters got weights, and a long path came to be charged step by step.
+[Later](tilt.md), dissenters got weights, and a long path came to be charged step by step. From edition 8 [the budget grows with the rate](a-valve-that-earns.md).
 
 **Its limit.** The valve bounds steps, not the cost of a step. With independent skew for every transaction and lane, one
 search costs about 500 tiles with no cycle in sight, and the valve must stay shut there to keep batches small. [The sieve](order-sieve.md) makes those searches cheap.
