@@ -1,10 +1,12 @@
 package sender
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -82,4 +84,22 @@ func TestCopiesKeepToTheAllowanceAndGoBeforeNewCalls(t *testing.T) {
 	if copied := 10 * (len(v.copies[0]) - before); copied < rate*seconds || copied+other > rate*(seconds+0.5)+10 {
 		t.Errorf("it sent %d calls again, and %d of another chain", copied, other)
 	}
+}
+
+// The client has one bucket, and gives it to whichever call comes first.
+func TestABusyAccountHoldsBackNoLightAccountOfItsClient(t *testing.T) {
+	const tries = 20
+	v, held := newVenue(t, 5, near), 0
+	v.allow(100, 0, 1)
+	light := []protocol.UnsignedCall{{Key: protocol.KeyFromSeed([32]byte{1})}}
+	for range tries {
+		if v.run(10*step, 5); v.Admit(new(Chain), light, v.now) != nil {
+			held++
+		}
+	}
+	var seen error
+	if held > 0 {
+		seen = fmt.Errorf("%d of its %d calls were held back", held, tries)
+	}
+	knownbug.Always(t, seen)
 }
