@@ -59,7 +59,15 @@ func strideEnd(position uint64) uint64 {
 	return position - position%protocol.StridePositions + protocol.StridePositions
 }
 
+// readPage reads once more if a stride's bounds cut a bundle. That came after they were found, as the read waited for its turn.
 func (d *Desk) readPage(address uint32, page *encodedPage) {
+	if d.tryPage(address, page) {
+		page.frame = nil
+		d.tryPage(address, page)
+	}
+}
+
+func (d *Desk) tryPage(address uint32, page *encodedPage) (cut bool) {
 	at, end := page.start, page.start.from+uint64(protocol.MaxProvenEntries)
 	if at.opening {
 		at.from = d.config.Archive.NextUnit(at.from)
@@ -68,18 +76,20 @@ func (d *Desk) readPage(address uint32, page *encodedPage) {
 		end = strideEnd(page.start.from)
 		if at.from > page.start.from && at.from >= min(end, d.config.Archive.Size()) {
 			page.end, page.closes = at.from, at.from >= end
-			return
+			return false
 		}
 		end = d.config.Archive.NextUnit(end)
 	}
 	proven, err := d.feed(d.life, address, at, end-at.from)
 	if page.err = err; err != nil {
-		return
+		return false
 	}
-	last := len(proven.Entries) - 1
+	bodies, last := proven.Bodies(), len(proven.Entries)-1
+	endsUnit := bodies.Call(last).Index+1 == bodies.Unit(last).Calls()
 	page.certificate, page.end = proven.Certificate, proven.End()
-	page.closes = at.strided && page.end >= strideEnd(page.start.from) && proven.Bodies().Call(last).Index+1 == proven.Bodies().Unit(last).Calls()
+	page.closes = at.strided && page.end >= strideEnd(page.start.from) && endsUnit
 	page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
+	return at.opening && bodies.Call(0).Index > 0 || at.strided && page.end == end && !endsUnit
 }
 
 func (d *Desk) isReplay(from uint64) bool { return d.trails(from, replayDistance) }
