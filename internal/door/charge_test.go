@@ -62,12 +62,13 @@ func TestFurtherSignaturesOnOneIDCountAgainstTheAccount(t *testing.T) {
 	r := newRig(t, nil)
 	w, admitted, began := r.dial(1), 0, r.now
 	txs := signAgain(t, r.sequencer, r.Sign(0, 0), 2*admit.AccountLimit)
-	for frame := range slices.Chunk(txs, 1000) {
-		w.submit(frame...)
+	for frames := range slices.Chunk(txs, 2000) { // each batch takes time, in which the account earns more
+		w.submit(frames[:1000]...)
+		w.submit(frames[1000:]...)
 		r.run()
 		admitted += len(slices.DeleteFunc(r.admitted(), func(admitted bool) bool { return !admitted }))
 	}
-	if most := 1.25*admit.AccountLimit*(1+(r.now-began).Seconds()) + 1000; admitted < admit.AccountLimit/2 || float64(admitted) > most || admitted > len(txs)*9/10 {
+	if admitted < admit.AccountLimit/2 || admitted > admit.AccountLimit*3/2 {
 		t.Errorf("%d of %d were admitted in %v", admitted, len(txs), r.now-began)
 	}
 }
