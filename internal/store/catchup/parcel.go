@@ -74,7 +74,7 @@ func (p *Parcel) addBundle(bundle []byte, end uint64) error {
 func (p *Parcel) WriteVolume(w io.Writer) error {
 	return archive.ExportPages(w, p.pages, func(add func(archive.Bundle, []byte) error) error {
 		for _, bundle := range p.bundles {
-			b, data, err := condense(bundle, p.Genesis, &history.Stubs{Find: func(protocol.ID) (uint64, bool) { return 0, false }})
+			b, data, err := condense(bundle, nil, p.Genesis, &history.Stubs{Find: func(protocol.ID) (uint64, bool) { return 0, false }})
 			if err == nil {
 				err = add(b, data)
 			}

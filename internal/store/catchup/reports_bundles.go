@@ -92,8 +92,8 @@ func stubsOf(feed *archive.Archive, from uint64) *history.Stubs {
 }
 
 // condense returns a bundle as a volume has it. Like a run in the log, it counts half of the bodies that it lists.
-func condense(bundle []byte, g *protocol.Genesis, stubs *history.Stubs) (archive.Bundle, []byte, error) {
-	c, err := history.Condense(bundle, g, stubs)
+func condense(bundle []byte, blocks []history.Block, g *protocol.Genesis, stubs *history.Stubs) (archive.Bundle, []byte, error) {
+	c, err := history.Condense(bundle, blocks, g, stubs)
 	if err != nil {
 		return archive.Bundle{}, nil, err
 	}
@@ -103,10 +103,16 @@ func condense(bundle []byte, g *protocol.Genesis, stubs *history.Stubs) (archive
 
 // storer returns what stores verified bundles, so that they need no position below one. It returns once their blocks are held.
 func (r *Reports) storer(position uint64) func(bundle []byte) error {
+	store := r.decodedStorer(position)
+	return func(bundle []byte) error { return store(bundle, nil) }
+}
+
+// decodedStorer is storer for a caller that may have a bundle's blocks.
+func (r *Reports) decodedStorer(position uint64) func(bundle []byte, blocks []history.Block) error {
 	stubs := stubsOf(r.feed, position)
-	return func(bundle []byte) error {
+	return func(bundle []byte, blocks []history.Block) error {
 		stubs.From = max(stubs.From, r.feed.Floor().Position)
-		b, data, err := condense(bundle, r.genesis, stubs)
+		b, data, err := condense(bundle, blocks, r.genesis, stubs)
 		if err == nil {
 			b, err = r.feed.StoreBundle(b, data)
 		}

@@ -148,15 +148,16 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d, stint: spare.Stint{Turns: x.Turns, Party: uint32(peer)}, window: firstCopyWindow}
 	defer in.stint.Pause()
 	var storeErr error
-	store := x.Reports.storer(0)
-	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
+	var importer history.Importer
+	store := x.Reports.decodedStorer(0)
+	importer = history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
 			if d.mends.sparse {
 				storeErr = x.Reports.mend(bundle)
 				return storeErr
 			}
-			if storeErr = store(bundle); storeErr == nil {
+			if storeErr = store(bundle, importer.Decoded()); storeErr == nil {
 				x.mu.Lock()
 				defer x.mu.Unlock()
 				x.served(time.Since(x.began), d.blocks)

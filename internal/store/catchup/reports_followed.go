@@ -16,7 +16,7 @@ const maxGaps = 4
 // Followed is a follower's Reports. All of them are in volumes, so it neither reads the log nor writes to it.
 type Followed struct {
 	*Reports
-	store func(bundle []byte) error
+	store func(bundle []byte, blocks []history.Block) error
 }
 
 // OpenFollowed is OpenReports for a follower.
@@ -26,7 +26,7 @@ func OpenFollowed(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLo
 	r.loadVolumes(nil)
 	r.top = max(hull(r.held).To, hull(r.damaged).To, 1) - 1
 	feed.SetReports(r)
-	return &Followed{r, r.storer(0)}
+	return &Followed{r, r.decodedStorer(0)}
 }
 
 // Want says that the follower has the feed of some blocks, and returns the holes that are worth filling.
@@ -59,9 +59,10 @@ func (f *Followed) Overdue() bool {
 // Import stores what a copy proves of some blocks. The copy may have gaps. See history.Importer for strict.
 // Calls must not overlap.
 func (f *Followed) Import(source io.Reader, blocks archive.Range, strict bool) (stored bool, err error) {
-	importer := history.Importer{Genesis: f.genesis, From: blocks.From, To: blocks.To - 1, Final: f.precedesHeld, Strict: strict, Gaps: maxGaps,
+	var importer history.Importer
+	importer = history.Importer{Genesis: f.genesis, From: blocks.From, To: blocks.To - 1, Final: f.precedesHeld, Strict: strict, Gaps: maxGaps,
 		Store: func(bundle []byte) error {
-			err := f.store(bundle)
+			err := f.store(bundle, importer.Decoded())
 			stored = stored || err == nil
 			return err
 		}}

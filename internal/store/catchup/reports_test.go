@@ -726,3 +726,33 @@ func FuzzExchange(f *testing.F) {
 		}
 	})
 }
+
+func TestAnImportersOwnBlocksCondenseAsItsBundleDoes(t *testing.T) {
+	g, blocks := certifiedChain(t, 61, pool.MaxRun) // The last has no certificate.
+	large := blocks[49]
+	large.Checkpoint = make([]byte, 17<<20)
+	large.Certificate.Result.Checkpoint = ledger.HashCheckpoint(large.Checkpoint)
+	for i := range large.Certificate.Votes {
+		large.Certificate.Votes[i].Signature = g.Sign(operatorKey(i), protocol.PurposeCommit, large.Certificate.Message())
+	}
+	blocks[49] = large
+	var data bytes.Buffer
+	out := history.NewCopier(&data)
+	for _, b := range blocks {
+		check(t, out.Write(b))
+	}
+	check(t, out.Close())
+	var kept []bool
+	importer := history.Importer{Genesis: g, From: 1, To: 61, Final: func(*consensus.Block) bool { return false }}
+	importer.Store = func(bundle []byte) error {
+		want, err := history.Condense(bundle, nil, g, new(history.Stubs))
+		got, _ := history.Condense(bundle, importer.Decoded(), g, new(history.Stubs))
+		if kept = append(kept, len(importer.Decoded()) > 0); !bytes.Equal(got.Data, want.Data) {
+			t.Errorf("the bundle before block %d differs", importer.From)
+		}
+		return err
+	}
+	if check(t, importer.Import(&data)); importer.From != 61 || len(kept) < 2 || !kept[len(kept)-1] || kept[len(kept)-2] {
+		t.Errorf("it got to block %d, and kept the blocks of these bundles: %v", importer.From, kept)
+	}
+}

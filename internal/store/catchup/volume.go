@@ -25,7 +25,7 @@ func WriteVolume(w io.Writer, feed *archive.Archive, positions archive.Range, re
 		stubs.To = positions.To
 		lacking := blocks.To - blocks.From
 		bundler := history.Bundler{TooLarge: func(from, to uint64) { lacking += to + 1 - from }, Store: func(bundle []byte) error {
-			b, data, err := condense(bundle, reports.genesis, stubs)
+			b, data, err := condense(bundle, nil, reports.genesis, stubs)
 			if err != nil {
 				return err
 			}

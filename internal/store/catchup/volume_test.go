@@ -331,7 +331,7 @@ func (p *past) followAndPrune(t *testing.T) {
 	feed, err := archive.Open(log, p.Genesis, archive.Options{RetainBytes: retain, RecentBytes: 1})
 	check(t, err)
 	f := OpenFollowed(log, feed, p.Genesis, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
-	bundler := history.Bundler{Store: f.store}
+	bundler := history.Bundler{Store: func(bundle []byte) error { return f.store(bundle, nil) }}
 	for i, b := range p.blocks {
 		if len(p.pages[i].Entries) > 0 {
 			check(t, feed.ImportVerified(p.pages[i].Proven()))

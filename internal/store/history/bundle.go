@@ -23,6 +23,8 @@ const (
 	bundleBytes = 1 << 20
 	// MaxCopyBytes bounds what is read of one copy, and so any one block.
 	MaxCopyBytes = 192 << 20
+	// An Importer keeps the blocks of at most decodedBytes of a copy, which take several times that.
+	decodedBytes = 16 << 20
 	// maxUncertified is how many checkpoints in a row a strict Importer takes without their certificates.
 	maxUncertified = 2
 	// maxForks bounds the evidence against one lane that is kept of a copy. A liar can make any amount against itself.
@@ -111,9 +113,10 @@ type Importer struct {
 	// Gaps is how many times the copy may pass over blocks.
 	Gaps int
 
-	last   *consensus.Block
-	buffer bytes.Buffer
-	writer *Writer
+	last    *consensus.Block
+	buffer  bytes.Buffer
+	writer  *Writer
+	decoded []Block // the first of those in the buffer
 	// The blocks up to proven, which fill provenBytes of the buffer, are known to be final.
 	proven      uint64
 	provenBytes int
@@ -172,10 +175,12 @@ func (m *Importer) take(b Block) error {
 	})
 	if b.Parent, m.last = m.last, b.Block; b.Block.Height <= m.To {
 		if m.writer == nil {
-			m.writer = NewCopier(&m.buffer)
+			m.writer, m.decoded = NewCopier(&m.buffer), nil
 		}
 		if _ = m.writer.Write(b); m.buffer.Len() > MaxCopyBytes { // writes to memory do not fail
 			return fmt.Errorf("%d bytes of reports have no certificate", m.buffer.Len())
+		} else if m.buffer.Len() <= decodedBytes {
+			m.decoded = append(m.decoded, b)
 		}
 	}
 	if b.Certificate == nil {
@@ -187,6 +192,11 @@ func (m *Importer) take(b Block) error {
 		return m.store()
 	}
 	return nil
+}
+
+// Decoded returns, for Store, the blocks of its bundle, or none if they were too large to keep.
+func (m *Importer) Decoded() []Block {
+	return m.decoded[:slices.IndexFunc(m.decoded, func(b Block) bool { return b.Block.Height == m.proven })+1]
 }
 
 func (m *Importer) prove() {

@@ -39,8 +39,8 @@ type Condensed struct {
 	BodyBytes int
 }
 
-// Condense condenses a bundle.
-func Condense(bundle []byte, g *protocol.Genesis, stubs *Stubs) (Condensed, error) {
+// Condense condenses a bundle. It decodes that, unless it is given its blocks.
+func Condense(bundle []byte, blocks []Block, g *protocol.Genesis, stubs *Stubs) (Condensed, error) {
 	from, to, err := BundleRange(bundle)
 	if err != nil {
 		return Condensed{}, err
@@ -49,10 +49,15 @@ func Condense(bundle []byte, g *protocol.Genesis, stubs *Stubs) (Condensed, erro
 	named := stubs.namedBytes
 	out := NewCopier(&frames)
 	out.condenser = &condenser{stubs: stubs, numbers: map[*pool.Run]int64{}, lowest: math.MaxUint64}
-	if err := ReadBundle(bundle, g, nil, out.Write); err != nil {
-		return Condensed{}, err
+	if len(blocks) == 0 {
+		if err := ReadBundle(bundle, g, nil, out.Write); err != nil {
+			return Condensed{}, err
+		}
 	}
-	_ = out.Flush() // writes to memory do not fail
+	for _, b := range blocks {
+		_ = out.Write(b) // writes to memory do not fail
+	}
+	_ = out.Flush()
 	return Condensed{newBundle(from, to, frames.Bytes()), out.condenser.lowest, stubs.namedBytes - named}, nil
 }
 
