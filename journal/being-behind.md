@@ -24,6 +24,7 @@ Eight predicates said in overlapping ways whether a replica was behind. [The bur
 - **A segment that is read late gives the doors as long** before its runs are fetched in bulk, up to 1 s.
 - **A restarted lane waits for its ledger** if the network has gone on, unless the ledger is stuck.
 - **What was refused while behind is marked,** and is listed at once when its successor comes. A trailing gate holds nothing new.
+- **An operator that refuses all frames does not hold its lane back for its doors.** With five dead, one that had half of its time stolen held every block for 0.2 to 0.3 s. This has not been measured since.
 - **Nothing is relayed** that final blocks, yet to be ordered here, are likely to hold.
 - **A long gap is left to one holder** for a round trip and 250 ms, and a stranded chain is served only for a block.
 
@@ -39,9 +40,22 @@ These are single, unchecked runs on a busy machine, so only the counts can be tr
 | The stranded chain and the long gap: copies that a healthy peer got in 4.5 s, simulated | 780 segments | 30 |
 | All together: receipts resume when six of nine restart, simulated | 3.2 s to over 5 s, mean 4.1 s, in 16 draws | 2.4 to 5.0 s, mean 3.6 s, in 24 |
 
+The last two rows came before the mending of seed 6033. Twelve draws after it took 2.4 to 4.2 s.
+
 The feeding of the stages and the unchecked frames have no figure of their own. After all changes the operator was in step 1.7 to 2.5 s after a pause of 3 s, and 2 to 3 s after its process began. It then relayed under 1%.
 
-On 21 machines at b91f1883, which had only the first four choices without the unchecked frames, one that was away for 5 s at 150,000 tx/s was in step 4 s after its process began. Opening the log took 1.4 s of that. It had all its history after 20 s. Both **miss** the targets of 3 s and 5 s.
+On 21 machines of eight Zen 3 cores, one was away for 5 s at 150,000 tx/s. Each column is one run.
+
+| | b91f1883 | d1b91442 | Target |
+|---|---|---|---|
+| Opening the log | 1.4 s | 1.3 s | |
+| In step, after that | 2.6 s | 2.1 s | 3 s |
+| Bundles held at the gate in the next 3 s | About 100,000 | None | |
+| All its history, after opening | 19 s | 17 s | 5 s, **missed** |
+
+Both runs still listed over 18,000 old entries again. The pass that let the lane restart went by the head that it had known as it began. That is mended, but not played again at that size. A pause of 3 s at 400,000 **missed** at b91f1883, on a machine that was full before it. Restarting all 21 in turn, and a return after 60 s, have not been played.
+
+Five operators on four cores, at 150,000 tx/s in large bundles, had one away for 30 s. It served after 3 s and was ready after 24 s, against 51 and 61 s on 0.6.0. Faster refills share in that.
 
 ## Taking certified blocks without ordering them
 

@@ -27,8 +27,18 @@ func (sg *signer) sealLane() {
 		return
 	}
 	for more := true; more; more = sg.own.writer.Unsealed() > 0 && !sg.lanes.Full() {
-		sg.publishSegment(sg.Author.Seal(sg.own.writer, sg.now.Clock, sg.acks()))
+		sg.publishSegment(sg.Author.Seal(sg.own.writer, sg.frontier(), sg.acks()))
 	}
+}
+
+// frontier is how far the next segment reaches. An operator that refuses all that its doors
+// are checking need not wait for them, and with f others dead every block waits for its lane.
+// The doors must have shown the break first, which drops the marks that the frontier has yet to reach.
+func (sg *signer) frontier() protocol.Stamp {
+	if sg.now.OpenFor == 0 && sg.state.refuses(sg.now.Clock-sg.execution.result().Time) {
+		return sg.now.trueClock()
+	}
+	return sg.now.Clock
 }
 
 // awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That

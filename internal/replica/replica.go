@@ -175,6 +175,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.exchange.retryWaiting()
 	r.listing.moveSweep()
 	r.listing.moveLines()
+	r.head = r.machine.Head() // the events that let a lane restart also tell how far the network has gone
 	if r.started {
 		r.listing.sealLane()
 	}

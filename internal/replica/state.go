@@ -37,6 +37,9 @@ func (s State) String() string {
 // leftBehind reports whether a quorum has gone on without the replica.
 func (s State) leftBehind() bool { return s == Trailing || s == Joining }
 
+// refuses reports whether a replica whose feed is so old is too far behind to take clients' frames.
+func (s State) refuses(lag protocol.Stamp) bool { return s == Joining || s == Trailing && lag > maxLag }
+
 // timely reports whether the replica follows a network whose blocks become final in time.
 func (s State) timely() bool { return s == InStep || s == Trailing }
 

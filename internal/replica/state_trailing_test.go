@@ -180,3 +180,16 @@ func TestAJoinerAwaitsTheNextCheckpointOnlyWhileTheNetworkGoesOn(t *testing.T) {
 		t.Error("it waits though nothing becomes final")
 	}
 }
+
+func TestALaneWaitsForLateDoorsOnlyWhileItTakesTheirFrames(t *testing.T) {
+	const trail = 300 * protocol.Millisecond
+	for clock, want := range map[protocol.Stamp]protocol.Stamp{maxLag: maxLag, maxLag + 1: maxLag + 1 + trail} {
+		b := newBench(t).ready()
+		b.listing.own.writer = lane.NewWriter(b.Genesis, 0, keyOf(0))
+		b.state, b.now.Clock, b.now.Trail = Trailing, clock, trail
+		b.lanes.SetTime(b.now.Time)
+		if b.listing.sealLane(); b.lanes.Latest(0).Frontier != want {
+			t.Errorf("%v behind, its frontier is %v", clock.Duration(), b.lanes.Latest(0).Frontier.Duration())
+		}
+	}
+}

@@ -107,7 +107,7 @@ func (r *Replica) behind() string {
 		return "waiting for a block to take its reports"
 	case own.noRoom:
 		return "waiting for IDs that only its seat's lane lists to be ordered or abandoned"
-	case r.execution.waitingToExecute() > maxLag.Duration() || r.state == Trailing && r.now.Clock-r.execution.result().Time > maxLag:
+	case r.execution.waitingToExecute() > maxLag.Duration() || r.state.refuses(r.now.Clock-r.execution.result().Time):
 		return "ordering blocks that are final already"
 	}
 	return ""
