@@ -30,22 +30,54 @@ These are from the queue model in `admit`'s tests, unless they say otherwise.
 5. **At a surge's start the final rate is low,** since the doors take the processors. Taking it for the capacity cut five real operators to 9,000 a second, where they carried 70,000. The first estimate now lies between that rate and the offer.
 6. **A change of leader began a limit,** because the new leader's first blocks are small. A stall now adds its own length to the time for which a queue must stand.
 7. **Limits ended too soon.** Chains with holes are silent for 2 to 3 s, which looked like the end of the surge.
+8. **A jerky operator in the quorum looked like an overload.** With five of 21 dead and a needed one half stolen, waits swung by half a second at any load, and d1b91442 carried 52% of the step. Abrupt drops of the wait now lengthen the queue that is allowed. Counting them during an overload too made settled overloads wait up to 2.8 s. In the model the loss fell from 4.7% to under 1%.
+9. **Longer turns for Streams that ignore their allowance** (69cdb672) gained nothing: 19, 37, 16 and 38 thousand a second with them, and 23, 20, 31 and 26 without.
 
 ## Measurements
 
-To follow.
+**Against the old governor without `Window.growth`,** on one core's code (f2ff733b, with the admission of 33d036db^ or of d1b91442). Five operators ran at 0.3 of their speed on six shared, noisy cores, with one dead. The three runs of each alternated, and their histories were not checked.
+
+| | Old, without growth | Allowances |
+|---|---|---|
+| A step from 12,000 to 32,000: share carried | 90, 84, 100% | 100, 100, 100% |
+| 80,000 offered: thousands carried | 19, 15, 25 | 55, 63, 33 |
+| The next 3 s at 12,000: share carried | 65, 72, 58% | 100, 99.9, 99.4% |
+
+So the old one was deleted. `burst-with-f-down-is-refused` held: none of 5,946,752 calls was held back, and the longest wait was 486 ms.
+
+**At 21 operators on Zen 3,** from the lead's runs of d1b91442:
+
+| Workload | Result |
+|---|---|
+| The step | 100% |
+| The step at half speed | 100%, with a p99 of 1,056 ms |
+| The step with five dead | 52%, with a needed operator half stolen (item 8). It was 96.7% at b91f1883, in another run. |
+| 400,000 with five liars | 57 to 80% |
+| 800,000, in `hostile.json` | About 185,000 |
+
+Item 8's fix has been measured only in the model. `collapse-*.json` and `aftermath.json` have not been played on the final code.
 
 ## The conflict
 
 The issue is f dead and one more at a ninth of its speed, just as a burst begins. `Window.growth` kept 5 s there, sometimes, by refusing the burst.
 
-No scheme can keep both for every machine. Take two networks with f dead that differ only in this: in the second, a needed operator becomes k times slower at the step. The other operators cannot tell them apart until its acknowledgements are overdue by more than a healthy one's ever are. That is a usual wait and the stall that must be borne, or about 1 s. The burst row asks that all of that second be admitted in the first network, so it is in the second too. If the burst needs a share u of the operator's processors, the second network then owes it u × k seconds of work. With a second for the rest of its work, 5 s needs u × k under 4. At a ninth, that is a burst of under 45% of the peak.
+No scheme can keep both for every machine. Take two networks with f dead that differ only in this: in the second, a needed operator becomes k times slower at the step. Nobody can tell them apart until it has been late for longer than a stall that must be borne. The slow operator knows first, after about 0.6 s, and the others after about 1 s. The burst row asks that all of that time's calls be admitted in the first network, so they are in the second too. If the burst needs a share u of the operator's processors, it then owes 0.6 × u × k seconds of work. With a second for the rest, 5 s needs that to be under 4. At a ninth, that is a burst of under about 70% of the peak.
 
-So the burst wins, and a cheaper core is what narrows the gap.
+So the burst wins. But the argument excuses only larger bursts, and u was not measured for the tests below. **They count as misses.**
+
+| Test | Result |
+|---|---|
+| `one-dead-one-slow-stalls-burst` | Fails. Blocks took up to 11 s on a loaded machine. |
+| A copy that allows 5 s only to calls from 2.5 s after the step | Held in one run of two: 4.8 and 9.6 s. No call was wrong or unanswered. It replaces nothing yet. |
+| `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` | Another engineer saw it fail at 5.68 s. |
+
+A needed operator's own word that it is late would shorten the blind time. That was not built.
 
 ## What is left
 
 - **A surge shows late.** The old probes saw a queue after 0.15 s, and so took every stall for one. The backlog shows it after about 0.9 s, or 0.5 s if the doors are the limit. In the model, twice the peak leaves a wait of 2 s, and three times shuts the doors for 1 to 3 s.
 - **A settled overload waits longer:** up to 1.5 s in the model, against 1 s. Real machines need that queue to stay busy.
-- **Streams that ignore their allowance** get well under the 80% that was the aim. Each is stopped about once a second, and doors stop it at somewhat different bundles. A quarter of what lanes list is then relayed, and the wait that this adds looks like a queue.
+- **Streams that ignore their allowance** get well under the 80% that was the aim. Each is stopped about once a second, and doors stop it at somewhat different bundles. A quarter of what lanes list is then relayed, and the wait that this adds looks like a queue. Holding their excess bodies at the door raised a small network from 17–20 to 20–31 thousand a second, where heeding clients got 44–57.
+- **Liars cost throughput near the peak,** as the table above shows. The cause was not traced.
+- **It has about 1,430 lines,** or 55% of the old one. The aim was under half.
 - **Two releases shed apart** during an upgrade, since each skips the other's wishes.

@@ -59,3 +59,21 @@ func TestAChangeOfLeaderWithASlowStartLosesNothing(t *testing.T) {
 	o := n.run(5*second, 0.4)
 	n.require(lost+o.lost() == 0, "nothing is lost", o)
 }
+
+// With f dead, a needed operator loses half its time in stretches. Waits then swing by half a second, whatever the load.
+func TestAJerkyOperatorInTheQuorumCostsNoLoadThatFits(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(8*second, 0.3)
+	n.delay += 200 * time.Millisecond
+	var all outcome
+	for round := range 24 {
+		load := 0.3 + 0.5*float64(min(round/8, 1))
+		n.capacity = capacity / 8
+		slow := n.run(time.Duration(400+n.random.IntN(300))*time.Millisecond, load)
+		n.capacity = 2 * capacity
+		quick := n.run(550*time.Millisecond, load)
+		all.wanted, all.heldBack = all.wanted+slow.wanted+quick.wanted, all.heldBack+slow.lost()+quick.lost()
+	}
+	n.require(all.lost() < all.wanted/100, "99% are admitted", all)
+}

@@ -27,9 +27,6 @@ const (
 	// What follows a refused bundle is refused too, for holeLife. By then it has been sent again, or other operators have admitted it.
 	holeLife = 500 * time.Millisecond
 	maxHoles = 64
-	// A connection that is stopped twice in repeatTime takes turns of about longStop.
-	repeatTime = 8 * time.Second
-	longStop   = 2.2
 	// As much again as the allowance is worth holding, with a burst of heldBurst. What expires copyAge before an earlier bundle is taken for a copy.
 	heldBurst = 3
 	copyAge   = protocol.Second / 20
@@ -48,10 +45,7 @@ type Meter struct {
 	offered, urgent float64
 	held            float64        // like debt, for Holds
 	latest          protocol.Stamp // expiry
-	// saved is how far its debt may fall below zero, and repeatUntil how soon another stop is a repeat: see extend.
-	saved       float64
-	repeatUntil time.Duration
-	stopped     bool // see extend
+	stopped         bool           // see extend
 	// holes has the last refused bundle of each chain, and when its first was refused.
 	holes map[uint64]time.Duration
 }
@@ -72,13 +66,13 @@ func (m *Meter) offer(now time.Duration, allowance, weight float32) float64 {
 	rate, elapsed := leeway*float64(allowance), max(now-m.at, 0).Seconds()
 	// An allowance that has risen covers a debt sooner. One that has fallen takes longer only for what is past the burst.
 	times := m.allowance / rate
-	settle := func(debt, least float64) float64 {
-		if debt = max(debt-elapsed, least); m.allowance == 0 || debt < 0 {
+	settle := func(debt float64) float64 {
+		if debt = max(debt-elapsed, 0); m.allowance == 0 {
 			return debt
 		}
 		return min(debt, burst)*min(times, 1) + max(debt-burst, 0)*min(times, 2)
 	}
-	m.debt, m.claimed, m.urgent = settle(m.debt, -m.saved), min(settle(m.claimed, 0), 2*burst), max(m.urgent-rate*elapsed, 0)
+	m.debt, m.claimed, m.urgent = settle(m.debt), min(settle(m.claimed), 2*burst), max(m.urgent-rate*elapsed, 0)
 	m.held = max(m.held-elapsed, 0)
 	m.offered, m.allowance, m.at = m.offered*math.Exp(-elapsed)+float64(weight), rate, max(now, m.at)
 	return float64(weight) / rate
@@ -107,18 +101,8 @@ func (m *Meter) take(cost float64, lot func() float64) bool {
 
 // extend is take for a bundle that follows another. Lots would fill a chain with holes, and doors differ a little about where
 // each begins. So chains run until the burst is spent, and then stop until most of it is back.
-// Those that go on ignoring their grant stop for longer, and save up for a longer run.
 func (m *Meter) extend(cost float64) bool {
-	switch {
-	case m.stopped:
-		m.stopped = m.debt > burst/4-m.saved*2/3
-	case m.debt+m.backlog > burst:
-		if m.saved = 0; m.at < m.repeatUntil {
-			m.saved = longStop
-		}
-		m.stopped, m.repeatUntil = true, m.at+repeatTime
-	}
-	if !m.stopped {
+	if m.stopped = m.debt+m.backlog > burst || m.stopped && m.debt > burst/4; !m.stopped {
 		m.debt, m.claimed = m.debt+cost, m.claimed+cost
 	}
 	return !m.stopped
