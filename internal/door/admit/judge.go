@@ -185,7 +185,11 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	}
 	if from.busy != nil {
 		if from.sent += weight; from.grant > 0 {
-			return float32(max((overGrant*max(from.grant, from.granted)+loan)/rate, c.level.allows(from)*lots))
+			chance := (overGrant*max(from.grant, from.granted) + loan) / rate
+			if from.metered += weight / from.grant; from.metered > borrowing && weight > 0 {
+				chance = min(chance, c.loans.ask(c.accounts.last, weight, c.budget))
+			}
+			return float32(max(chance, c.level.allows(from)*lots))
 		}
 	} else {
 		sent := &c.demand.sent

@@ -59,6 +59,8 @@ type busy struct {
 	using float64 // the rate of that
 	// grant is what it was last told, or zero. granted is its mean, over the same time as the rate.
 	grant, granted float64
+	// metered is like the rate, but in grants, and only of what came while it had one.
+	metered float64
 	// youth makes up for a rate that has had under a second to build up.
 	youth float64
 	kept  float64 // see deskapi.Grant.Cutback
@@ -118,8 +120,12 @@ func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64
 }
 
 func (c *Connection) fade(now time.Duration) {
-	if now > c.at {
-		c.rate, c.at = c.rate*float32(math.Exp((c.at-now).Seconds())), now
+	if now <= c.at {
+		return
+	}
+	left := math.Exp((c.at - now).Seconds())
+	if c.rate, c.at = c.rate*float32(left), now; c.busy != nil {
+		c.metered *= left
 	}
 }
 
