@@ -342,3 +342,33 @@ func TestRememberedKeysChangeNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+// All these keys fight over two slots, one of them B's: keys with every part of small order, their negatives,
+// which differ in one bit, and near misses, of which half are no points. Some are used as R too.
+func TestKeysThatShareASlotGetTheLibrarysVerdicts(t *testing.T) {
+	random, slot := rand.New(rand.NewPCG(7, 8)), func(key [32]byte) uint16 { return binary.LittleEndian.Uint16(key[:]) % cachedKeys }
+	var rivals []signed
+	for secret, point := scalar.One(), mixed(scalar.One(), 0); len(rivals) < 8*5; {
+		torsion := len(rivals) / 5
+		secret.Add(secret, scalar.One())
+		key := encode(new(curve.EdwardsPoint).Add(point.Add(point, curve.ED25519_BASEPOINT_POINT), curve.EIGHT_TORSION[torsion]))
+		if slot(key) != slot(basePoint) && slot(key) != 0 {
+			continue
+		}
+		negative, miss, message := key, key, randomBytes(random, 40)
+		negative[31], miss[2+torsion] = key[31]^0x80, key[2+torsion]^1
+		rivals = append(rivals, craft(key, key, secret, secret, message), craft(negative, key, scalar.New().Neg(secret), secret, message),
+			craft(negative, key, secret, secret, message), craft(key, negative, secret, secret, message), craft(miss, key, secret, secret, message))
+	}
+	others := crowd(600)
+	eachEngine(t, func(t *testing.T, b *Batch) {
+		expect(t, b, others)
+		for range 100 {
+			cases := slices.Clone(others[random.IntN(500):][:random.IntN(60)])
+			for range random.IntN(6) {
+				cases = slices.Insert(cases, random.IntN(len(cases)+1), rivals[random.IntN(len(rivals))])
+			}
+			expect(t, b, cases)
+		}
+	})
+}

@@ -40,6 +40,7 @@ func TestAVX2GivesTheSameAnswers(t *testing.T) {
 		"LanesDoNotAllocate":                       TestLanesDoNotAllocate,
 		"HashesMatchTheStandardLibrary":            TestHashesMatchTheStandardLibrary,
 		"RememberedKeysChangeNoVerdict":            TestRememberedKeysChangeNoVerdict,
+		"KeysThatShareASlotGetTheLibrarysVerdicts": TestKeysThatShareASlotGetTheLibrarysVerdicts,
 		"CraftedSignaturesGetTheLibrarysVerdicts":  TestCraftedSignaturesGetTheLibrarysVerdicts,
 		"RandomBatchesGetTheLibrarysVerdicts":      TestRandomBatchesGetTheLibrarysVerdicts,
 		"ErrorsThatCancelAreFound":                 TestErrorsThatCancelAreFound,
