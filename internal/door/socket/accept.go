@@ -73,8 +73,8 @@ func (s *Server) shakeHands(present context.Context, t *transport, callers *hand
 		return
 	}
 	h := &handshake{permits: s.permits, line: s.permits.lineOf(t.address), present: present, deadline: time.Now().Add(s.patience.handshake)}
-	t.caller.handshake, t.caller.takeover = h, new(takeover)
-	conn := tls.Server(t, s.tls)
+	t.caller.handshake = h
+	conn := tls.Server(t, s.config.TLS)
 	err := conn.Handshake()
 	h.yield()
 	t.caller.handshake = nil

@@ -13,7 +13,7 @@ import (
 // for the client, and never call its Handler.
 type Conn struct {
 	// What a read needs comes first, since an idle stream is in no cache.
-	tls       *tls.Conn  // nil without TLS, or once records are in use
+	tls       *tls.Conn  // nil without TLS
 	transport *transport // likewise
 	handler   Handler
 	wire      wire
@@ -32,8 +32,6 @@ type Conn struct {
 	afterClose int           // bytes read since a close frame was queued
 	deaf       bool
 	parser     parser
-
-	records records
 
 	// The sweeper reads these without a lock.
 	unfinishedHeld, backlogHeld atomic.Int64
@@ -183,7 +181,7 @@ func (c *Conn) dismantle() {
 	// Only one at a time competes with the loop, however many streams end together.
 	c.loop.leaving.Lock()
 	c.loop.mu.Lock()
-	c.parser, c.records.partial = parser{}, nil
+	c.parser = parser{}
 	c.server.unfinished.charge(&c.unfinishedHeld, 0)
 	c.handler.Closed(c.cause)
 	c.loop.mu.Unlock()

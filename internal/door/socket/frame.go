@@ -63,16 +63,6 @@ func (s *scratch) room(size int) []byte {
 	return room
 }
 
-// extend appends to what room gave, or to nil. Room follows the bytes that have come, not the limit that is promised.
-func (s *scratch) extend(held, more []byte, limit int) []byte {
-	if need := len(held) + len(more); need > cap(held) {
-		larger := append(s.room(min(2*need, limit)), held...)
-		s.keep(held)
-		held = larger
-	}
-	return append(held, more...)
-}
-
 // keep takes back what room gave. Its bytes stay as they are until the next call of room.
 func (s *scratch) keep(room []byte) {
 	if room != nil {
@@ -149,10 +139,16 @@ func (p *parser) nextData(data []byte, limit int, s *scratch) (op ws.OpCode, pay
 	if p.message == nil && !p.unfinished() {
 		return p.kind, payload, rest, nil
 	}
-	if !p.fragmented {
-		limit = len(p.message) + n + p.left
+	// Room follows the bytes that have come, not those that are promised.
+	if need := len(p.message) + n; need > cap(p.message) {
+		if !p.fragmented {
+			limit = need + p.left
+		}
+		larger := append(s.room(min(2*need, limit)), p.message...)
+		s.keep(p.message)
+		p.message = larger
 	}
-	p.message = s.extend(p.message, payload, limit)
+	p.message = append(p.message, payload...)
 	if p.unfinished() {
 		return ws.OpContinuation, nil, rest, nil
 	}

@@ -251,11 +251,7 @@ func request(conn net.Conn, text string) (status int) {
 // raw opens a stream on which a test writes its own frames.
 func (f *fixture) raw(host byte) (net.Conn, *peer) {
 	f.t.Helper()
-	return f.rawOver(f.secured(f.connect(host)))
-}
-
-func (f *fixture) rawOver(conn net.Conn) (net.Conn, *peer) {
-	f.t.Helper()
+	conn := f.secured(f.connect(host))
 	if status := request(conn, upgradeRequest); status != http.StatusSwitchingProtocols {
 		f.t.Fatalf("the status is %d", status)
 	}

@@ -212,8 +212,8 @@ func TestTheHeaviestBacklogGoesFirst(t *testing.T) {
 
 func TestTLSIsChargedForItsBufferAndEndsOnAForgedRecord(t *testing.T) {
 	f := serve(t, kind{secure: true}, Config{})
-	conn, p := f.rawOver(tls.Client(f.connect(1), oldClientTLS()))
-	// crypto/tls keeps the buffer that a long record needed.
+	conn, p := f.raw(1)
+	// TLS keeps the buffer that a long record needed.
 	must(conn.Write(message(string(noise(1, 500_000)))))
 	readFrame(t, conn)
 	eventually(t, "the buffer is charged", func() bool { return p.unfinishedHeld.Load() > 0 && p.unfinishedHeld.Load() < 100_000 })

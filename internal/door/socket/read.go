@@ -25,7 +25,7 @@ type loop struct {
 	pongs   [][]byte
 }
 
-func newLoop(index int) *loop { return &loop{index: index, plain: make([]byte, maxSealed)} }
+func newLoop(index int) *loop { return &loop{index: index, plain: make([]byte, 16<<10)} }
 
 // begin must come before the clock is read to stamp messages. See ReadUpTo.
 func (l *loop) begin() { l.reading.Store(int64(time.Since(epoch))) }
@@ -74,19 +74,15 @@ func (c *Conn) receive(data []byte, now time.Time) {
 	if c.closing.Load() {
 		// It is still read, or closing would reset the connection before the client knows why.
 		if c.afterClose += len(data); c.afterClose > maxAfterClose {
-			c.records.partial, c.wasted = nil, c.wasted+len(data)/shortPiece
+			c.wasted += len(data) / shortPiece
 			c.deafen()
 			return
 		}
 	}
 	held := 0
-	switch {
-	case c.records.inUse:
-		c.openRecords(data, now)
-		held = cap(c.records.partial)
-	case c.tls == nil:
+	if c.tls == nil {
 		c.parse(data, now)
-	default:
+	} else {
 		c.decrypt(data, now)
 		held = max(0, c.transport.room+c.undigested-freeTLSBytes)
 	}
@@ -100,22 +96,6 @@ func (c *Conn) sendPongs() {
 	if l := c.loop; len(l.pongs) > 0 {
 		c.send(ws.OpPong, l.pongs)
 		l.pongs = nil
-	}
-}
-
-func (c *Conn) openRecords(wire []byte, now time.Time) {
-	for len(wire) > 0 {
-		data, rest, err := c.records.read(wire, c.loop.plain, &c.loop.scratch)
-		if wire = rest; err != nil {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			if errors.Is(err, errBadRecord) && !c.writing && !c.ended.Load() {
-				c.alert(badRecordMAC)
-			}
-			c.endLocked(err)
-			return
-		}
-		c.parse(data, now)
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,7 +90,6 @@ var (
 // Server serves one listener.
 type Server struct {
 	config     Config
-	tls        *tls.Config // config.TLS, with takeovers
 	patience   patience
 	table      table
 	permits    *permits
@@ -136,9 +134,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Ser
 			return fmt.Errorf("serve clients: %w", err)
 		}
 		defer l.poller.stop()
-	}
-	if s.config.TLS != nil {
-		s.tls = withTakeover(s.config.TLS)
 	}
 	web.ReadHeaderTimeout = cmp.Or(web.ReadHeaderTimeout, s.patience.handshake)
 	web.IdleTimeout = cmp.Or(web.IdleTimeout, idleCaller)
@@ -215,15 +210,12 @@ func (s *Server) Upgrade(w http.ResponseWriter, r *http.Request, open func(*Conn
 		return fmt.Errorf("open a stream: %w", err)
 	}
 	c := &Conn{server: s, address: t.address, loop: s.loops[s.nextLoop.Add(1)%uint32(len(s.loops))], quantum: firstQuantum, writing: true}
-	followed := t.caller.takeover
+	if secure, ok := conn.(secureHeads); ok {
+		c.tls, c.transport = secure.tls, t
+	}
 	socket := s.table.release(t)
 	if socket == nil {
 		return fmt.Errorf("open a stream: %w", net.ErrClosed)
-	}
-	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	if secure, ok := conn.(secureHeads); ok {
-		c.tls, c.transport = secure.tls, t
-		early = slices.Concat(early, c.takeOver(followed))
 	}
 	tcp.Widen(innermost(socket))
 	if c.wire, err = c.loop.poller.adopt(c, socket); err != nil {
@@ -232,6 +224,7 @@ func (s *Server) Upgrade(w http.ResponseWriter, r *http.Request, open func(*Conn
 	}
 	s.running.Add(1) // until end
 	c.handler = open(c)
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	c.start(early)
 	if victim := s.table.addStream(c); victim != nil {
 		s.evicted.Add(1)

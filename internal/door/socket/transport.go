@@ -37,7 +37,6 @@ type caller struct {
 	socket    net.Conn
 	cancel    context.CancelFunc
 	handshake *handshake    // nil once it is over
-	takeover  *takeover     // nil without TLS
 	place     *list.Element // in the table, under its lock; nil once closed
 
 	proxied bool       // the socket's peer is a trusted proxy
@@ -45,17 +44,13 @@ type caller struct {
 	ahead   []byte     // read while looking for that header
 }
 
-func (c *caller) read(p []byte) (n int, err error) {
+func (c *caller) read(p []byte) (int, error) {
 	if len(c.ahead) == 0 {
-		n, err = c.socket.Read(p)
-	} else {
-		n = copy(p, c.ahead)
-		c.ahead = c.ahead[n:]
+		return c.socket.Read(p)
 	}
-	if c.takeover != nil {
-		c.takeover.noteRead(p[:n])
-	}
-	return n, err
+	n := copy(p, c.ahead)
+	c.ahead = c.ahead[n:]
+	return n, nil
 }
 
 func transportOf(conn net.Conn) *transport {
@@ -93,9 +88,6 @@ func (t *transport) Write(p []byte) (int, error) {
 	if c := t.caller; c != nil {
 		if c.handshake != nil {
 			c.handshake.yield()
-		}
-		if c.takeover != nil {
-			c.takeover.noteWrite(p)
 		}
 		return c.socket.Write(p)
 	}

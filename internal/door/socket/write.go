@@ -82,13 +82,6 @@ func (c *Conn) writeNow(b *buffer) {
 
 // seal exchanges b for what must go on the wire. Only the stream's one writer calls it.
 func (c *Conn) seal(b *buffer) (*buffer, error) {
-	if c.records.inUse {
-		defer b.free()
-		sealed := newBuffer()
-		wire, err := c.records.write(sealed.AvailableBuffer(), b.Bytes())
-		sealed.Write(wire) // which is in place already
-		return sealed, err
-	}
 	if c.tls == nil {
 		return b, nil
 	}
@@ -223,9 +216,7 @@ func (c *Conn) awaitGoodbye() {
 	switch {
 	case !c.closing.Load() || c.ended.Load():
 	case c.heardAll:
-		if c.records.inUse {
-			c.alert(closeNotify)
-		} else if c.tls != nil && c.tls.CloseWrite() == nil {
+		if c.tls != nil && c.tls.CloseWrite() == nil {
 			if alert := c.transport.takeSealed(); alert != nil {
 				c.wire.tryWrite(alert.Bytes())
 				alert.free()
@@ -235,9 +226,4 @@ func (c *Conn) awaitGoodbye() {
 	case !c.writeDue.isSet():
 		c.writeDue.set(c.server.patience.goodbye)
 	}
-}
-
-// alert is the last write of a stream whose records are in use. It needs mu, and that nobody is writing.
-func (c *Conn) alert(content string) {
-	c.wire.tryWrite(c.records.out.seal(nil, typeAlert, []byte(content)))
 }
