@@ -92,6 +92,7 @@ type Door struct {
 	batches   batches
 	sightings *sightings
 	meters    *meters
+	turnstile *turnstile
 	outlets   []*outlet
 
 	// calls is held for reading by every HTTP call, so that Serve can wait for them all.
@@ -114,7 +115,7 @@ func New(config Config) *Door {
 		d.config.Now = func() time.Duration { return time.Since(d.began) }
 		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, maxOutlets), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
 	}
-	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
+	d.sightings, d.meters, d.turnstile = newSightings(config.Limits.Sightings, secret), newMeters(secret), newTurnstile()
 	d.posts = newPosts(config.Memory, secret)
 	for range loops + 1 {
 		d.trays = append(d.trays, new(tray))

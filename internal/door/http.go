@@ -110,6 +110,11 @@ func (d *Door) getDoors(*http.Request) (any, error) {
 
 func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	quiet, options := streamOptions(r.URL.Query())
+	inDebt, err := d.awaitTurn(r, openCost)
+	if err != nil {
+		answer.Error(w, err)
+		return
+	}
 	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)
 		return
@@ -118,9 +123,11 @@ func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 		answer.Error(w, protocol.Errorf(protocol.CodeLimit, "this door has its limit of %d streams that are not quiet", maxLoud))
 		return
 	}
-	err := d.sockets.Upgrade(w, r, func(c *socket.Conn) socket.Handler {
+	err = d.sockets.Upgrade(w, r, func(c *socket.Conn) socket.Handler {
 		if s := d.Open(c, c.Addr(), c.Loop()%(len(d.trays)-1), quiet); s != nil {
-			s.SetOptions(options)
+			if s.SetOptions(options); inDebt {
+				d.meters.distrust(s, s.opened)
+			}
 			return s
 		}
 		return closing{}

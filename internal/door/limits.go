@@ -91,6 +91,7 @@ const (
 	siftCost   = 1  // of a transaction that is refused unchecked
 	excessCost = 8  // of reading a frame that is past its allowance
 	followCost = 200
+	openCost   = 500 // of a stream, with its handshake
 	// receiptCost is for each call of a bundle that an address posts again.
 	receiptCost = 80
 	// parsedBytes of a long HTTP body cost one.
@@ -102,6 +103,17 @@ const (
 	// addressSlots is how many meters all addresses share, by a secret hash.
 	addressSlots = 1 << 16
 )
+
+// Limits on the turnstile.
+const (
+	turnPatience = 2 * time.Second
+	// surety covers what a new stream can waste before it is paused.
+	surety = 30_000
+)
+
+func turnRate() budget.Rate {
+	return budget.Rate{PerSecond: tune.Cores() * 1_000_000 / 16, Burst: 100_000}
+}
 
 // A stream is always read if what is refused past its allowance keeps within excessTimes that, and excessBurst ahead.
 const (

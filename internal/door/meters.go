@@ -16,20 +16,21 @@ import (
 // A stream always has a budget. An address has one only while all clients together are
 // over the door's, so that an idle door holds nobody back.
 type meters struct {
-	secret uint64
-	rate   budget.Rate
+	secret         uint64
+	rate, turnRate budget.Rate
 
 	mu          sync.Mutex
 	now         time.Duration // the latest given, since a meter would count a span twice
 	door        budget.Meter
 	excess      budget.Meter // apart, so that an overload does not set off the limits on addresses
+	turns       budget.Meter // of the turnstile
 	clockChecks budget.Meter
 	addresses   []budget.Meter
 	debtors     []*Stream
 }
 
 func newMeters(secret uint64) *meters {
-	return &meters{secret: secret, rate: doorRate(), addresses: make([]budget.Meter, addressSlots)}
+	return &meters{secret: secret, rate: doorRate(), turnRate: turnRate(), addresses: make([]budget.Meter, addressSlots)}
 }
 
 // key stands for an address's source. It does without maphash, which a simulation cannot seed.
@@ -39,13 +40,26 @@ func (m *meters) key(address netip.Addr) uint32 {
 	return binary.BigEndian.Uint32(sum[:])
 }
 
-// open gives a stream from an address in debt only a little of its trickle, or to connect again would clear the debt.
-func (m *meters) open(s *Stream, now time.Duration) {
+func (m *meters) inDebt(address uint32, now time.Duration) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if now = m.advance(now); m.addressOwes(s.address, now) {
-		s.trickle.Fine(trickleRate, now, trickleRate.Burst-trickleRate.PerSecond)
-	}
+	return m.addressOwes(address, m.advance(now))
+}
+
+// takeTurn reports whether the turnstile can afford one more.
+func (m *meters) takeTurn(now time.Duration, cost int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.turns.Take(m.turnRate, m.advance(now), cost)
+}
+
+// distrust is for a new stream from an address in debt. It gets only a little of its trickle, or to
+// connect again would clear the debt, and what it first wastes beyond that holds up the turnstile.
+func (m *meters) distrust(s *Stream, now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s.trickle, s.surety = budget.Meter{}, surety
+	s.trickle.Fine(trickleRate, m.advance(now), trickleRate.Burst-trickleRate.PerSecond)
 }
 
 // charge spends own of a stream's budget, and shared of its address's. A stream in debt is not read.
@@ -55,6 +69,10 @@ func (m *meters) charge(s *Stream, now time.Duration, own, shared int) {
 	s.own.Fine(streamRate, now, own)
 	s.trickle.Fine(trickleRate, now, shared)
 	m.fine(s.address, now, shared)
+	if lost := min(shared, s.surety); lost > 0 && !s.trickle.Left(now) {
+		s.surety -= lost
+		m.turns.Fine(m.turnRate, now, lost)
+	}
 	m.finishCharge(s, now)
 }
 

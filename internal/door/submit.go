@@ -79,6 +79,10 @@ func (d *Door) serveSubmission(w http.ResponseWriter, r *http.Request) {
 // postSubmission takes the path of a frame, on a stream that lasts for the call.
 func (d *Door) postSubmission(w http.ResponseWriter, r *http.Request) (any, error) {
 	d.setAddress(r)
+	inDebt, err := d.awaitTurn(r, frameCost)
+	if err != nil {
+		return nil, err
+	}
 	sub, err := d.readSubmission(r)
 	if err != nil {
 		d.refusals.Count([]protocol.Refusal{{Code: protocol.CodeOf(err)}})
@@ -90,6 +94,9 @@ func (d *Door) postSubmission(w http.ResponseWriter, r *http.Request) (any, erro
 		return nil, errNoDesk
 	}
 	defer s.Closed(nil)
+	if inDebt {
+		d.meters.distrust(s, read)
+	}
 	frame, id := sub.frame(d.network)
 	s.Read(frame, read)
 	sub.tx, sub.bundle = nil, nil // no limit counts them while the call waits

@@ -4,9 +4,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/url"
 	"sync/atomic"
@@ -69,9 +71,10 @@ func flood(socket net.Conn, message []byte, frames *atomic.Int64) {
 		}
 		socket.Close()
 	}()
-	for many := bytes.Repeat(message, 50); ; frames.Add(50) {
+	for many, sent := bytes.Repeat(message, 50), 0; sent < cmp.Or(flags.Reconnect, math.MaxInt); sent += 50 {
 		if _, err := conn.Write(many); err != nil {
 			return
 		}
+		frames.Add(50)
 	}
 }

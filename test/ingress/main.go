@@ -27,6 +27,7 @@ var flags struct {
 	Seconds     int    `default:"4"     help:"How long to measure."`
 	Delegated   bool   `help:"Give each maker one key, as if its accounts had delegated to it."`
 	Hostile     string `default:"none" enum:"none,junk,pings,replays,forgeries" help:"What 32 more connections flood the door with."`
+	Reconnect   int    `help:"After how many frames those connect again, unless they are closed first."`
 	MemoryMB    int64  `default:"512"   help:"The door's memory."`
 	DoorCores   string `default:"0,1"`
 	CoreCores   string `default:"2"`
