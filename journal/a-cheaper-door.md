@@ -2,7 +2,7 @@
 
 **Problem.** From a client's socket to the replica and back, an operator spent over half of its processor time: about 25 µs a frame, against a floor of about 12. On Zen 3, signatures alone were 44% of an operator.
 
-**Result.** A door on two cores costs a fifth less with AVX-512 IFMA, and an eighth less without. On eight cores with IFMA no gain was shown. A frame still costs about twice the floor, with the desk.
+**Result.** These figures include our own TLS records, which were [then removed](own-tls-records.md#why-it-was-removed). Add about 1.2 µs to a frame. A door on two cores costs a fifth less with AVX-512 IFMA, and an eighth less without. On eight cores with IFMA no gain was shown. A frame still costs about twice the floor, with the desk.
 
 ## Method
 
