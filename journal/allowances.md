@@ -79,5 +79,6 @@ A needed operator's own word that it is late would shorten the blind time. That 
 - **A settled overload waits longer:** up to 1.5 s in the model, against 1 s. Real machines need that queue to stay busy.
 - **Streams that ignore their allowance** get well under the 80% that was the aim. Each is stopped about once a second, and doors stop it at somewhat different bundles. A quarter of what lanes list is then relayed, and the wait that this adds looks like a queue. Holding their excess bodies at the door raised a small network from 17–20 to 20–31 thousand a second, where heeding clients got 44–57.
 - **Liars cost throughput near the peak,** as the table above shows. The cause was not traced.
+- **`TestASurgeCollapsesNothingThoughWorkIsDear` fails for one seed of 16,** with and without 7a767470. It carries 1,000 a second where 1,200 are owed. That equals `minRate`, so it may be item 1's spiral. It was not traced.
 - **It has about 1,430 lines,** or 55% of the old one. The aim was under half.
 - **Two releases shed apart** during an upgrade, since each skips the other's wishes.
