@@ -71,6 +71,8 @@ Start here. The later sections list the other entries by subject.
 | [Report encodings](report-encodings.md) | Naming frames instead of transactions, by bytes and by CPU. |
 | [Lanes on the links](lanes-on-the-links.md) | Taking peers' entries off the voting goroutine. |
 | [Generations](generations.md) | Holding a run once for all lanes, so that the voter loads no routine entry. |
+| [A flat pool](flat-pool.md) | A ring, a table that never deletes, and segments with no pointers. |
+| [Priority for the serial stages](stage-priority.md) | Tried on full machines, and dropped because a late door makes work. |
 | [Splitting the replica](splitting-the-replica.md) | Three parts behind interfaces, imports that run one way, and one meaning for a word. |
 | [Outages and stand-ins](outages-and-stand-ins.md) | Three faults of a lane that no block was taking. |
 | [Agreement and its quorum](agreement-and-quorum.md) | A pipelined stable leader; 15 against 14, and one round against two. |

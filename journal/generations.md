@@ -1,5 +1,7 @@
 # Generations, and what the voter never loads
 
+[The flat pool](flat-pool.md) has since replaced the two tables, and given entries numbers in place of pointers.
+
 ## The problem
 
 The crowd's burst is 127,000 units a second, and each is an entry in 21 lanes. The links [already looked those up](lanes-on-the-links.md), but the voter still loaded the run of each entry twice:

@@ -119,11 +119,17 @@ func (p *passBench) play(length time.Duration) {
 		p.other <- func() {}
 		switch now.Since % (20 * time.Millisecond) / passStep {
 		case 0:
-			p.events = append(p.events, p.sealOwn, p.tick)
+			p.events = append(p.events, p.seal, p.tick)
 		case 5:
 			p.events = append(p.events, p.agree, p.tick)
 		}
 		p.longest = max(p.longest, p.timed("voter", func() { p.Pass(now, arrivals, p.events) }))
+	}
+}
+
+func (p *passBench) seal() {
+	for more := true; more; more = p.listing.own.writer.Unsealed() > 0 {
+		p.sealOwn()
 	}
 }
 
@@ -231,7 +237,7 @@ func (p *passBench) list(author int, now Moment) {
 	for _, run := range p.heardBy(author) {
 		w.List(run, now.Clock-protocol.SpanOf(passStep))
 	}
-	if int(now.Since/passStep)%10 == author%10 {
+	for due := int(now.Since/passStep)%10 == author%10; due; due = w.Unsealed() > 0 {
 		at := now.Since + siteSteps*passSites*passStep
 		p.mail[at] = append(p.mail[at], w.Seal(now.Clock, make([]uint64, p.Genesis.N())))
 	}
