@@ -45,7 +45,7 @@ func (p *Pool) enter(r, namesake *Run) (size int) {
 		}
 	}
 	kept := p.runs.state(r.place)
-	kept.plain, kept.bytes, p.bundleBytes = state.plain, state.bytes, p.bundleBytes+int(state.bytes)
+	kept.plain, kept.bytes, p.weighedBytes = state.plain, state.bytes, p.weighedBytes+int(state.bytes)
 	return RecordBytes + size
 }
 
@@ -57,6 +57,7 @@ func (p *Pool) holdTx(tx *Tx) *Tx {
 			p.learn(tx.key())
 			if tx.place = p.txs.add(tx, tx.Name()); tx.Body != nil {
 				p.bodies++
+				p.weighBody(tx)
 			}
 			return tx
 		}
@@ -65,6 +66,20 @@ func (p *Pool) holdTx(tx *Tx) *Tx {
 	}
 	p.txs.state(tx.place).holds++
 	return tx
+}
+
+// weighBody counts the body that tx has just got, if the pool holds tx.
+func (p *Pool) weighBody(tx *Tx) {
+	var state *cellState
+	bytes := len(tx.Body)
+	if run := p.runOf(tx); run != nil && p.runs.state(run.place).bytes > 0 {
+		state = p.runs.state(run.place)
+	} else if !tx.inRun() && p.txs.has(tx.place, tx) {
+		state, bytes = p.txs.state(tx.place), max(bytes-usualBodyBytes, 0)
+	} else {
+		return
+	}
+	state.bytes, p.weighedBytes = state.bytes+uint32(bytes), p.weighedBytes+bytes
 }
 
 // runOf returns the pool's run that has only tx, if tx is found through it, or nil.
@@ -106,7 +121,7 @@ func (p *Pool) release(places ...place) {
 		if state := p.runs.state(at); state.plain {
 			plain = append(plain, p.runs.at(at))
 		} else if state.bytes > 0 {
-			p.bundles, p.bundleBytes = p.bundles-1, p.bundleBytes-int(state.bytes)
+			p.bundles, p.weighedBytes = p.bundles-1, p.weighedBytes-int(state.bytes)
 		}
 		if p.runs.remove(at); len(plain) == len(room) {
 			plain = p.releaseTxs(plain)
@@ -130,6 +145,7 @@ func (p *Pool) releaseTxs(runs []*Run) (none []*Run) {
 
 func (p *Pool) releaseTx(at place) {
 	if p.txs.release(at) {
+		p.weighedBytes -= int(p.txs.state(at).bytes)
 		p.txs.remove(at)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	usualLingerBytes = 512 << 20
 	// unitBytes is about what a usual format 1 transaction takes, with its records and entries.
 	unitBytes = 512
+	// usualBodyBytes of those are its body.
+	usualBodyBytes = 256
 	// A pass learns about a tenth as many keys as there are classes.
 	learntBits = 10
 )
@@ -35,7 +37,7 @@ type Pool struct {
 	lingering       fifo.Queue[aging]
 	lingerBytes     int
 	bundles         int
-	bundleBytes     int // unitBytes for each, and their bodies
+	weighedBytes    int // unitBytes and the body of each bundle, and what format 1 bodies have beyond the usual
 	changes, bodies uint64
 	// learnt has the low bits of changes, as of the last time that a key of some class became findable.
 	learnt [1 << learntBits]uint32
@@ -75,8 +77,8 @@ func (p *Pool) Reserve(bundles int) { p.runs.reserve(bundles) }
 // Len returns the number of transactions held.
 func (p *Pool) Len() int { return p.txs.count + p.bundles }
 
-// Load is Len, with one more for each unitBytes of the bundles' bodies.
-func (p *Pool) Load() int { return p.txs.count + p.bundleBytes/unitBytes }
+// Load is Len, with one more for each unitBytes of the bodies of bundles and of long transactions.
+func (p *Pool) Load() int { return p.txs.count + p.weighedBytes/unitBytes }
 
 // Changes counts the times that the pool has learnt a run or a body.
 func (p *Pool) Changes() uint64 { return p.changes }
@@ -182,10 +184,7 @@ func (p *Pool) merge(tx, namesake *Tx) {
 		tx.Body = namesake.Body
 		tx.Record, tx.Loc, tx.Place = namesake.Record, namesake.Loc, namesake.Place
 		p.changes, p.bodies = p.changes+1, p.bodies+1
-		if run := p.runOf(tx); run != nil && p.runs.state(run.place).bytes > 0 {
-			p.runs.state(run.place).bytes += uint32(len(tx.Body))
-			p.bundleBytes += len(tx.Body)
-		}
+		p.weighBody(tx)
 	}
 	tx.Check.Settle(namesake.Check.Verdict())
 	tx.Listed, tx.Reached = tx.Listed || namesake.Listed, max(tx.Reached, min(namesake.Reached, Pending))

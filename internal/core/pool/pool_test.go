@@ -330,3 +330,16 @@ func TestAPoolThatHasItsRoomAllocatesNothingToFindAndLetGo(t *testing.T) {
 		t.Errorf("%v objects are made for %d bundles, and %d are left", perRound, count, p.Len())
 	}
 }
+
+// Or a flood of them would be retained for slow peers as long as if they were short.
+func TestLongTransactionsWeighAsMuchAsTheirBodies(t *testing.T) {
+	p, early, late := New(), item(1, 1), item(2, 2)
+	early.Body, late.Body = make([]byte, usualBodyBytes+8*unitBytes), make([]byte, usualBodyBytes+4*unitBytes)
+	p.Adopt(Draft(early, bare(late)))
+	if p.Adopt(Draft(late)); p.Load() != 2+8+4 {
+		t.Errorf("the load is %d", p.Load())
+	}
+	if p.Tick(2 * linger); p.Load() != 0 {
+		t.Errorf("the load is %d once they have gone", p.Load())
+	}
+}
