@@ -37,6 +37,8 @@ All together, alternately with 799a5473 on a quiet Zen 3:
 | 261,000 (1,000,000) | 2.05, 2.08, 1.82 | 1.07, 1.20, 1.29 | 0.6 to 1.4 | 0.5 to 0.6 | 2.4 to 2.7 | 2.3 to 2.7 |
 | The same, five dead | 1.92, 2.17, 1.95 | 1.11, 1.10, 1.05 | 1.2 to 1.4 | 0.4 to 0.5 | 1.9 to 2.1 | 1.8 to 1.9 |
 
+At 446,000 units a second (2,000,000 tx/s), one run on the busy Zen 5 gave 1.31 µs, or 58% of a core. Three earlier ones failed, since the benchmark then sealed only one segment a tick.
+
 **A real voter costs more than that.** It also votes and signs, about half of the segments wait for a frame, and it wakes 2,000 times a second on a cold core. In unchecked `solo` runs at 400,000 tx/s it took 1.8 to 2.0 µs a unit on a busy Zen 5, and 2.3 to 2.7 on Zen 3 while traced. By the clock it was 27 to 39% busy, where the aim was 25%.
 
 ## Options that were not built
@@ -55,6 +57,7 @@ All together, alternately with 799a5473 on a quiet Zen 3:
 - **That short names clash only under attack.** With 1.5 million units held, two share 40 bits about every three seconds. An author that has let go of the older gives the newer one's short name, so the newer now takes the slot.
 - **That a segment could copy the rows that it rents.** A liar's segment of two entries then took 8 KB. Rentals share them.
 - **That the links would gain as the prototype's did.** They only won back what a change of prefetch had cost them.
+- **That a format 1 transaction weighs 512 bytes.** A flood with payloads of 4 KiB never made the pool seem full, so it was retained for slow peers as long as ever. Long bodies now count. A core with a `memory` of 256 MiB then reached 203 to 226 in six runs, against 229 in one before, and 270 once on a crowded machine.
 
 ## What stands in the way
 
