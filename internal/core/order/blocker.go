@@ -76,7 +76,9 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 			break
 		}
 		e := &o.entries[suspect.id]
-		if e.length > 0 && (v.sure == o.valve.floor || s.aboveFloor(suspect.id, 0)) {
+		// Each member of a run leads by a tick less than the last, and so may be under the floor.
+		sure := v.sure == o.valve.floor && (v.sure == 0 || e.key == suspect.key)
+		if e.length > 0 && (sure || s.aboveFloor(suspect.id, 0)) {
 			if next := (keyed{e.key, suspect.id}); o.before(next, best) {
 				best = next
 			}

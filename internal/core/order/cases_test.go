@@ -209,6 +209,21 @@ func TestFloorCanFallInsideAFrame(t *testing.T) {
 	}
 }
 
+// The first members of a frame lead the root by more than the floor, and the rest do not.
+func TestFloorCanFallInsideAFrameThatBlocks(t *testing.T) {
+	stamps := [][]Stamp{{0, 1000, 2000, 3000, 4000}}
+	for member := range Stamp(10) {
+		early := member - leastFloor - 5
+		stamps = append(stamps, []Stamp{5000 + member, 1000 + early, 2000 + early, 3000 + early, 4000 + early})
+	}
+	w := newWorld(defaults(5), stamps)
+	w.cutAt(6000)
+	w.debts = map[int]Stamp{0: valveBurst + 6000}
+	if position, _ := run(t, w); position[0] != 5 {
+		t.Errorf("positions %v", position)
+	}
+}
+
 func TestStalledWatermarkDoesNotOpenTheValve(t *testing.T) {
 	w := newWorld(defaults(5), [][]Stamp{{1, 21, Missing, Missing, Missing}, {2, 22, 3, Missing, Missing}})
 	for range 20_000 {

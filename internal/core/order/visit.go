@@ -32,7 +32,7 @@ type visit struct {
 	// have risen since, as runs were output, and some suspects may be no blockers at all.
 	suspects []keyed
 	cutoff   Stamp
-	sure     Stamp   // the floor under which all suspects are blockers, or negative
+	sure     Stamp   // the floor under which all suspects were blockers when found, or negative
 	limit    int32   // on the suspects kept; zero before the first search
 	unready  bool    // with no cutoff: a blocker of some member is not ready
 	witness  entryID // that one
