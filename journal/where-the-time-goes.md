@@ -37,3 +37,7 @@ The machines and workloads are those of [the manual](../docs/performance.md#twen
 **With five dead the machines mostly waited, for admission.** Nobody trailed and no stage was full. A host took half of one needed machine's time, and its stalls made the window refuse. Even 150,000 lost a quarter in the 7 s after the deaths.
 
 So the work is in three parts: change how operators coordinate admission, give the serial stages less to do, and make trailing cheap.
+
+## The question for 1,000,000
+
+Operators of 8 cores are full at about 400,000 without AVX-512. With a second machine each for their doors, which makes 16 cores, what do they carry, and what fills first? That needs 42 machines and their generators.
