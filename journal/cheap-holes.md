@@ -56,5 +56,5 @@ The simulator's figures are one seed of `TestAHoleCostsAStreamAboutARoundTrip`, 
 
 ## What is left
 
-- A follower confirms a bundle once it has passed it on. Its client does not hear of refusals upstream, and stops only when the bundle is overdue, after about 1 s. The follower sends it to other operators meanwhile.
+- A follower confirms a bundle once it has passed it on, and passes a refusal back later. So in a long spell its client signs for one upstream round trip after each try.
 - A bundle that waits at the gate costs the voter about six times as much as one in turn (`BenchmarkGate`).

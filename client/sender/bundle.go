@@ -201,7 +201,7 @@ func (f *Flight) unsigned() bool { return f.bundle != nil && f.bundle.signing }
 func (f *Flight) unsent() bool { return f.bundle != nil && f.bundle.chain != nil && !f.bundle.left }
 
 // heed records why a bundle was refused, once enough nodes agree that one must
-// be honest. A refusal never ends a bundle.
+// be honest. That ends no bundle but a stranger's.
 func (s *Sender) heed(it *item, from *link, now time.Time) {
 	f := it.flight
 	// A node does not watch a copy that it refused, so ask again. Do that once
@@ -226,6 +226,9 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	}
 	if f.bundle.refusal = code; code == protocol.CodeNotEnabled && f.bundle.chain != nil {
 		f.bundle.chain.disabled = now.Add(adviceLife)
+	}
+	if s.handsBack(f) {
+		s.fail(it, s.refusal(it, code))
 	}
 }
 
