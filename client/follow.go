@@ -193,7 +193,7 @@ func (f *feed) whyGone() error {
 
 // read follows one node until its stint ends. The feed has connections of its own, so
 // that a slow handler holds up neither receipts nor heartbeats.
-func (f *feed) read(ctx context.Context, l *link) (cause error) {
+func (f *feed) read(ctx context.Context, l *link) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	_, roundTrip := f.target(l)
@@ -221,12 +221,7 @@ func (f *feed) read(ctx context.Context, l *link) (cause error) {
 		}
 	}()
 
-	f.width.begin(roundTrip, len(s))
-	defer func() {
-		if len(s) > 1 && (errors.Is(cause, errSlowPage) || errors.Is(cause, errFeedLags) || errors.Is(cause, errStintOver)) {
-			f.width.leftBehind(l.number, s.received(), f.client.sender.Vouchers())
-		}
-	}()
+	f.width.begin(roundTrip)
 	ramped := time.Now().Add(rampTrips * roundTrip)
 	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)

@@ -37,8 +37,6 @@ type wholeSpell struct {
 	length time.Duration
 }
 
-func (s *wholeSpell) lasts() bool { return s != nil && time.Now().Before(s.until) }
-
 func (s *wholeSpell) next(now time.Time) *wholeSpell {
 	length := leastWhole
 	if s != nil && now.Sub(s.until) < joinAfter {
@@ -51,39 +49,15 @@ func (s *wholeSpell) next(now time.Time) *wholeSpell {
 type width struct {
 	split bool
 	busy  time.Time // when much was last in flight
-	// Strands share the reader's line. If that is the limit, the one that is awaited has only its part.
-	alone   float64     // the best mean of bytes in flight, when there was last one connection
-	thin    nodeSet     // the nodes whose strands have carried less, since any carried more
-	ownLine *wholeSpell // for all nodes
 
 	// These are of the present connections.
-	roundTrip       time.Duration
-	began, reviewed time.Time
-	received        uint64 // by then
+	roundTrip time.Duration
+	reviewed  time.Time
+	received  uint64 // by then
 }
 
-func (w *width) begin(roundTrip time.Duration, strands int) {
-	if w.roundTrip, w.began, w.reviewed, w.received = roundTrip, time.Now(), time.Now(), 0; strands == 1 {
-		w.alone = 0
-	}
-}
-
-// leftBehind takes the bytes that a node's strands gave before the reader left it, still behind.
-// Once that was too little from so many that one is honest, the reader joins its strands for a spell.
-func (w *width) leftBehind(node int, bytes uint64, vouchers int) {
-	if flightOf(bytes, time.Since(w.began), w.roundTrip) >= max(w.alone, splitFlight) {
-		w.thin = nil
-		return
-	} else if w.thin == nil {
-		w.thin = nodeSet{}
-	}
-	if w.thin[node] = true; len(w.thin) >= vouchers {
-		w.ownLine = w.ownLine.next(time.Now())
-	}
-}
-
-func flightOf(bytes uint64, in, roundTrip time.Duration) float64 {
-	return float64(bytes) * float64(roundTrip) / float64(max(in, 1))
+func (w *width) begin(roundTrip time.Duration) {
+	w.roundTrip, w.reviewed, w.received = roundTrip, time.Now(), 0
 }
 
 // review returns errRestrand if the feed should be split, or joined again.
@@ -93,9 +67,7 @@ func (w *width) review(l *link, b braid) error {
 		return nil
 	}
 	received := b.received()
-	if w.observe(received-w.received, since, w.roundTrip); len(b) == 1 {
-		w.alone = max(w.alone, flightOf(received, time.Since(w.began), w.roundTrip))
-	}
+	w.observe(received-w.received, since, w.roundTrip)
 	if w.reviewed, w.received = time.Now(), received; (len(b) > 1) != (w.strands(l, w.roundTrip) > 1) {
 		return errRestrand
 	}
@@ -103,7 +75,7 @@ func (w *width) review(l *link, b braid) error {
 }
 
 func (w *width) strands(l *link, roundTrip time.Duration) int {
-	if !w.split || l.whole.Load().lasts() || w.ownLine.lasts() {
+	if spell := l.whole.Load(); !w.split || spell != nil && time.Now().Before(spell.until) {
 		return 1
 	}
 	return min(max(int(roundTrip/strandTrip), 1), protocol.MaxStrands)
@@ -111,7 +83,7 @@ func (w *width) strands(l *link, roundTrip time.Duration) int {
 
 // observe takes the bytes that have come in some time.
 func (w *width) observe(bytes uint64, in, roundTrip time.Duration) {
-	switch flight := flightOf(bytes, in, roundTrip); {
+	switch flight := float64(bytes) * float64(roundTrip) / float64(max(in, 1)); {
 	case flight >= splitFlight || w.split && flight >= splitFlight/4:
 		w.split, w.busy = true, time.Now()
 	case time.Since(w.busy) > joinAfter:

@@ -63,22 +63,3 @@ func TestOneLostStrandCostsSecondsAndANodeWithNoneIsSeldomAsked(t *testing.T) {
 		}
 	})
 }
-
-func TestStrandsAreJoinedIfThoseOfAnHonestNodeCarryLessThanOneConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const roundTrip, vouchers = 100 * time.Millisecond, 2
-		w := width{split: true, alone: 1e6}
-		for _, c := range []struct {
-			node  int
-			bytes uint64 // in a second
-			whole bool
-		}{{0, 0, false}, {0, 0, false}, {1, 20e6, false}, {1, 5e6, false}, {2, 5e6, true}, {2, 5e6, true}, {0, 20e6, false}} {
-			time.Sleep(time.Minute)
-			w.begin(roundTrip, 12)
-			time.Sleep(time.Second)
-			if w.leftBehind(c.node, c.bytes, vouchers); (w.strands(new(link), roundTrip) == 1) != c.whole {
-				t.Errorf("%+v: it takes %d strands", c, w.strands(new(link), roundTrip))
-			}
-		}
-	})
-}
