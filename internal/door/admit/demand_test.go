@@ -19,8 +19,11 @@ func TestChainsCutBackToTheCapacityAndNoneIsRefused(t *testing.T) {
 		n.run(8*second, 0.8)
 		onset := n.run(6*second, load)
 		n.require(onset.used > 0.9 && (load > 2 || c.farther > 0 || onset.holes == 0), "the doors wait for the clients", onset)
+		asBefore(n.T, noRefusal, load > 2 || c.farther > 0 || onset.refused == 0, onset)
 		held := n.run(10*second, load)
 		n.require(held.used > 0.95 && held.holes == 0 && held.worstLag <= heldLag, "the queue is short", held)
+		asBefore(n.T, shortQueue, held.worstLag < second, held)
+		asBefore(n.T, noLaterRefusal, held.refused == 0, held)
 		n.run(2*second, 0.5)
 		after := n.run(second, 0.5)
 		n.require(after.lost() == 0, "all is normal after 2 s", after)
@@ -80,6 +83,7 @@ func TestACutbackOutlastsTheLumpsOfAQueueThatFewOperatorsSee(t *testing.T) {
 	n.run(15*second, 2)
 	held := n.run(15*second, 2)
 	n.require(held.used > 0.9 && held.holes < held.wanted/50, "clients do the shedding", held)
+	asBefore(t, noRefusal, held.refused < held.wanted/50, held)
 }
 
 func TestAFeedThatCatchesUpInOneLeapDoesNotEndACutback(t *testing.T) {
@@ -92,6 +96,8 @@ func TestAFeedThatCatchesUpInOneLeapDoesNotEndACutback(t *testing.T) {
 	n.capacity /= 3
 	after := n.run(10*second, 1.8)
 	n.require(after.used > 0.95 && after.holes == 0 && after.worstLag < MaxLag, "no second onset follows", after)
+	asBefore(t, noRefusal, after.refused == 0, after)
+	asBefore(t, shortQueue, after.worstLag < 2*second, after)
 }
 
 func TestTrapAFloodInPulsesGainsNothingFromTheWaitForACutback(t *testing.T) {

@@ -24,6 +24,7 @@ func TestField08OverloadIsShedAlikeAndRecovers(t *testing.T) {
 		n.require(onset.used > 0.95 && (c.room == 0 || onset.worstBacklog < c.room), "the onset wastes nothing, and keeps within the room", onset)
 		held := n.run(10*second, c.load)
 		n.require(held.used > 0.95 && held.worstLag < heldLag && held.disputed < (held.wanted-held.refused)/10, "shedding is prompt and alike", held)
+		asBefore(n.T, shortQueue, held.worstLag < second, held)
 		n.run(3*second, 0.5)
 		after := n.run(second, 0.9)
 		level := n.operators[0].Status()
@@ -176,6 +177,7 @@ func TestRetriesThatMeetSlowOperatorsKeepPromise4(t *testing.T) {
 		n.catchUp(0.8)
 		surge := n.run(8*second, 0.8)
 		n.require(surge.worstWait < 5*second && (left < 0.3 || surge.worstLag < 2*second), "no new backlog builds", surge)
+		asBefore(n.T, shortQueue, left < 0.3 || surge.worstLag <= second, surge)
 	})
 }
 
@@ -221,6 +223,7 @@ func TestACapacityThatHasGoneIsForgotten(t *testing.T) {
 	n.run(15*second, 0.4)
 	onset := n.run(8*second, 2)
 	n.require(onset.worstLag < 2*second, "shedding begins in time", onset)
+	asBefore(t, prompt, onset.worstLag < 1800*time.Millisecond, onset)
 }
 
 // The operator nearest a flood lists it well before the others, so the watermark passes much that is not ordered yet.
@@ -230,7 +233,8 @@ func TestAWatermarkAheadOfTheFeedIsNotTakenForCapacity(t *testing.T) {
 	n.run(10*second, 0.4)
 	n.freshKeys(2 * capacity)
 	onset := n.run(10*second, 0.4)
-	n.require(onset.worstLag <= MaxLag+Interval && n.makers.share() > 0.99, "the door never shuts", onset)
+	n.require(onset.worstLag <= MaxLag+Interval && n.makers.share() > 0.99, "the door hardly shuts", onset)
+	asBefore(t, prompt, onset.worstLag < 2*second, onset)
 }
 
 // Full processors hold work in sockets and in the scheduler, where no probe measures it.
@@ -295,6 +299,7 @@ func TestTheLevelIsSteadyWhenTheRoomIsTheLimit(t *testing.T) {
 		admitted, disputed = admitted+o.wanted-o.refused, disputed+o.disputed
 	}
 	t.Log(admitted, disputed)
+	asBefore(t, alike, disputed <= admitted/30, disputed)
 	if admitted < 9*capacity || disputed > admitted/6 {
 		t.Errorf("%d were admitted, and %d of those disputed", admitted, disputed)
 	}

@@ -133,10 +133,14 @@ func TestASurgeThatHidesInTheSocketsIsMetAtOnce(t *testing.T) {
 			if d.run(5*second, 0.95); d.refused > 0 {
 				t.Fatalf("%d were refused below the capacity", d.refused)
 			}
-			if d.run(750*time.Millisecond, load); d.refused == 0 {
+			d.run(550*time.Millisecond, load)
+			asBefore(t, prompt, d.refused > 0, "nothing is refused yet")
+			if d.run(200*time.Millisecond, load); d.refused == 0 {
 				t.Error("nothing is refused yet")
 			}
-			if d.run(3*second, load); d.age(d.sockets) > deskapi.MaxTrail {
+			d.run(1800*time.Millisecond, load)
+			asBefore(t, shortQueue, d.age(d.sockets) <= deskapi.MaxTrail, d.age(d.sockets))
+			if d.run(1200*time.Millisecond, load); d.age(d.sockets) > deskapi.MaxTrail {
 				t.Errorf("frames still wait %v in the sockets", d.age(d.sockets))
 			}
 			left := (1 - load*refusalCost) / (1 - refusalCost)

@@ -62,6 +62,7 @@ func TestBytesCount(t *testing.T) {
 	o := n.run(10*second, 0.4)
 	n.Logf("makers %.3f, whale %.3f", n.makers.share(), whale.share())
 	n.require(n.makers.share() > 0.99 && o.worstLag < heldLag && o.used > 0.9, "the others lose nothing", o)
+	asBefore(t, shortQueue, o.worstLag < second, o)
 }
 
 func TestAReservedRateNeedsNoHistory(t *testing.T) {
@@ -84,12 +85,14 @@ func TestClientsThatHeedAdviceLeaveTheDoorLittleToRefuse(t *testing.T) {
 		n.run(20*second, 0.3)
 		onset := n.run(6*second, load)
 		n.require(onset.used > 0.8 && (load > 2 || onset.worstBacklog < n.room), "the onset wastes little, and keeps within the room", onset)
+		asBefore(n.T, prompt, load > 5 || onset.worstBacklog < n.room, onset)
 		held := n.run(10*second, load)
 		left := held.wanted / 12
 		if load > 3 { // light accounts alone are then most of the capacity, and the advice gives makers as good a share
 			left = held.wanted / 4
 		}
 		n.require(held.used > 0.95 && held.worstLag < heldLag && held.refused < left && held.disputed < (held.wanted-held.lost())/20, "clients do the shedding", held)
+		asBefore(n.T, shortQueue, held.worstLag < second, held)
 		n.run(3*second, 0.5)
 		after := n.run(second, 0.9)
 		n.require(after.lost() == 0, "all is normal after 3 s", after)
