@@ -67,6 +67,6 @@ In that run, timers that were 2 ms late also cut the share to its least, whateve
 
 ## What remains
 
-- Reports wait until the feed is whole, and each is decoded twice. They took 2 to 2.7 s of the times above, and cost more among 21.
+- Reports wait until the feed is whole. They took 2 to 2.7 s of the times above, and cost more among 21. [Later changes](disks-and-strands-under-faults.md#the-cost-of-reports) made them cheaper.
 - Nothing here ran through a link that the refill could fill. While most links have queues the floors still apply, as they did before.
 - Work of idle priority that is not also niced looks busy, so a refill beside it keeps to an eighth of the cores.

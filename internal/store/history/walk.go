@@ -62,7 +62,7 @@ func (w *Walker) Take(record wal.Record) error {
 	if record.Kind == wal.KindSegment && w.isEarly() {
 		r := open(record)
 		if h := lane.ReadHeader(r, w.scanner.Genesis); r.Err() == nil {
-			w.early = append(w.early, earlySegment{record, int(h.Lane), h.Height})
+			w.early = append(w.early, earlySegment{record, h.Lane, h.Height})
 		}
 		return unreadable(record, r.Err())
 	}
