@@ -63,7 +63,11 @@ func (f *follower) send(frame *desk.Frame, way route, items []deskapi.Item) {
 	var open atomic.Int64
 	open.Store(int64(len(items)))
 	sender := frame.Client
-	end, taken := f.copies.outbound.take(f.now(), frame.Source, items)
+	var end func()
+	taken := f.copies.ration.take(f.now(), f.State().Allowance, frame.Steady, items)
+	if taken {
+		end, taken = f.copies.outbound.take(f.now(), frame.Source, items)
+	}
 	refs := make([]protocol.Ref, len(items))
 	for i, item := range items {
 		if refs[i], batch.Bundle = item.Ref, item.Body.Bundle(); batch.Bundle == nil {

@@ -25,6 +25,7 @@ const (
 // copies knows who awaits each copy that is on its way, and who pays for it. The zero value is ready.
 type copies struct {
 	outbound outbound
+	ration   ration
 
 	mu      sync.Mutex
 	senders map[routed][]*desk.Client

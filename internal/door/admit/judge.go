@@ -30,6 +30,8 @@ type Frame struct {
 	Age time.Duration
 	// Backlogged is deskapi.Backlogged.
 	Backlogged bool
+	// Steady is set by Judge, if its connection is light or keeps to its accounts' reserved and usual rates.
+	Steady bool
 }
 
 // Judge sets the code of each well-signed item to zero, CodeBusy or CodeRateLimited.
@@ -131,6 +133,7 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 	c.checked, c.waited = c.checked+float64(offer.within), c.waited+float64(offer.within)*waited.Seconds()
 	urgent := first.Body.Bundle() != nil && advice.Urgent(first.Expiry())
 	busy := loses(c.chance(f.From, offer, urgent)) || c.shut
+	f.Steady = f.From.rate <= max(f.From.reserved+f.From.usual, lightRate)
 	for i := range claims {
 		switch claim := &claims[i]; {
 		case codes[claim.item] != 0:

@@ -88,7 +88,9 @@ type Frame struct {
 	// Confirm asks for Client.Confirm once the frame's one transaction is sure to be ordered.
 	// A backend that cannot tell, as a follower cannot, leaves the caller to get its receipt.
 	Confirm bool
-	Items   []deskapi.Item
+	// Steady is admit.Frame's.
+	Steady bool
+	Items  []deskapi.Item
 	// Refused, unless nil, marks those that are final or expired, or were refused for load
 	// or because the node is behind. The node may hold them a moment, in case a peer lists them.
 	Refused []bool
