@@ -198,3 +198,18 @@ func BenchmarkOrdered(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(txs)), "ns/tx")
 }
+
+func TestAFrameIsSteadyWhileItsConnectionIsLightOrKeepsToItsRates(t *testing.T) {
+	b, maker := newBench(open), body(1, 200)
+	b.config.Reserved = map[protocol.PublicKey]float32{maker.Account(): 100}
+	for _, c := range []struct {
+		tx     protocol.Tx
+		calls  int
+		steady bool
+	}{{body(2, 200), lightRate, true}, {body(3, 200), 50, false}, {maker, 50, true}, {maker, 500, false}} {
+		frames := []Frame{{From: new(Connection), End: c.calls}}
+		if b.Judge(0, b.frame(c.calls, c.tx), frames, make([]protocol.Code, c.calls)); frames[0].Steady != c.steady {
+			t.Errorf("%d calls at once count as steady: %v", c.calls, frames[0].Steady)
+		}
+	}
+}
