@@ -179,27 +179,30 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	rate, weight := float64(from.rate), float64(o.within)
 	reserved := min(float64(from.reserved)/rate, 1)
 	usual := min(float64(from.usual)/rate, 1-reserved)
-	lots, loan := 1/max(rate, lightRate), float64(o.weight)
+	lots, loan, lent := 1/max(rate, lightRate), float64(o.weight), 0.0
 	if urgent {
 		loan += urgentLoan
 	}
-	if urgent && o.weight <= urgentCalls {
+	favoured := urgent && o.weight <= urgentCalls
+	if favoured {
 		lots *= urgentCalls
 	}
-	if from.busy != nil {
-		if from.sent += weight; from.grant > 0 {
-			chance := (overGrant*max(from.grant, from.granted) + loan) / rate
-			if from.metered += weight / from.grant; from.metered > borrowing && weight > 0 {
-				chance = min(chance, c.loans.ask(c.accounts.last, weight, c.budget))
-			}
+	if from.busy != nil && from.grant > 0 {
+		chance := (overGrant*max(from.grant, from.granted) + loan) / rate
+		if from.metered += weight / from.grant; from.metered <= borrowing || weight == 0 {
+			from.sent += weight
 			return float32(max(chance, c.level.allows(from)*lots))
 		}
-	} else {
+		lent = min(chance, c.loans.ask(c.accounts.last, weight, c.budget))
+	}
+	if from.busy != nil && (!favoured || !c.level.Sheds()) {
+		from.sent += weight
+	} else { // a favoured lot can win far more than its connection's allowance, so the level must count it as a lot
 		sent := &c.demand.sent
 		sent.reserved, sent.usual, sent.rest = sent.reserved+weight*reserved, sent.usual+weight*usual, sent.rest+weight*(1-reserved-usual)
 		sent.lots += weight * (1 - reserved - c.level.Usual*usual) * lots
 	}
-	return float32(reserved + c.level.Usual*usual + c.level.Share*lots)
+	return float32(max(lent, reserved+c.level.Usual*usual+c.level.Share*lots))
 }
 
 // draw returns a frame's lot, in [0, 1).
