@@ -10,7 +10,7 @@ Start here. The later sections list the other entries by subject.
 
 | Decision | It replaces |
 |---|---|
-| [The ordering rule](ordering-rule.md), with [its valve](order-valve.md) and [patient edges](patient-edges.md) | |
+| [The ordering rule](ordering-rule.md), with [its valve](order-valve.md), which [earns steps](a-valve-that-earns.md), and [patient edges](patient-edges.md) | |
 | [Lanes and cuts](lanes-and-cuts.md), and [agreement](agreement-and-quorum.md) | [A commit in one round](one-round-commit.md) |
 | [Own order by the agreed rule](own-order-rule.md), and [one horizon for both formats](one-horizon.md) | [Late relays of format 1](bug-relayed-after-its-expiry.md) |
 | [Nodes keep no order for format 1](no-order-in-nodes.md). [The Go client](format-1-order-in-clients.md) and [TypeScript](format-1-order-in-typescript.md) do. | [Own order](own-order.md), [through a restart](own-order-through-a-restart.md), and the queues of [refusing by the frame](refusing-by-the-frame.md) |
@@ -20,7 +20,13 @@ Start here. The later sections list the other entries by subject.
 | [Signed clocks](signed-clocks.md) | [The empty call](bug-lying-upstream.md) |
 | [Editions](editions.md), of which [old ones admit nothing](old-editions.md) | What [rolling upgrades](rolling-upgrades.md) kept for peers before 0.6.0 |
 | [The gateway's queue](gateway-queue.md), and [its sponsor](gateway-sponsor.md) | [Resending from memory](bug-gateway-breaks-ethers.md) |
-| [Cutting back](cutting-back.md), and [why it fails the burst](why-the-burst-fails.md) | [Overload](overload.md) |
+| [Allowances](allowances.md), [in the clients](client-allowances.md) too | [Cutting back](cutting-back.md), which [failed the burst](why-the-burst-fails.md), [no operator to spare](no-operator-to-spare.md), [the advice](advice.md), [the client's window](client-window.md) and [overload](overload.md) |
+| [Cheap holes](cheap-holes.md), [sends to few operators](sends-to-few-operators.md) and [floods at a door](floods-at-a-door.md) | [Getting past holes](getting-past-holes.md) |
+| [A flat order](a-flat-order.md) and [a flat pool](flat-pool.md) | The storage of [the order's index](order-index.md), and [the pool's garbage](pool-garbage.md) |
+| [A cheaper door](a-cheaper-door.md), and [when Tallies are sent](when-tallies-are-sent.md). [Our own TLS records](own-tls-records.md) and [delegated keys](delegated-keys.md) are not used. | |
+| [Direct writes](direct-writes.md), and [hashing beside the seal](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
+| [Being behind](being-behind.md), [spare cores](spare-cores.md) and [feed strands](feed-strands.md) | [Doors first](doors-first.md), and the fixed rates of [a refill](refill-speed.md) |
+| [Where the time goes](where-the-time-goes.md), and [the parts of the wait](parts-of-the-wait.md) | The figures of [why the burst fails](why-the-burst-fails.md) |
 | [The limits, checked again](limits-checked-again.md) | Most of [limits without a cure](limits-without-a-cure.md) |
 
 ## Bugs

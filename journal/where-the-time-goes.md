@@ -38,6 +38,65 @@ The machines and workloads are those of [the manual](../docs/performance.md#twen
 
 So the work is in three parts: change how operators coordinate admission, give the serial stages less to do, and make trailing cheap.
 
+## After each large change
+
+Each column is one run on its own set of machines, and **the sets differ more than the commits do.** So the last rows give 799a5473 on the same machines, where it was played.
+
+- **b91f1883** has the new admission, the first flat pool and order, and direct writes.
+- **d1b91442** adds cheaper signatures, and an admission that bears a longer wait.
+- **bcafef18** adds the flat gate, and a longer queue when blocks come in lumps.
+
+| The healthy step | b91f1883 | d1b91442 | bcafef18 |
+|---|---|---|---|
+| Processors | Zen 3 | Zen 3 | Zen 5 |
+| Time that hosts took, at half and at most | 2%, 11% | 3%, 25% | 14%, 53% |
+| Ordered | All | All | 95.9% |
+| The wait of those ordered, p50 and p99 | 780, 1,151 | 690, 862 | 1,114, 2,851 |
+| To the (2f+1)-th stamp | 86, 139 | 87, 137 | 114, 473 |
+| To the block's time | 39, 154 | 35, 76 | 63, 301 |
+| To the receipt | 651, 915 | 569, 731 | 909, 2,130 |
+| Certified at half, 90% and all | 414, 425, 447 | 372, 380, 412 | 562, 587, 613 |
+| Executed | 463, 529, 1,155 | 406, 461, 883 | 615, 1,165, 1,688 |
+| Published | 606, 635, 1,156 | 523, 569, 911 | 794, 1,165, 1,688 |
+| The median operator's cores | 5.1 | 4.7 | 3.7 |
+| Computing; kernel and packets; disk; idle | 58; 24; 1; 14% | 54; 23; 1; 17% | 37; 22; 1; 21% |
+| The voter, at half, 90% and all | 45, 54, 92% | 42, 52, 65% | 44, 73, 79% |
+| The order; the seal, at half | 35; 36% | 30; 23% | 32; 21% |
+| Why the last were last | Two full machines | Hosts took 8 and 25% | Hosts took 29 to 53% |
+| With five dead: ordered | 96.7% | 52% | 55% |
+| The wait of those | 956, 1,274 | 1,257, 1,778 | 1,298, 3,195 |
+| The median machine was idle | 18% | 40% | 39% |
+| Most that a host took from a live operator | 12% | About 50% | 59% |
+| 799a5473 there | 78% healthy | | 34% with five dead |
+
+These runs were not checked:
+
+| Case | b91f1883 | d1b91442 | bcafef18 |
+|---|---|---|---|
+| Three machines at half speed | 92% | All, at a p99 of about 1,060 | |
+| Offered 400,000, 600,000, 800,000 and 1,000,000 in turn, in thousands ordered | 347, 362, 339, 238 | 332, 332, 390, 414 | 293, 348, 383, 373 |
+| Five die in the step, with clients that retry; from 3 s after it | 73%; 99.9% | | |
+| From 3 s after a blackout | 99.8% | | |
+| Five liars at 400,000, by kind of lie | | 57 to 80% | |
+| Hostile clients at 150,000: lost; p99 over the control | | None; 180 to 560 ms | |
+| A restart after 5 s at 150,000: in step; all history | 2.6 s; 19 s | 2.1 s; 17 s | |
+| Five return at once at 150,000 | | All | |
+| All restart in turn at 400,000 | | | 52% |
+
+Hostile clients were played at three tenths of their length, and three generators' tables were lost.
+
 ## The question for 1,000,000
 
 Operators of 8 cores are full at about 400,000 without AVX-512. With a second machine each for their doors, which makes 16 cores, what do they carry, and what fills first? That needs 42 machines and their generators.
+
+At bcafef18, with two doors on each second machine and 20 generators, it carried **323,000 of 1,000,000**, unchecked. That run does not find the limit of the code. Hosts took 34 to 47% of six cores' machines, and 35 to 59% of several doors'. Four to eight operators trailed, the budget swung between 190,000 and 870,000, and the median core's machine was 41% idle. A door took about 0.8 cores. With five dead those machines carried 150,000 of 400,000, and lost a quarter of 150,000.
+
+Twice the machines give a host twice the chances to slow an operator. So 1,000,000 needs one machine of 16 cores for each, or a quorum that a jerky machine cannot hold up.
+
+## What stands in the way
+
+1. **With five dead, the slowest machine sets the pace.** Every cut needs all 16 lanes. Where no host took over 12%, the step was 97% ordered. Where one took half, it was just over half, with the others 40% idle.
+2. **The budget swings in an overload,** by a factor of two to four every few seconds. So a network that has once begun to limit orders less than it did with no limit.
+3. **Signatures fill a slow machine.** Without AVX-512 they were 44% of an operator, before they became a quarter cheaper. One that cannot check them all never catches up under that load, so restarts in turn pile up. [Delegated keys](delegated-keys.md) would halve them.
+4. **A full machine waits in Go's scheduler.** A trailing voter was 90% busy by the clock on 0.3 of a core. [Priorities did not help](stage-priority.md).
+5. **The work is 2 to 2.6 times its limit,** and the test network takes about two more cores of the eight.
