@@ -144,7 +144,7 @@ func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 		a.turnAway(run, protocol.CodeBehind)
 	case !in.conduct.affordsRun(run, skip) || few && in.conduct.breaking():
 		a.turnAway(run, protocol.CodeBusy)
-	case a.Late || in.tooFar(a, run) || !in.own.reporting() || few && in.own.crowded() && in.forms.exclusive(a, source):
+	case a.Late || in.own.hasPassed(a.Stamp) || in.tooFar(a, run) || !in.own.reporting() || few && in.own.crowded() && in.forms.exclusive(a, source):
 		a.turnAway(run, protocol.CodeBehind)
 	case a.admitted(0) && in.state.leftBehind() && in.gate.outOfTurn(run): // it would be final by the time that its turn came
 		a.turnAway(run, protocol.CodeBehind)

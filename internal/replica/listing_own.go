@@ -24,6 +24,8 @@ type ownLane struct {
 	lonely   int  // its pending IDs that f or fewer lanes list, as of the last block
 	room     int  // how many more transactions it may list: see noteRoom
 	granted  int  // the room that the last final block left it
+	// passed is how far the lane has gone without waiting for the doors, or zero.
+	passed protocol.Stamp
 }
 
 // reporting says whether the lane may grow.
@@ -39,6 +41,9 @@ func (ol *ownLane) mayList() bool {
 func (ol *ownLane) maySign() bool {
 	return ol.seat.key != nil && ol.rejoined && !ol.stale && ol.now.InStep
 }
+
+// hasPassed reports whether the lane went on without what a door read at a stamp, which is then late.
+func (ol *ownLane) hasPassed(stamp protocol.Stamp) bool { return ol.passed != 0 && stamp < ol.passed }
 
 // crowded reports whether the lane is so full of lonely IDs that it should
 // keep its room for what the other operators have too.

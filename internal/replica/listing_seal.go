@@ -27,16 +27,17 @@ func (sg *signer) sealLane() {
 		return
 	}
 	for more := true; more; more = sg.own.writer.Unsealed() > 0 && !sg.lanes.Full() {
-		sg.publishSegment(sg.Author.Seal(sg.own.writer, sg.frontier(), sg.acks()))
+		sg.publishSegment(sg.Author.Seal(sg.own.writer, sg.nextFrontier(), sg.acks()))
 	}
 }
 
-// frontier is how far the next segment reaches. An operator that refuses all that its doors
+// nextFrontier settles how far the next segment reaches. An operator that refuses all that its doors
 // are checking need not wait for them, and with f others dead every block waits for its lane.
 // The doors must have shown the break first, which drops the marks that the frontier has yet to reach.
-func (sg *signer) frontier() protocol.Stamp {
+func (sg *signer) nextFrontier() protocol.Stamp {
 	if sg.now.OpenFor == 0 && sg.state.refuses(sg.now.Clock-sg.execution.result().Time) {
-		return sg.now.trueClock()
+		sg.own.passed = sg.now.trueClock()
+		return sg.own.passed
 	}
 	return sg.now.Clock
 }

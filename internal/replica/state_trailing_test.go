@@ -193,3 +193,21 @@ func TestALaneWaitsForLateDoorsOnlyWhileItTakesTheirFrames(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneThatWentOnWithoutItsDoorsListsNothingThatTheyHadReadByThen(t *testing.T) {
+	const trail = 300 * protocol.Millisecond
+	c := newBench(t).onChain()
+	c.advance(3 * time.Second)
+	early, later := c.bundle("A", protocol.ID{}, 10*time.Second, 1), c.bundle("B", protocol.ID{}, 10*time.Second, 1)
+	c.state, c.now.Trail = Trailing, trail
+	c.listing.sealLane()
+	passed := c.lanes.Latest(c.Self).Frontier
+
+	c.state = InStep
+	told := new(refusals)
+	c.read(Frame{Stamp: passed - trail/2, Items: []pool.Item{early}, Client: told})
+	c.read(Frame{Stamp: passed + 1, Items: []pool.Item{later}, Client: told})
+	if c.expectLane("B"); len(*told) != 1 || (*told)[0] != (protocol.Refusal{ID: early.ID, Code: protocol.CodeBehind}) {
+		t.Errorf("its client was told %v", *told)
+	}
+}
