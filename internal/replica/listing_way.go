@@ -21,8 +21,9 @@ func (in *intake) pickUp(run *pool.Run, stamp protocol.Stamp) bool {
 		chain = append(chain, last)
 	}
 	for _, earlier := range slices.Backward(chain) {
-		if in.own.reporting() && in.conduct.affordsEntry(1, false) {
-			in.own.list(earlier, stamp, pool.Short, func(int) bool { return in.Genesis.Params.TooFar(earlier.Txs[0].Expiry(), stamp) })
+		tooFar := func(int) bool { return in.Genesis.Params.TooFar(earlier.Txs[0].Expiry(), stamp) }
+		if in.own.reporting() && in.conduct.affordsRun(earlier, tooFar) {
+			in.own.list(earlier, stamp, pool.Short, tooFar)
 		}
 	}
 	return !in.gate.outOfTurn(run)
