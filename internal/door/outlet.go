@@ -332,15 +332,15 @@ const worthAWrite = 4 << 10
 func (o *outlet) refuse(s *Stream, frame []byte) {
 	code := protocol.Code(frame[len(frame)-1]) // of the last item
 	load := code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
-	if load && o.hold(s, frame) {
+	state := s.session.state.Load()
+	if load && !s.lacksReadiness(state) && o.hold(s, frame) {
 		return
 	}
 	if load && !s.told.refused {
 		s.told.refused, o.refused = true, append(o.refused, s)
 	}
-	if s.told.quiet {
-		o.explain(s)
-	}
+	o.explainLoad(s, state)
+	o.explainReadiness(s, state)
 	o.queue(s, frame)
 }
 
@@ -380,13 +380,13 @@ func (o *outlet) release(s *Stream) {
 		return
 	}
 	s.told.held, s.told.heldBytes = held[len(held):], 0
-	if s.told.quiet {
-		o.explain(s)
-	}
+	state := s.session.state.Load()
+	o.explainLoad(s, state)
 	for _, frame := range held {
 		o.queue(s, frame)
 	}
 	clear(held)
+	o.explainReadiness(s, state) // only now, since a Head brings a Tally, which may count those frames
 }
 
 // answerProbe answers a probe with a Head, which tells the client that its
@@ -401,12 +401,20 @@ func (o *outlet) answerProbe(s *Stream) {
 	o.setIdler(s)
 }
 
-// explain goes before a quiet stream's refusals, since it may have heard nothing for hours.
-func (o *outlet) explain(s *Stream) {
-	switch state := s.session.state.Load(); {
-	case state.head.Ready != s.told.ready:
+func (s *Stream) lacksReadiness(state *state) bool {
+	return s.told.quiet && state.head.Ready != s.told.ready
+}
+
+// explainReadiness and explainLoad go with a quiet stream's refusals, since it may have heard nothing for hours.
+func (o *outlet) explainReadiness(s *Stream, state *state) {
+	if s.lacksReadiness(state) {
 		o.queueHead(s, o.slow)
-	case state.advice != 0 || s.told.advice != 0:
+	}
+}
+
+// explainLoad leaves the advice to a Head, if one is due.
+func (o *outlet) explainLoad(s *Stream, state *state) {
+	if s.told.quiet && !s.lacksReadiness(state) && (state.advice != 0 || s.told.advice != 0) {
 		o.queueAdvice(s, state.advice)
 	}
 }

@@ -165,6 +165,19 @@ func TestATallyFollowsTheRefusalsThatWaitForAHeartbeat(t *testing.T) {
 	w.expectTold("behind", "2", "head")
 }
 
+// The Head that says so brings a Tally with it.
+func TestATallyFollowsWaitingRefusalsThoughTheNodeHasFallenBehind(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dial(1)
+	r.behind = "it was paused"
+	w.submit(r.Sign(1, 8))
+	w.submit(r.Sign(2, 8))
+	r.lanePasses()
+	w.expectTold("behind")
+	r.wait(protocol.Heartbeat)
+	w.expectTold("behind", "2", "head")
+}
+
 func TestAProbeGetsItsTallyThoughTheDoorRefusesTheLastFrame(t *testing.T) {
 	r := newRig(t, nil)
 	w, foreign := r.dial(1), flipped(r.Sign(2, 8), 2)
