@@ -110,11 +110,12 @@ func TestAStreamPaysForTheLargePayloadsThatItsAccountMayNotSend(t *testing.T) {
 
 func TestAStreamPaysForItsPings(t *testing.T) {
 	w := newRig(t, nil).dial(1)
-	for range 2 {
+	first := min(300_000, 100_000*tune.Cores()) // more would put a small door in debt
+	for _, pings := range []int{first, 600_000 - first} {
 		if w.paused {
 			t.Fatal("it is paused too soon")
 		}
-		w.Wasted(300_000)
+		w.Wasted(pings)
 	}
 	if !w.paused {
 		t.Error("it is still read")
