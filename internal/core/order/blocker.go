@@ -11,30 +11,7 @@ func (o *Order) blocker(id entryID, weighed bool) edge {
 	if !weighed {
 		return edge{from: o.lowestBlocker(id)}
 	}
-	s, v, key := o.searcher, o.visitOf(id), o.entries[id].key
-	if w := v.weighing; w != nil && w.floor == o.valve.floor && w.key == key && o.current(keyed{w.fromKey, w.from}) {
-		return w.edge
-	}
-	s.aimAtVisit(v)
-	best := edge{s.lowestInfinite(), infinite}
-	if best.from == noEntry {
-		if best = s.strongest(); best.from == noEntry {
-			return best
-		}
-	}
-	if v.weighing == nil {
-		s.weighings = append(s.weighings, weighing{})
-		v.weighing = &s.weighings[len(s.weighings)-1]
-	}
-	*v.weighing = weighing{best, o.valve.floor, key, o.entries[best.from].key}
-	return best
-}
-
-// A weighing is the edge that the weighed walk last followed from an entry. Within a block the other edges
-// only weaken, so it stays the strongest until the floor or either head changes.
-type weighing struct {
-	edge
-	floor, key, fromKey Stamp
+	return o.strongestEdge(id)
 }
 
 // lowestBlocker finds the blocker above the floor that has the lowest key. If that one is not
@@ -89,72 +66,6 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 	}
 	v.suspects = v.suspects[spent:]
 	return best
-}
-
-// strongest finds the edge with the greatest strength above the floor.
-func (s *searcher) strongest() edge {
-	o := s.o
-	s.best = edge{from: noEntry}
-	for dissenters := 1; dissenters <= o.f; dissenters++ {
-		s.bars[dissenters] = o.bar(dissenters)
-	}
-	more := s.eachSparse(func(from entryID) {
-		// More dissenters have a higher bar, and so cannot be enough unless as many miss a lower one.
-		for dissenters := 1; dissenters <= o.f; {
-			dissenters = max(dissenters+1, s.weigh(from, dissenters))
-		}
-	})
-	// Few dissenters go first: they usually win, and then the other searches end at once.
-	for dissenters := 1; more && dissenters <= o.f; dissenters++ {
-		s.aim(s.bars[dissenters])
-		s.search(pending, dissenters, func(from entryID) {
-			if s.weigh(from, dissenters); s.lead != s.bars[dissenters] {
-				s.aim(s.bars[dissenters])
-			}
-		})
-	}
-	return s.best
-}
-
-// weigh makes an edge the best if it wins with so many dissenters. It returns how many miss their bar.
-func (s *searcher) weigh(from entryID, dissenters int) int {
-	o := s.o
-	missed := s.dissent(from, s.bars[dissenters])
-	if missed > dissenters {
-		return missed
-	}
-	found := edge{from, Strength{o.kernel.Nth(s.leads, dissenters), dissenters, o.Weight(dissenters)}}
-	if s.best.from != noEntry {
-		order := found.strength.compare(s.best.strength)
-		if order < 0 || order == 0 && !o.lowerRef(from, s.best.from) && (from != s.best.from || dissenters > s.best.strength.Dissenters) {
-			return missed
-		}
-	}
-	s.best = found
-	for d := 1; d <= o.f; d++ { // only a lead above this can win or tie
-		s.bars[d] = max(s.bars[d], found.strength.leadFor(o.Weight(d))-1)
-	}
-	return missed
-}
-
-// lowestInfinite finds the blocker with the lowest key among those whose edge is infinite.
-func (s *searcher) lowestInfinite() entryID {
-	o := s.o
-	if root := o.root.id; s.isInfinite(root, 0) {
-		return root
-	}
-	best := keyed{Missing, noEntry}
-	found := func(from entryID) {
-		if next := (keyed{o.entries[from].key, from}); o.before(next, best) && s.isInfinite(from, 0) {
-			best = next
-			s.skipKeysAbove(best.key) // far down a path, thousands may be infinite
-		}
-	}
-	if s.earlyStamp() > o.root.key && s.eachSparse(found) {
-		s.searchInfinite(0, found)
-	}
-	s.skipKeysAbove(Missing)
-	return best.id
 }
 
 // oweBlockers makes every blocker of a visited entry owed. All its members have the same, so once in a block is enough.

@@ -32,12 +32,14 @@ type searcher struct {
 	secondQuery   []int32
 	keyQuery      []int32 // highest, in every lane
 
-	best edge                  // that strongest has found
-	bars [MaxLanes/4 + 1]Stamp // by dissenters: what a lead must exceed to rival it
+	ranked []rival               // the best edges so far
+	wanted int                   // of those
+	bars   [MaxLanes/4 + 1]Stamp // by dissenters: what a lead must exceed to be among them
 
 	// These back what visits point to.
 	suspects  []keyed
 	weighings []weighing
+	rivals    []rival
 	lister
 
 	searches, rescans, tiles, sheets, passed uint64

@@ -178,4 +178,14 @@ func TestThousandsOfInfiniteEdgesAreNotAllMet(t *testing.T) {
 	if e := o.blocker(entryID(target), true); e.from != entryID(slots[2]) || !e.strength.Infinite() || o.Stats().Passed-before > 1000 {
 		t.Errorf("the edge is %+v, and the search met %d", e, o.Stats().Passed-before)
 	}
+	before = o.Stats().Searches
+	for i, s := range slots[2:258] {
+		if e := o.blocker(entryID(target), true); e.from != entryID(s) {
+			t.Fatalf("after %d outputs the edge is %+v", i, e)
+		}
+		o.emit(entryID(s), 1)
+	}
+	if searches := o.Stats().Searches - before; searches > 8 {
+		t.Errorf("256 edges took %d searches", searches)
+	}
 }

@@ -63,7 +63,7 @@ func (o *Order) visitOf(id entryID) *visit {
 func (o *Order) forgetVisits() {
 	o.visits = o.visits[:0]
 	s := o.searcher
-	s.suspects, s.weighings, s.spots = s.suspects[:0], s.weighings[:0], s.spots[:0]
+	s.suspects, s.weighings, s.rivals, s.spots = s.suspects[:0], s.weighings[:0], s.rivals[:0], s.spots[:0]
 }
 
 // findSuspects searches for the blockers of a visit's entry.
