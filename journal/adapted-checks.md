@@ -155,9 +155,9 @@ Two new checks held too. One is `rolling-upgrade-from-f6eab41c` followed by the 
 
 On d281c66f the unchanged check failed three runs of eight. Each time one answer broke three rules, among them "answers verify". Two of those records were kept. In both, a Stream had gathered two `Send`s into one bundle, which died in an outage. The second `Send` got the bundle's proof of never, which verified, and its call had no position.
 
-The checker demands that the proof's ID is that of a `Send`'s first call. That holds only for the first `Send` of a bundle. `NeverError` says that the ID is the bundle's, and by reading, 0.6.0 gives the same error. Why earlier runs did not meet this is not traced.
+The checker demands that the proof's ID is that of a `Send`'s first call. That holds only for the first `Send` of a bundle. `NeverError` says that the ID is the bundle's, and [0.6.0 gives the same error](changed-tests-13.md#streams-under-faults-the-check-was-wrong).
 
-The copy demands that the proof's bundle has the call. An `Await` must still get the very ID. Nobody else has read it.
+The copy demands that the proof's bundle has the call. An `Await` must still get the very ID. Another model has read it, and agrees.
 
 ```diff
  # found/support/ledgerbook/load.go, in tell
