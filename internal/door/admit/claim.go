@@ -10,11 +10,12 @@ type claim struct {
 	account  uint64 // a hash
 	weight   float32
 	reserved float32 // the account's rate
+	long     bool    // its calls weigh more than one each
 
 	// These are set while its batch is judged.
-	item  int32
 	open  bool // its unit had no code
 	owed  bool // it is no repeat
+	item  int32
 	tally *tally
 }
 
@@ -22,7 +23,7 @@ type claim struct {
 func (c *Controller) appendClaims(claims []claim, unit protocol.Unit) []claim {
 	bundle := unit.Bundle()
 	if bundle == nil {
-		return append(claims, c.claimOf(unit.Tx().Account(), advice.Weigh(unit.Tx())))
+		return append(claims, c.claimOf(unit.Tx().Account(), 1, advice.Weigh(unit.Tx())))
 	}
 	header := bundle.Header()
 	calls := c.calls[:header.AccountCount()]
@@ -31,13 +32,13 @@ func (c *Controller) appendClaims(claims []claim, unit protocol.Unit) []claim {
 	each := advice.WeighBundle(header) / float32(header.CallCount())
 	for account := range bundle.Accounts() {
 		count := float32(calls[0])
-		claims, calls = append(claims, c.claimOf(account, count*each)), calls[1:]
+		claims, calls = append(claims, c.claimOf(account, count, each)), calls[1:]
 	}
 	return claims
 }
 
-func (c *Controller) claimOf(account protocol.PublicKey, weight float32) claim {
-	claim := claim{account: c.hasher.hash((*[32]byte)(&account)), weight: weight}
+func (c *Controller) claimOf(account protocol.PublicKey, calls, each float32) claim {
+	claim := claim{account: c.hasher.hash((*[32]byte)(&account)), weight: calls * each, long: each > 1}
 	if len(c.config.Reserved) > 0 {
 		claim.reserved = c.config.Reserved[account]
 	}

@@ -59,7 +59,7 @@ func (c *Controller) Judge(now time.Duration, items []deskapi.Item, frames []Fra
 			count++
 		}
 		if count > 0 {
-			c.judgeFrame(&items[start], claims[:count], codes, f)
+			c.judgeFrame(&items[start], claims[:count], codes, f, now)
 		}
 		start, claims = f.End, claims[count:]
 	}
@@ -88,7 +88,7 @@ func (c *Controller) noteClaims(items []deskapi.Item) {
 
 // judgeFrame keeps a frame whole if it can, since all later work is done once a frame. It draws one lot, which is the same
 // at every operator. Rates count all that is offered, admitted or not, so that operators do not drift apart.
-func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []protocol.Code, f *Frame) {
+func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []protocol.Code, f *Frame, now time.Duration) {
 	lot := float32(-1)
 	loses := func(chance float32) bool {
 		if chance < 1 && lot < 0 {
@@ -132,7 +132,7 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 	}
 	c.checked, c.waited = c.checked+float64(offer.within), c.waited+float64(offer.within)*waited.Seconds()
 	urgent := first.Body.Bundle() != nil && advice.Urgent(first.Expiry())
-	busy := loses(c.chance(f.From, offer, urgent)) || c.shut
+	busy := loses(c.chance(f.From, offer, urgent)) || c.shut || !c.bulk.take(now, offer.long)
 	f.Steady = f.From.rate <= max(f.From.reserved+f.From.usual, lightRate)
 	for i := range claims {
 		switch claim := &claims[i]; {
@@ -148,8 +148,8 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 
 // offer sums the claims of a frame.
 type offer struct {
-	// within is the part of weight that keeps to its accounts' limits.
-	weight, within float32
+	// within is the part of weight that keeps to its accounts' limits, and long the part of that in long calls.
+	weight, within, long float32
 	// These are the weights, each times its account's rate of that kind over the rate that the account offers.
 	usual, reserved float32
 }
@@ -158,6 +158,9 @@ type offer struct {
 func (o *offer) add(claim *claim, rate, usual float32, within bool) {
 	if o.weight += claim.weight; within {
 		o.within += claim.weight
+	}
+	if within && claim.long {
+		o.long += claim.weight
 	}
 	if claim.owed {
 		o.usual, o.reserved = o.usual+claim.weight*max(usual-claim.reserved, 0)/rate, o.reserved+claim.weight*claim.reserved/rate

@@ -41,6 +41,7 @@ type network struct {
 	delay    time.Duration // the lag of an empty queue
 	lead     time.Duration // how far the watermark runs ahead of the feed
 	room     int
+	memory   int           // Strain.BytesPerSecond
 	farther  time.Duration // how much longer than grantDelay a grant takes
 	doorWait time.Duration
 	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
@@ -404,7 +405,7 @@ func (n *network) observe() {
 		for ; o.read < shown; o.read++ {
 			o.Ordered(protocol.SpanOf(n.finished[o.read].at), n.finished[o.read].txs)
 		}
-		load := Load{Lag: n.now, Strain: Strain{Room: n.room}}
+		load := Load{Lag: n.now, Strain: Strain{Room: n.room, BytesPerSecond: n.memory}}
 		if shown > 0 {
 			load.Lag -= n.finished[shown-1].at + n.lead
 		}
