@@ -104,6 +104,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 ## Overload and admission
 
 - [One account's large payloads got a light trader refused](bug-a-flood-earns-a-usual-rate.md)
+- [A flood of long calls filled the heap before a budget held](bug-flood-before-the-budget.md)
 - [A burst on slow links keeps others waiting](bug-burst-delays-bystanders.md)
 - [In an overload an order was served and its cancel refused](bug-cancels-lose-their-lot.md)
 - [The usual load stayed shed after a surge](bug-capacity-below-the-feed.md)
