@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/door/admit"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 func TestAdviceGoesToStreamsThatGetHeadsAndWithRefusals(t *testing.T) {
@@ -22,5 +23,16 @@ func TestAdviceGoesToStreamsThatGetHeadsAndWithRefusals(t *testing.T) {
 	}
 	if first, ok := quiet.heard[0].(*protocol.Advice); !ok || *first != *advice[0] {
 		t.Fatalf("%v came before the refusal, and not %v", quiet.heard[0], advice[0])
+	}
+}
+
+// A client of 0.6.0 takes a lower rate as a share to drop of all its calls, however steady.
+func TestAdviceIsNeverUnderTheLightRate(t *testing.T) {
+	r := newShedder(t, calm)
+	idle := r.dialAt(r.door, 1, false)
+	r.level = flooded
+	r.wait(protocol.Heartbeat)
+	if given := heard[*protocol.Advice](idle); len(given) != 1 || given[0].Rate != advice.LightRate {
+		t.Errorf("it was advised %+v", given)
 	}
 }
