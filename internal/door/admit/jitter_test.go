@@ -77,3 +77,15 @@ func TestAJerkyOperatorInTheQuorumCostsNoLoadThatFits(t *testing.T) {
 	}
 	n.require(all.lost() < all.wanted/100, "99% are admitted", all)
 }
+
+// No rate is known yet, and the first blocks are small.
+func TestANewNetworkWithASlowStartLosesNothing(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(second, 0.02)
+	n.capacity /= 15
+	lost := n.run(900*time.Millisecond, 0.4).lost()
+	n.capacity *= 15
+	o := n.run(5*second, 0.4)
+	n.require(lost+o.lost() == 0, "nothing is lost", o)
+}
