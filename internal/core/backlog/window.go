@@ -30,8 +30,7 @@ type State struct {
 	Waiting float64
 	Units   int
 	// Rate is what has lately become final in a second. It leaves stalls out.
-	// Steady is the same over several of the longest gaps between blocks, so that one large block does not make it.
-	Rate, Steady float64
+	Rate float64
 	// Wait is the age of the oldest entry that waits, and Took what the last to become final needed.
 	Wait, Took time.Duration
 	// Stalled says that entries wait, and that the next block is overdue.
@@ -47,27 +46,10 @@ type Window struct {
 	lately     float64        // the weight that has become final, which fades over a second
 	took       protocol.Stamp
 	gap        protocol.Stamp // the longest between blocks of late, without stalls
-	// worked is a clock that moves at each block, but not for stalls.
-	worked       protocol.Stamp
-	rate, steady gauge
-}
-
-// gauge has what was final at each recent block, by the worked clock.
-type gauge struct {
-	recent       fifo.Queue[tally]
-	before, last tally
-}
-
-// add takes a block, and forgets those that are over keep before it.
-func (g *gauge) add(block tally, keep protocol.Stamp) {
-	g.last = block
-	for g.recent.Push(block); g.recent.First().at <= block.at-keep; {
-		g.before = g.recent.Pop()
-	}
-}
-
-func (g *gauge) read() float64 {
-	return (g.last.weight - g.before.weight) / max(g.last.at-g.before.at, span).Duration().Seconds()
+	// worked is a clock that moves at each block, but not for stalls. recent has final by that clock, for about span.
+	worked protocol.Stamp
+	recent fifo.Queue[tally]
+	before tally
 }
 
 // tally counts from the start.
@@ -103,9 +85,10 @@ func (w *Window) Pass(watermark, now protocol.Stamp) {
 	gap := min(max(now-w.block, 0), w.longestGap())
 	w.worked, w.gap = w.worked+gap, max(gap, w.gap-w.gap*min(gap, gapMemory)/gapMemory)
 	w.block, w.took = now, max(now-w.final.at, 1)
-	block := tally{at: w.worked, weight: w.final.weight}
-	w.rate.add(block, span)
-	w.steady.add(block, max(span, w.longestGap()))
+	w.recent.Push(tally{at: w.worked, weight: w.final.weight})
+	for w.recent.First().at <= w.worked-span {
+		w.before = w.recent.Pop()
+	}
 }
 
 func (w *Window) longestGap() protocol.Stamp {
@@ -124,7 +107,7 @@ func (w *Window) Shallow() bool { return w.listed.weight-w.final.weight < w.late
 // State returns the present one.
 func (w *Window) State() State {
 	s := State{Waiting: w.listed.weight - w.final.weight, Units: w.listed.units - w.final.units, Took: w.took.Duration(),
-		Rate: w.rate.read(), Steady: w.steady.read()}
+		Rate: (w.final.weight - w.before.weight) / max(w.worked-w.before.at, span).Duration().Seconds()}
 	if oldest := w.waiting.First(); oldest != nil {
 		s.Wait, s.Stalled = max(w.now-oldest.at, 0).Duration(), w.now-w.block > w.longestGap()
 	}

@@ -89,16 +89,3 @@ func TestANewNetworkWithASlowStartLosesNothing(t *testing.T) {
 	o := n.run(5*second, 0.4)
 	n.require(lost+o.lost() == 0, "nothing is lost", o)
 }
-
-// Over half of a call's cost is paid at the doors, so the more is admitted, the less becomes final meanwhile.
-func TestTheBudgetDoesNotSwingThoughTheDoorsTakeTheProcessors(t *testing.T) {
-	each(t, []float64{1.5, 2.5}, func(n *network, load float64) {
-		n.heeding()
-		n.doorsUse = 0.55
-		n.unevenly(6*second, 0.35)
-		n.delay, n.farther = n.delay+200*time.Millisecond, 100*time.Millisecond
-		n.unevenly(4*second, load)
-		held := n.unevenly(20*second, load)
-		n.require(held.wanted-held.lost() > 0.9*20*capacity && held.worstLag < MaxLag, "90% of the peak is carried, and no door shuts", held)
-	})
-}

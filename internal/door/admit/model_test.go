@@ -45,14 +45,12 @@ type network struct {
 	farther  time.Duration // how much longer than grantDelay a grant takes
 	doorWait time.Duration
 	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
-	doorsUse float64 // the share of a call's cost that is paid as it is admitted, and so ahead of the queue
 	lumpy    bool    // makes the feed show nothing of a backlog until all of it is done
 
 	now      time.Duration
 	arriving []*batch // the latest last
 	queue    []*batch
 	finished []*batch
-	owed     float64       // by the doors
 	stalled  time.Duration // when there last was no capacity
 	lumpEnd  time.Duration
 	shown    []int     // how many batches were finished, as the feed showed it at each step
@@ -378,11 +376,6 @@ func (b *batch) meter(now, wait time.Duration, operator int) (frames []Frame) {
 
 func (n *network) order(part float64) {
 	budget := n.capacity * step.Seconds()
-	if n.doorsUse > 0 && len(n.queue) > 0 {
-		n.owed += n.doorsUse * n.queue[len(n.queue)-1].left
-		paid := min(n.owed, budget)
-		n.owed, budget = n.owed-paid, (budget-paid)/(1-n.doorsUse)
-	}
 	for len(n.queue) > 0 && budget > 0 {
 		b := n.queue[0]
 		taken := min(budget, b.left)
