@@ -32,6 +32,9 @@ These are from the queue model in `admit`'s tests, unless they say otherwise.
 7. **Limits ended too soon.** Chains with holes are silent for 2 to 3 s, which looked like the end of the surge.
 8. **A jerky operator in the quorum looked like an overload.** With five of 21 dead and a needed one half stolen, waits swung by half a second at any load, and d1b91442 carried 52% of the step. Abrupt drops of the wait now lengthen the queue that is allowed. Counting them during an overload too made settled overloads wait up to 2.8 s. In the model the loss fell from 4.7% to under 1%.
 9. **Longer turns for Streams that ignore their allowance** (69cdb672) gained nothing: 19, 37, 16 and 38 thousand a second with them, and 23, 20, 31 and 26 without.
+10. **Doors that grew late slowly were believed late.** In one simulated surge the limit began 0.75 s after they first were late. What had gathered in the sockets then shut the doors, and 1,000 calls a second were carried where 1,200 were owed. A queue in the lane now bears the doors out, and that run carried 1,536.
+11. **A new network had no rate to go by.** At 21 operators, a change of leader in its first second cut the budget to a few thousand, under a load of 150,000. A first load is now taken to fit, less and less over 3 s. So a flood in those seconds is met later. In the model the loss went from 18% to none.
+12. **A steadier final rate** (43a1588b, "Steer a limit by the final rate over several blocks") was meant to end the swings. With doors that take 55% of a call's cost and 2.5 times the peak offered, close variants cut the longest lag from 4.2 to 1.5 s. But they carried 96% where the present one carries 98 to 100%, and still swung at 1.5 times the peak. It also missed two tests' limits by 1% or less. That commit has the model, which is the first to show the swings.
 
 ## Measurements
 
@@ -71,7 +74,13 @@ So the burst wins. But the argument excuses only larger bursts, and u was not me
 | A copy that allows 5 s only to calls from 2.5 s after the step | Held in one run of two: 4.8 and 9.6 s. No call was wrong or unanswered. It replaces nothing yet. |
 | `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` | Another engineer saw it fail at 5.68 s. |
 
-A needed operator's own word that it is late would shorten the blind time. That was not built.
+The simulated case is at the edge of the argument, and not inside it. Its slow operator clears about 1,150 calls a second, and the surge is 5,000, so u is about a half. Calls are final in time only if under about 5,500 wait. The limit begins 1.1 s after the step, and 7,600 wait in the end. With usual rates kept until the doors shut, it would have to begin within about 0.55 s.
+
+| Idea | Result |
+|---|---|
+| Shut the doors once an overload's backlog is 4 s of the best recent rate | 5.06 s, and 5.41 s in a later build. It also refuses usual rates in `TestUsualRatesSurviveTheOnsetOfAFloodThatChokesTheFeed`, whose backlog is worse by each measure that an operator has. |
+| Believe the lowest wish while f are silent | Not built. In the trace, the slow operator's wish fell no sooner than the others', since it reads too little to have a backlog. It would need a new signal, which the jerky operator of item 8 would also give. |
+| Owe 5 s only from 1 s after the step | Not written. In the trace, calls from that moment also waited over 5 s. |
 
 ## What is left
 
@@ -79,6 +88,6 @@ A needed operator's own word that it is late would shorten the blind time. That 
 - **A settled overload waits longer:** up to 1.5 s in the model, against 1 s. Real machines need that queue to stay busy.
 - **Streams that ignore their allowance** get well under the 80% that was the aim. Each is stopped about once a second, and doors stop it at somewhat different bundles. A quarter of what lanes list is then relayed, and the wait that this adds looks like a queue. Holding their excess bodies at the door raised a small network from 17–20 to 20–31 thousand a second, where heeding clients got 44–57.
 - **Liars cost throughput near the peak,** as the table above shows. The cause was not traced.
-- **`TestASurgeCollapsesNothingThoughWorkIsDear` fails for one seed of 16,** with and without 7a767470. It carries 1,000 a second where 1,200 are owed. That equals `minRate`, so it may be item 1's spiral. It was not traced.
+- **The budget swings** by a factor of three or more in an overload, every 2 to 4 s. Doors and the order share the processors. So the final rate is high just after a cut and low just after a rise, and the capacity follows it. Item 12 was the best attempt.
 - **It has about 1,430 lines,** or 55% of the old one. The aim was under half.
 - **Two releases shed apart** during an upgrade, since each skips the other's wishes.
