@@ -38,7 +38,7 @@ func (s *Sender) noteHole(f *Flight, now time.Time) {
 // refusal, since only its owner can stop signing behind it, and knows whether it is worth another copy.
 func (s *Sender) handsBack(f *Flight) bool {
 	refusers := f.items[0].refusers
-	return s.config.ForStrangers && f.bundle.chain == nil && f.bundle.shed() && s.widely(f, refusers) && !(s.config.Relayed && s.awaits(f, refusers))
+	return s.config.ForStrangers && f.bundle.chain == nil && f.bundle.shed() && s.widely(f, refusers) && (!s.config.Relayed || !s.awaits(f, refusers))
 }
 
 func (f *Flight) isHole() bool { return f.bundle != nil && f.bundle.hole }

@@ -218,7 +218,7 @@ func TestAClientsKeptChainSpendsNoEntriesThatAreSavedForWhatTheOrderNeeds(t *tes
 	c.forecast.behind.Store(true)
 	c.refuse(chain[:4]...)
 	c.forecast.behind.Store(false)
-	book := &c.listing.conduct.entries[0]
+	book := &c.listing.entries[0]
 	book.usual = 0.25 // so each bundle costs half
 	book.lanes[c.Self].debt, book.lanes[c.Self].repaid = ownDebt*entryLimits[0]-1, c.now.Clock
 	c.send(chain[4])
