@@ -72,7 +72,7 @@ So the burst wins. But the argument excuses only larger bursts, and u was not me
 |---|---|
 | `one-dead-one-slow-stalls-burst` | Fails. Blocks took up to 11 s on a loaded machine. |
 | A copy that allows 5 s only to calls from 2.5 s after the step | Held in one run of two: 4.8 and 9.6 s. No call was wrong or unanswered. It replaces nothing yet. |
-| `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` | Another engineer saw it fail at 5.68 s. |
+| `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` | Fails at 5.68 s. It passed before allowances, and is now an expected failure, with the same faults, limit and seed. |
 
 The simulated case is at the edge of the argument, and not inside it. Its slow operator clears about 1,150 calls a second, and the surge is 5,000, so u is about a half. Calls are final in time only if under about 5,500 wait. The limit begins 1.1 s after the step, and 7,600 wait in the end. With usual rates kept until the doors shut, it would have to begin within about 0.55 s.
 
