@@ -25,7 +25,7 @@ Start here. The later sections list the other entries by subject.
 | [A flat order](a-flat-order.md) and [a flat pool](flat-pool.md) | The storage of [the order's index](order-index.md), and [the pool's garbage](pool-garbage.md) |
 | [A cheaper door](a-cheaper-door.md), and [when Tallies are sent](when-tallies-are-sent.md). [Our own TLS records](own-tls-records.md) and [delegated keys](delegated-keys.md) are not used. | |
 | [Direct writes](direct-writes.md), and [hashing beside the seal](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
-| [Being behind](being-behind.md), [spare cores](spare-cores.md) and [feed strands](feed-strands.md) | [Doors first](doors-first.md), and the fixed rates of [a refill](refill-speed.md) |
+| [Being behind](being-behind.md) and [its faults](being-behind-under-faults.md), [spare cores](spare-cores.md) and [feed strands](feed-strands.md) | [Doors first](doors-first.md), and the fixed rates of [a refill](refill-speed.md) |
 | [Where the time goes](where-the-time-goes.md), and [the parts of the wait](parts-of-the-wait.md) | The figures of [why the burst fails](why-the-burst-fails.md) |
 | [The limits, checked again](limits-checked-again.md) | Most of [limits without a cure](limits-without-a-cure.md) |
 
