@@ -43,7 +43,7 @@ Small differences were timed by switching between variants from block to block i
 ## Hostile cases
 
 The rule alone, without the ledger's gains, took 0.5 to 1.3 times as long as before in 15 of the worst cases of `BenchmarkQueued` and `BenchmarkScenario`, in one run each. **Eleven were slower,** by up to 5 µs a unit.
-Leaves are twice as wide, a sieve must now find all keys, and the valve allows more steps. A second run of the two cases with skew differed by 4%, where the first had 25 to 30%.
+Leaves are twice as wide, a sieve must now find all keys, and the valve allows more steps. A second run of the two cases with skew differed by 4%, where the first had 25 to 30%. [Later figures](several-edges-at-once.md) have three runs of each.
 
 A lane whose stamps are over 53 s from the rest gives each of its entries a row, and takes the slow path. That needs a `max_expiry` above the default, and was tested for its output but not timed.
 

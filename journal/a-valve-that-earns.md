@@ -39,7 +39,7 @@ Tilt is from `go run ./lab/races -rate R -races 350 -v -run '(one-frankfurt|five
 ## What it costs
 
 **Liars can use the steps too.** Five liars' rings at 1,000,000 first cost 50 µs a transaction, against 6. Far down a weighed path thousands of blockers are infinite, and each step met them all to find the lowest key.
-The search now leaves out higher keys (1b3cbb98), and that takes 9 µs. A first search near the root's key gained nothing more. So this attack, and one liar's pump (10 µs against 6.5), **cost half as much again as under edition 7**.
+The search now leaves out higher keys (1b3cbb98), and that takes 9 µs. A first search near the root's key gained nothing more. So this attack, and one liar's pump (10 µs against 6.5), cost half as much again as under edition 7, until [a search kept several edges](several-edges-at-once.md).
 
 **No budget holds at every rate.** In a small test with one site's clients alone, each unit on a route of its own, the valve stays shut at 180,000 units a second and opens at 400,000.
 

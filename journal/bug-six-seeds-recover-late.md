@@ -10,6 +10,8 @@ Model testers found them. Each fails at 5e0f9c8c, and its trace was read there. 
 
 Which change helped the first five was not isolated. **The first kind is not gone:** seed 88101941 shows it at 5a0fb3e5, as one of 4,000 fresh seeds.
 
+Seed 772001458 with `--seams` shows a fourth kind at db567dc0. One block outputs 15,000 calls of a surge, and storing it holds each simulated core for 1.9 s, since jobs there are not preempted.
+
 ## Several joiners
 
 Six of nine operators start at once, on cores 40 times slower than real ones. A joiner has its checkpoint after 1 to 2 s, and then needs over 2.5 s for the 37 blocks beyond it. Its core is full all the while:
