@@ -25,13 +25,13 @@ A model that wrote none of the work read each test, judge, checker and workload 
 | A refill may start at 2.5 times its rate after a pause of 7 s, not twice after 1 s. | Looser, for a new pace. Turns now protect traders, and have their own tests. |
 | The census of a long run divides all `[]int32` by 16. | It follows the index's new type. A leak of those shows later than before. |
 
-The rest are as strict as before, or tested only what is gone: the sieve, purses, lots for chains, cutbacks, windows, probes, rooms, yielding, and the index's narrow leaves.
+The rest are as strict as before, or tested only what is gone: the sieve, purses, lots for chains, cutbacks, windows, probes, rooms, yielding, and the index's narrow leaves. The reading ended at e9cdae52.
 
 6c3cd51c only tightens. The checker still rounds down an *entry's* limited settled time, by up to 63 ms. Entries have those only after a stall of about 10 s.
 
 ## One dead and one slow
 
-[The argument](allowances.md#the-conflict) is right that no design keeps both on every machine. Its first form overlooked that the slow operator knows first, which moves the bound from 45% to about 70% of the peak. Nobody has shown that the two tests lie above that, so they are misses.
+[The argument](allowances.md#the-conflict) is right that no design keeps both on every machine. Its first form overlooked that the slow operator knows first, which moves the bound from 45% to about 70% of the peak. Nobody has shown that the two tests lie above that, so they are misses. `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` passed at 799a5473, and now trails by 5.68 s. It is an expected failure with the same faults, limit and seed (e9cdae52).
 
 A copy of `one-dead-one-slow-stalls-burst` excused the burst's first 2.5 s. The argument allows 1 s at most, so that copy is not as strict, and replaces nothing.
 
