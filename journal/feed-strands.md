@@ -34,6 +34,31 @@ The least possible is 0.125 s, and 0.375 s behind a loss. A new reader is up to 
 
 **A wrong guess:** that the reader could decide to split at the end of each window in which it judges a node. It had left the node by then. It now looks once a round trip.
 
+## When the reader's own line is the limit
+
+Strands make such a reader [far slower](disks-and-strands-under-faults.md#strands-on-a-narrow-line), and **this stays open.** With payloads of 4,000 bytes, a modelled line was 90% busy, and 6% of it reached the handler.
+A stride is then 3 MB, and the awaited one has a fifteenth of the line. The rest goes to later strides. The reader takes the node for slow, leaves it, drops those, and does the same at the next node.
+
+**Tried, and not taken: a trial.** The reader measured one connection for 12 round trips before it split. While behind, it kept strands only if they delivered a quarter more in order. Otherwise it read on one connection for a minute, doubling.
+This is the share of the line that reached the handler in 45 s, from 120 ms away, on two cores of a very busy machine. 0.6.0's `follow.go` was built into today's client, and ran three times beside the trial.
+
+| Payload, line | 0.6.0's reader | Strands (one run) | With the trial |
+|---|---|---|---|
+| 200 bytes, 4 MB/s | 58 to 61% | 71% | 71 to 76% |
+| 200 bytes, 10 MB/s | 43 to 47% | | 55 to 60% |
+| 4,000 bytes, 4 MB/s | 56 to 63% | 6% | 74 to 75% |
+| 4,000 bytes, 10 MB/s | 44 to 47% | | 59 to 63% |
+
+Today's reader held to one connection delivered 0 to 10 points more than with the trial, in one run of each row.
+
+**It cost the wide line its gain in one run of three.** In `BenchmarkLiveFeed` the worst age was 0.95, 0.88 and 13.4 s, against 0.88, 0.79 and 1.05 s without the trial. The machine made only 96,000 to 139,000 calls a second.
+The bad run was not traced. Probably starved processors failed the trial, and the reader then had one connection for the rest of the run. A node that is slow on purpose could do the same.
+
+Delivery alone does not say whether the line, the node or the reader is the limit. Two ways were not tried:
+
+- Credit from the reader would bound what all strands read ahead, in bytes. It needs no trial, but a new frame.
+- A trial could count only the time spent waiting for pages, and need f+1 nodes to fail.
+
 ## Replaying
 
 Pages were verified side by side already. The node was the limit: it rebuilt two pages at a time, and now takes [its spare cores](spare-cores.md). Three alternate runs of each, in calls a second:
