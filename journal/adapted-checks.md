@@ -172,3 +172,18 @@ The copy demands that the proof's bundle has the call. An `Await` must still get
 +	return false
 +}
 ```
+
+## Results at bcafef18, after admission and the pool were replaced
+
+A model ran 46 of the checks, mostly three at a time on three cores, while the host took about 60% of the machine's time. The rest did not run. So a check that held means something, and a failure of timing means little.
+
+These 31 held unchanged: `abandoned-posts-overrun-door-memory`, `accepted-without-its-body`, `bundle-answers-overrun-door-memory`, `clock-jump-kills-lane`, `clock-set-back-drops-silently`, `clock-step-wedges-stream`, `cut-off-operator-drops-admitted`, `expired-quote-holds-back-cancel`, `follower-chain-stale`, `follower-clock-refuses-all`, `follower-denies-after-pause`, `follower-from-now-denies-receipts`, `follower-pair-bounces-transactions`, `follower-restart-fetches-skipped-history`, `full-bundles-starve-feed-readers`, `grant-strands-earlier-orders`, `hung-sync-swallows-unseen`, `in-step-while-cut-off`, `longest-tick-refuses`, `parked-bundles-stall-everyone`, `relaying-swaps-own-order`, `resent-waiting-bundle-fills-disk`, `resigned-copy-loses-its-place`, `slow-uplink-swallows-transactions`, `stalled-disk-overruns-memory`, `stalled-log`, `two-ids-that-end-alike-halt`, `unfinished-frames-keep-large-buffers`, `waiting-bundles-pin-refused-frames`, `watch-unanswered-after-catch-up`, `woken-operator-answers-stale`.
+
+| Check | What happened |
+|---|---|
+| `idle-stream-refuses-after-recovery`, `follower-proves-never-late` | Each failed. Then each ran once on four cores, beside 799a5473 on four others, and both builds held. |
+| `watch-unanswered-after-restart` | An operator was not ready in 25 s, which failed the set-up. With no other check beside it, and the fix for long calls, it held. |
+| `survivor-drops-admitted` | It failed, and beside 799a5473 both failed: 1 outage of 4 here, and 3 of 4 there. It rests on [a wait of 1.5 s](bug-n10-survivor.md), and needs a quiet machine. |
+| `byte-flood`, the copy, with [the fix for long calls](bug-flood-before-the-budget.md) | It failed twice with five operators on one core, and lost 84 and 122 honest calls of 1,000. A third run, and both on 799a5473, lost calls even before the flood. So it is open, and needs a quiet machine. |
+| `resent-bundle-over-http-starves-traders`, `twice-paused-client-signs-expired-calls` | They lacked a fourth core, and Python's packages. |
+| `repeats-in-a-frame-pin-memory`, `waiting-bundles-get-bystanders-refused`, `rejoining-overruns-memory`, `restarted-lane-drops-backlog`, `large-relisted-segment-halts`, `closed-expiry-takes-a-position`, `busy-maker-behind-follower-gets-no-outcome`, and the copy of `unread-memory` | Their set-ups failed or ran out of time, and no control ran. They show nothing either way. |
