@@ -89,7 +89,7 @@ Hostile clients were played at three tenths of their length, and three generator
 
 Operators of 8 cores are full at about 400,000 without AVX-512. With a second machine each for their doors, which makes 16 cores, what do they carry, and what fills first? That needs 42 machines and their generators.
 
-At bcafef18, with two doors on each second machine and 20 generators, it carried **323,000 of 1,000,000**, unchecked. That run does not find the limit of the code. Hosts took 34 to 47% of six cores' machines, and 35 to 59% of several doors'. Four to eight operators trailed, the budget swung between 190,000 and 870,000, and the median core's machine was 41% idle. A door took about 0.8 cores. With five dead those machines carried 150,000 of 400,000, and lost a quarter of 150,000.
+At bcafef18, with two doors on each second machine and 20 generators, it carried **323,000 of 1,000,000**, unchecked. That run does not find the limit of the code. Hosts took 34 to 47% of six cores' machines, and 35 to 59% of several doors'. Four to seven operators trailed, the budget swung between 190,000 and 870,000, and the median core's machine was 41% idle. A door took about 0.8 cores. With five dead those machines carried 150,000 of 400,000, and lost a quarter of 150,000.
 
 Twice the machines give a host twice the chances to slow an operator. So 1,000,000 needs one machine of 16 cores for each, or a quorum that a jerky machine cannot hold up.
 
