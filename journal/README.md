@@ -39,7 +39,8 @@ Start here. The later sections list the other entries by subject.
 | [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
 | Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [ninth](changed-tests-11.md) part | A second reading of every test that a fix changed. |
 | Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
-| [The tests that 0.7.0 changed](changed-tests-12.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
+| [Allowances](testing-allowances.md), [doors](doors-under-test.md), and [disks and strands](disks-and-strands-under-faults.md) under test | What testers found in the new admission, doors, log and readers. |
+| The tests that 0.7.0 changed, for [its fixes](changed-tests-12.md) and [its speed](changed-tests-13.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
 | [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
@@ -55,6 +56,7 @@ Start here. The later sections list the other entries by subject.
 | [The order's sieve](order-sieve.md) | Bitmaps in key order for when the tree prunes nothing, and why still one core. |
 | [The order's valve](order-valve.md) | Three ways to bound the work on cycles, and the tilt that each gives away. |
 | [What the ledger remembers](ledger-memory.md) | When an ID may be forgotten without getting a second position. |
+| [Several edges at once](several-edges-at-once.md) | Making planted rings no dearer in the flat order. |
 | [Counting by ID](counting-by-id.md) | Why all signatures of one call count as one. |
 | [The lonely cap](lonely-cap.md) | Bounding false references without breaking promise 6. |
 | [Own order by the agreed rule](own-order-rule.md) | The gate and the horizon, the rules that failed, and what liars cost bundles. |

@@ -85,6 +85,27 @@ These runs were not checked:
 
 Hostile clients were played at three tenths of their length, and three generators' tables were lost.
 
+## After the testers' fixes (7e03b549)
+
+The machines were Zen 5. [The manual](../docs/performance.md#twenty-one-operators) has the shares ordered and the waits, beside 799a5473's on the same machines.
+
+| In the step | Healthy | Five dead |
+|---|---|---|
+| Time that hosts took, at half and at most | 12%, 36% | 18%, 44% |
+| To the (2f+1)-th stamp, p50 and p99 | 85, 136 | 103, 151 |
+| To the block's time | 36, 80 | 228, 903 |
+| To the receipt | 503, 676 | 1,114, 1,970 |
+| Certified at half, 90% and all | 323, 328, 334 | 682, 708, 712 |
+| Executed | 345, 475, 1,058 | 730, 763, 1,236 |
+| Published | 457, 529, 1,058 | 976, 1,001, 1,237 |
+| The median operator's cores | 3.8 | 3.1 |
+| Computing; kernel and packets; disk; idle | 40; 23; 1; 21% | 32; 21; 1; 25% |
+| The voter, at half, 90% and all | 44, 57, 69% | 34, 54, 78% |
+| The order; the seal, at half | 39; 26% | 29; 15% |
+| Why the last were last | Hosts took 28 and 30% | A host took 42% |
+
+The healthy p99 is 1.8 times its limit, and the work 2.1 times. **The aftermath was far worse than at b91f1883:** 48% of 150,000 from 3 s after the step, against 99.9%. Hosts took up to 46% here, and 11% there. Whether that or a later commit is the cause is not traced.
+
 ## The question for 1,000,000
 
 Operators of 8 cores are full at about 400,000 without AVX-512. With a second machine each for their doors, which makes 16 cores, what do they carry, and what fills first? That needs 42 machines and their generators.
