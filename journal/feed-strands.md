@@ -75,3 +75,5 @@ Checking five pages' signatures together would save about 13%. A reader allocate
 A follower with 7 cores replayed 1.25 million calls a second into a folder in memory, from 1.03, in one run each. The one goroutine that stores is its limit, and half of that hashes the tree again.
 
 The TypeScript and Python clients take no strands. They verify under 60,000 calls a second.
+
+The trial is commit b39c6ab1, which is in the history but changed no later commit.
