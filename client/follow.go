@@ -147,7 +147,7 @@ func (f *feed) blame(l *link, err error) {
 		delete(f.tried, l.number)
 	case errors.Is(err, errNoStrands):
 		delete(f.tried, l.number)
-		l.whole.Store(l.whole.Load().next(time.Now()))
+		l.whole.Store(l.whole.Load().next(time.Now(), leastWhole))
 	case protocol.CodeOf(err) == protocol.CodePruned:
 		f.pruned[l.number] = true
 	case errors.Is(err, errBadCopy):
@@ -196,7 +196,7 @@ func (f *feed) whyGone() error {
 func (f *feed) read(ctx context.Context, l *link) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, roundTrip := f.target(l)
+	size, roundTrip := f.target(l)
 	opening := time.AfterFunc(f.window+4*roundTrip, cancel)
 	s, err := l.openBraid(ctx, f.width.strands(l, roundTrip), f.options)
 	if !opening.Stop() {
@@ -221,7 +221,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		}
 	}()
 
-	f.width.begin(roundTrip)
+	f.width.begin(roundTrip, len(s), size)
 	ramped := time.Now().Add(rampTrips * roundTrip)
 	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)
@@ -282,15 +282,22 @@ func (f *feed) await(ctx context.Context, l *link, s braid, pages <-chan pending
 			f.slow, f.pruned, f.forged, f.doomed = nodeSet{}, nodeSet{}, nodeSet{}, time.Time{}
 			if f.ease(l, waited) {
 				return count, errLineEased
-			} else if err := f.width.review(l, s); err != nil {
+			} else if err := f.review(l, s); err != nil {
 				return count, err
 			}
 		case <-timer.C:
-			return count, f.width.review(l, s)
+			return count, f.review(l, s)
 		case <-ctx.Done():
 		}
 	}
 	return count, ctx.Err()
+}
+
+func (f *feed) review(l *link, s braid) error {
+	return f.width.review(l, s, f.next, func() uint64 {
+		size, _ := f.target(l)
+		return size
+	})
 }
 
 // deliver passes a page to the callbacks. A page with no entries stands for a

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,13 @@ const (
 	leastWhole, mostWhole = 2 * time.Second, 10 * time.Minute
 	// New connections take rampTrips round trips to reach their speed.
 	rampTrips = 12
+	// One connection's speed is the best of its laps of lapTrips round trips. Unmeasured, it is taken for wholeFlight.
+	lapTrips    = 3
+	wholeFlight = 3 << 20
+	// Strands must deliver leastGain times that, since a change of node drops what they have read ahead.
+	leastGain = 1.25
+	// After they have not, the next try waits for leastRetry or more.
+	leastRetry = time.Minute
 )
 
 var (
@@ -37,45 +45,89 @@ type wholeSpell struct {
 	length time.Duration
 }
 
-func (s *wholeSpell) next(now time.Time) *wholeSpell {
-	length := leastWhole
+func (s *wholeSpell) lasts() bool { return s != nil && time.Now().Before(s.until) }
+
+func (s *wholeSpell) next(now time.Time, length time.Duration) *wholeSpell {
 	if s != nil && now.Sub(s.until) < joinAfter {
 		length = min(2*s.length, mostWhole)
 	}
 	return &wholeSpell{now.Add(length), length}
 }
 
-// width decides how many strands a reader takes.
+// width decides how many strands a reader takes. If its own line is the limit, strands spend it on strides
+// that are not yet due. So a reader that is behind keeps them only while they deliver more than one connection.
 type width struct {
 	split bool
 	busy  time.Time // when much was last in flight
 
+	alone     float64     // what one connection delivered in a round trip while the reader was behind, or 0
+	measuring bool        // one connection has yet to show that
+	onTrial   bool        // strands have yet to beat it
+	noGain    *wholeSpell // for all nodes
+
 	// These are of the present connections.
-	roundTrip time.Duration
-	reviewed  time.Time
-	received  uint64 // by then
+	roundTrip           time.Duration
+	reviewed, lap, span meter   // a span lasts rampTrips
+	bestLap             float64 // of the span
+	goal                uint64  // the feed's size as the span began
 }
 
-func (w *width) begin(roundTrip time.Duration) {
-	w.roundTrip, w.reviewed, w.received = roundTrip, time.Now(), 0
+// meter is how many bytes had come, in the feed's order, at some time.
+type meter struct {
+	at    time.Time
+	bytes uint64
+}
+
+// flight returns the bytes for each round trip since m.
+func (m meter) flight(now meter, roundTrip time.Duration) float64 {
+	return float64(now.bytes-m.bytes) * float64(roundTrip) / float64(max(now.at.Sub(m.at), 1))
+}
+
+func (w *width) begin(roundTrip time.Duration, strands int, size uint64) {
+	now := meter{at: time.Now()}
+	w.roundTrip, w.reviewed, w.lap, w.span, w.bestLap, w.goal = roundTrip, now, now, now, 0, size
+	w.measuring = strands == 1 && w.alone == 0
 }
 
 // review returns errRestrand if the feed should be split, or joined again.
-func (w *width) review(l *link, b braid) error {
-	since := time.Since(w.reviewed)
+func (w *width) review(l *link, b braid, next uint64, size func() uint64) error {
+	since := time.Since(w.reviewed.at)
 	if since < max(w.roundTrip, strandTrip) {
 		return nil
 	}
-	received := b.received()
-	w.observe(received-w.received, since, w.roundTrip)
-	if w.reviewed, w.received = time.Now(), received; (len(b) > 1) != (w.strands(l, w.roundTrip) > 1) {
+	now := meter{time.Now(), b.received()}
+	w.observe(now.bytes-w.reviewed.bytes, since, w.roundTrip)
+	if now.at.Sub(w.lap.at) >= lapTrips*w.roundTrip {
+		w.lap, w.bestLap = now, max(w.bestLap, w.lap.flight(now, w.roundTrip))
+		if now.at.Sub(w.span.at) >= rampTrips*w.roundTrip {
+			w.compare(len(b), now, next < w.goal)
+			w.span, w.bestLap, w.goal = now, 0, size()
+		}
+	}
+	if w.reviewed = now; (len(b) > 1) != (w.strands(l, w.roundTrip) > 1) {
 		return errRestrand
 	}
 	return nil
 }
 
+// compare ends a span. A reader that kept up has learnt nothing of its line.
+func (w *width) compare(strands int, now meter, behind bool) {
+	switch {
+	case !behind:
+		w.alone, w.measuring, w.onTrial = 0, false, false
+	case strands == 1:
+		w.alone, w.measuring, w.onTrial = max(w.alone, w.bestLap), false, true
+	case w.span.flight(now, w.roundTrip) >= leastGain*cmp.Or(w.alone, wholeFlight):
+		w.onTrial = false
+	case w.onTrial:
+		w.alone, w.noGain = 0, w.noGain.next(now.at, leastRetry)
+	default: // the node may be slow, or the line may have changed
+		w.alone, w.measuring = 0, true
+	}
+}
+
 func (w *width) strands(l *link, roundTrip time.Duration) int {
-	if spell := l.whole.Load(); !w.split || spell != nil && time.Now().Before(spell.until) {
+	if !w.split || w.measuring || w.noGain.lasts() || l.whole.Load().lasts() {
 		return 1
 	}
 	return min(max(int(roundTrip/strandTrip), 1), protocol.MaxStrands)

@@ -63,3 +63,53 @@ func TestOneLostStrandCostsSecondsAndANodeWithNoneIsSeldomAsked(t *testing.T) {
 		}
 	})
 }
+
+// KeepWhole stops c's readers from taking strands.
+func KeepWhole(c *Client) {
+	for _, l := range c.links {
+		l.whole.Store(&wholeSpell{until: time.Now().Add(time.Hour)})
+	}
+}
+
+func TestAReaderKeepsStrandsOnlyWhileTheyDeliverMore(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		alone, split uint64 // bytes in a round trip
+		current      bool
+		gains        bool
+	}{
+		"narrow line, large calls": {alone: 1e6, split: 5e4},
+		"narrow line, small calls": {alone: 1e6, split: 1e6},
+		"wide line":                {alone: 3e6, split: 17e6, gains: true},
+		"very lossy line":          {alone: 3e5, split: 2e6, gains: true},
+		"ready for a burst":        {alone: 1e6, split: 1e6, current: true, gains: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var w width
+			l, size, next, trips, splitTrips := new(link), uint64(1), uint64(0), 0, 0
+			if c.current {
+				next = size
+			}
+			for trips < 6000 {
+				b := make(braid, w.strands(l, roundTrip))
+				for i := range b {
+					b[i] = new(connection)
+				}
+				w.begin(roundTrip, len(b), size)
+				for ramp := uint64(14_000); trips < 6000 && w.review(l, b, next, func() uint64 { return size }) == nil; trips++ {
+					time.Sleep(roundTrip)
+					most := c.alone
+					if len(b) > 1 {
+						most = c.split
+						splitTrips++
+					}
+					b[0].received.Add(min(ramp*uint64(len(b)), most))
+					ramp = min(2*ramp, most)
+				}
+			}
+			if c.gains && splitTrips < trips-2*rampTrips || !c.gains && splitTrips > trips/100 {
+				t.Errorf("%s: it had strands for %d round trips of %d", name, splitTrips, trips)
+			}
+		})
+	}
+}
