@@ -39,7 +39,7 @@ The least possible is 0.125 s, and 0.375 s behind a loss. A new reader is up to 
 Strands make such a reader [far slower](disks-and-strands-under-faults.md#strands-on-a-narrow-line), and **this stays open.** With payloads of 4,000 bytes, a modelled line was 90% busy, and 6% of it reached the handler.
 A stride is then 3 MB, and the awaited one has a fifteenth of the line. The rest goes to later strides. The reader takes the node for slow, leaves it, drops those, and does the same at the next node.
 
-**Tried, and not taken: a trial.** The reader measured one connection for 12 round trips before it split. While behind, it kept strands only if they delivered a quarter more in order. Otherwise it read on one connection for a minute, doubling.
+**Tried, and not taken: a trial (b39c6ab1).** The reader measured one connection for 12 round trips before it split. While behind, it kept strands only if they delivered a quarter more in order. Otherwise it read on one connection for a minute, doubling.
 This is the share of the line that reached the handler in 45 s, from 120 ms away, on two cores of a very busy machine. 0.6.0's `follow.go` was built into today's client, and ran three times beside the trial.
 
 | Payload, line | 0.6.0's reader | Strands (one run) | With the trial |
@@ -75,5 +75,3 @@ Checking five pages' signatures together would save about 13%. A reader allocate
 A follower with 7 cores replayed 1.25 million calls a second into a folder in memory, from 1.03, in one run each. The one goroutine that stores is its limit, and half of that hashes the tree again.
 
 The TypeScript and Python clients take no strands. They verify under 60,000 calls a second.
-
-The trial is commit b39c6ab1, which is in the history but changed no later commit.
