@@ -22,8 +22,8 @@ A model that wrote none of the work read each test, judge, checker and workload 
 | The witness accepts Advice after an Allowance too. | The wire format fixes neither place. |
 | The valve's attacks use edition 7's budget. | The published leads are also demanded of edition 8, at the most debt. The three old digests are unchanged. |
 | The known bug of late proofs needs pauses of 600 ms, not 400. | Stricter: 300 ms must now pass. |
-| A refill may start at 2.5 times its rate after a pause of 7 s, not twice after 1 s. | Looser, for a new pace. Turns now protect traders, and have their own tests. |
-| The census of a long run divides all `[]int32` by 16. | It follows the index's new type. A leak of those shows later than before. |
+| A refill may start at 2.5 times its rate after a pause of 7 s, not twice after 1 s. | Looser, for a new pace, so the old demand stands beside it as an expected failure. |
+| The census of a long run divides all `[]int32` by 16. | Undone: it divides only the index's cells and columns. |
 
 The rest are as strict as before, or tested only what is gone: the sieve, purses, lots for chains, cutbacks, windows, probes, rooms, yielding, and the index's narrow leaves. The reading ended at e9cdae52.
 

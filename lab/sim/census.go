@@ -25,6 +25,9 @@ type census struct {
 	segments       []*lane.Segment
 }
 
+// indexCells names the cells of the order's index in a census, apart from other slices of their type.
+type indexCells []int32
+
 // outside is what a replica points to and does not own.
 var outside = map[reflect.Type]bool{reflect.TypeFor[*protocol.Genesis](): true, reflect.TypeFor[*process](): true, reflect.TypeFor[*machine](): true, reflect.TypeFor[*desk.Client](): true,
 	reflect.TypeFor[*pool.Source](): true, reflect.TypeFor[*disk.Memory](): true, reflect.TypeFor[disk.File](): true, reflect.TypeOf(replica.Config{}.Logger): true}
@@ -51,7 +54,11 @@ func (c *census) walk(v reflect.Value) {
 		}
 	case reflect.Struct:
 		for i := range v.NumField() {
-			c.walk(v.Field(i))
+			if field := v.Field(i); v.Type().String() == "order.level" && field.Type() == reflect.TypeFor[[]int32]() {
+				c.items[reflect.TypeFor[indexCells]()] += field.Len()
+			} else {
+				c.walk(field)
+			}
 		}
 	case reflect.Map:
 		c.items[v.Type()] += v.Len()

@@ -172,7 +172,7 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 					switch kind {
 					case "protocol.Tx":
 						count /= 100 // these are the bytes of the last page, and each body has more than that
-					case "[]int32", "[]order.entryID":
+					case "sim.indexCells", "[]order.entryID":
 						count /= 16 // the order's index grows by a group of 16 leaves at a time; see also below
 					}
 					// Agreement takes two minutes to fill its store of final blocks.

@@ -1,12 +1,14 @@
 package catchup
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/history"
@@ -58,6 +60,17 @@ func TestBackfillTakesWhatTheLinksCarryWithoutAQueue(t *testing.T) {
 	if got := rateFor(time.Second / 2); got > 2.5 { // It doubles in that time, and had a quarter of a second in hand.
 		t.Errorf("after a pause it starts at %.2f times the rate", got)
 	}
+	rateFor(4 * time.Second)
+	n.Yield(PauseMost)
+	if rateFor(time.Second) > 0 {
+		t.Error("a node that is behind fetches")
+	}
+	n.Yield(PauseNothing)
+	var rush error
+	if got := rateFor(time.Second / 2); got > 2 {
+		rush = fmt.Errorf("after a short pause it starts at %.2f times the rate", got)
+	}
+	knownbug.Always(t, rush)
 }
 
 func TestPeersShareTheRateThatTheLinksAllow(t *testing.T) {
