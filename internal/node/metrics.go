@@ -113,6 +113,9 @@ func (g gauges) collect(out monitor.Scrape) {
 	for state := range replica.State(replica.States) {
 		gauge("state", "1 for how the node stands to the network.", monitor.One(s.State == state), "state", state.String())
 	}
+	for leg, sum := range s.Lags.Legs {
+		out.Sum("leg_lag_seconds", "Its rate is the mean time from a call's stamp until it has come so far here.", sum, "leg", replica.Leg(leg).String())
+	}
 	gauge("voting", "1 if the node may vote in the current view.", monitor.One(s.Consensus.Voting))
 	gauge("leading", "1 if the node leads the current view.", monitor.One(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))
@@ -145,6 +148,7 @@ func (g gauges) collect(out monitor.Scrape) {
 	for operator, frontier := range s.Frontiers {
 		name := strconv.Itoa(operator)
 		gauge("lane_lag_seconds", "How far an operator's reports trail the clock here.", (now - frontier).Duration().Seconds(), "operator", name)
+		out.Sum("lane_awaited_seconds", "Its rate is the mean time by which an operator's reports hold back the watermark here.", s.Lags.Lanes[operator], "operator", name)
 		link := g.mesh.Stats(operator, peer.Urgent)
 		counter("peer_connections", "Times that the link to an operator was made.", link.Connections, "operator", name)
 		if link.Connected {

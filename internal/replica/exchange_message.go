@@ -93,6 +93,9 @@ func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 		await = func() { xc.AwaitFrames(from, packed.Frontier) }
 	}
 	sender := &xc.inbox.senders[from]
+	if from == packed.Lane {
+		sender.heard.Store(int64(packed.Frontier))
+	}
 	guessed := (from != packed.Lane || !sender.ignored.Load()) && !xc.skips(&packed.Header)
 	if guessed {
 		packed.Guess(xc.pool, await)

@@ -21,6 +21,7 @@ type sender struct {
 	futile, pushed budget.Meter
 	reading        reading
 	unread         atomic.Int32 // segments that its link has decoded, and Pass has not taken
+	heard          atomic.Int64 // the frontier of the last of its own that its link has read
 	answered       uint64       // the number of its last answer that has been read
 	ignored        atomic.Bool  // its lane is out, and its last segment was not wanted
 }

@@ -150,6 +150,7 @@ type Replica struct {
 	started     bool
 	resumeUntil uint64 // the certified height up to which it can be Resuming, or zero
 	lead        lead
+	legs        legs
 	restUntil   time.Duration
 	polled      time.Duration
 	view        uint64 // as of the last tick
@@ -187,6 +188,9 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.listing.endPass()
 	r.flushAhead()
 	r.listing.startChecks()
+	if r.started {
+		r.noteLegs()
+	}
 }
 
 // Tick is the Event of time passing: see NextTick.

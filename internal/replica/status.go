@@ -54,6 +54,7 @@ type Status struct {
 	Notary    Notary
 	Consensus consensus.Status
 	Counts    Counts
+	Lags      Lags
 	// Window is the own lane's.
 	Window backlog.State
 	// Held is the number of units in memory, and Load what they weigh: see pool.Pool.Load.
@@ -67,7 +68,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), State: r.state, NeedlessUntil: r.execution.needlessUntil(),
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(), Crossover: r.execution.storedCrossover(),
-		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+		Counts: r.counts, Lags: r.legs.Lags, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
 	s.Bundles, s.Horizon = own.bundles, r.execution.storedHorizon()
 	s.Notary, s.Window = r.notary(), own.window

@@ -327,6 +327,19 @@ func (m *Machine) Status() Status {
 	}
 }
 
+// Watermarks returns those of the highest blocks that have been proposed, prepared here and certified.
+func (m *Machine) Watermarks() (proposed, prepared, certified protocol.Stamp) {
+	certified = m.chain.tip().Watermark()
+	of := func(e *entry) protocol.Stamp {
+		if e == nil {
+			return certified
+		}
+		return max(e.Watermark(), certified)
+	}
+	prepared = of(m.chain.find(m.promises.prepared.Block))
+	return max(of(m.view.proposed[m.view.top]), prepared), prepared, certified
+}
+
 func (m *Machine) leader() int { return Leader(m.genesis, m.view.number) }
 
 // budget rations something to a steady rate, with a burst.

@@ -40,6 +40,11 @@ func (s Scrape) Counter(name, help string, value uint64, label ...string) {
 	s.emit(prometheus.CounterValue, name+"_total", help, float64(value), label)
 }
 
+// Sum adds a counter that is no whole number.
+func (s Scrape) Sum(name, help string, value float64, label ...string) {
+	s.emit(prometheus.CounterValue, name+"_total", help, value, label)
+}
+
 func (s Scrape) emit(kind prometheus.ValueType, name, help string, value float64, label []string) {
 	labels := prometheus.Labels{}
 	for i := 0; i < len(label); i += 2 {
