@@ -75,7 +75,7 @@ func (f generatorFlags) start(ctx context.Context, s *scene.Scene, count int, fo
 		// since the generators share this machine. The caller's environment
 		// overrides both.
 		cores := min(max(runtime.GOMAXPROCS(0)/count, 6), runtime.GOMAXPROCS(0))
-		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", cores), fmt.Sprint("GOGC=", generatorGCPercent)}, os.Environ()...)
+		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", cores), fmt.Sprint("GOGC=", f.gcPercent())}, os.Environ()...)
 		if err := g.launch(command); err != nil {
 			g.close()
 			return nil, fmt.Errorf("starting generator %d: %w", part, err)
@@ -101,6 +101,7 @@ func (f generatorFlags) args(s *scene.Scene, suffix string) []string {
 	args := []string{
 		fmt.Sprint("--sessions=", o.Sessions), fmt.Sprint("--tick=", o.Tick), fmt.Sprint("--ahead=", o.Ahead),
 		fmt.Sprint("--lifetime=", o.Lifetime), fmt.Sprint("--drain=", o.Drain), fmt.Sprint("--ignore-advice=", o.IgnoreAdvice),
+		fmt.Sprint("--scripted=", o.Scripted),
 	}
 	if f.CPUProfile != "" {
 		args = append(args, "--cpu-profile="+f.CPUProfile+suffix)

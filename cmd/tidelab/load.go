@@ -121,7 +121,14 @@ func (c *loadCommand) heapBytes(w *workload.Workload) uint64 {
 	if c.Tap != "" {
 		operators = 1
 	}
-	return c.Generator.Options.LiveBytes(w, operators, c.Parts) * (100 + generatorGCPercent) / 100
+	return c.Generator.Options.LiveBytes(w, operators, c.Parts) * uint64(100+c.Generator.gcPercent()) / 100
+}
+
+func (f generatorFlags) gcPercent() int {
+	if f.Options.Scripted { // most of the heap is then the script, which costs the collector nothing
+		return 50
+	}
+	return generatorGCPercent
 }
 
 func (f generatorFlags) connect(ctx context.Context, s *scene.Scene, part workload.Part, folder string, alone *load.Solo) (*load.Generator, error) {

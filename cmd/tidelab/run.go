@@ -237,7 +237,7 @@ func (c *runCommand) play(ctx context.Context, s *scene.Scene, operators *fleet.
 		return nil, "", err
 	}
 	defer playing.close()
-	start := time.Now().Add(load.LeadIn)
+	start := time.Now().Add(c.Generator.Options.LeadIn(s.Workload))
 	s.Clock.SetStart(start)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return operators.Play(ctx, start) })

@@ -120,6 +120,11 @@ func (r *soloRun) prepare() error {
 	if err = errors.Join(err, refuseCrowd(w)); err != nil {
 		return err
 	}
+	if r.Generator.Options.Scripted {
+		if err := load.Scriptable(w); err != nil {
+			return err
+		}
+	}
 	w.Leader, r.Workload.Leader = &leader, &leader
 	if r.profiled = -1; r.Profile != "" {
 		if r.profiled = slices.IndexFunc(w.Phases, func(p workload.Phase) bool { return p.Label == r.Profile }); r.profiled < 0 {
@@ -194,7 +199,7 @@ func (r *soloRun) play(ctx context.Context, playing *generators) (e solo.Evidenc
 		return e, err
 	}
 	defer stop()
-	start, samples := time.Now().Add(load.LeadIn), filepath.Join(r.Out, "record", "operator-0")
+	start, samples := time.Now().Add(r.Generator.Options.LeadIn(r.scene.Workload)), filepath.Join(r.Out, "record", "operator-0")
 	r.scene.Clock.SetStart(start)
 	group, playtime := errgroup.WithContext(ctx)
 	sampling, stopSampling := context.WithCancel(playtime)

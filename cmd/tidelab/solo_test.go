@@ -44,6 +44,7 @@ func TestSoloOrdersEverythingAmongStandIns(t *testing.T) {
 			`"faults": [{"kind": "lie_reverse", "operators": [4], "at_s": 1, "for_s": 2, "window_ms": 50}],`, "--leader=0",
 		},
 		"a crowd over TLS at two doors": {`"crowd": {"retail_clients": 40, "maker_gather_ms": 1, "tls": true},`, "--doors=2"},
+		"a crowd that plays a script":   {`"crowd": {"retail_clients": 40, "maker_gather_ms": 1, "tls": true},`, "--scripted"},
 		"a crowd over TLS, with a stand-in that dies and returns": {
 			`"crowd": {"retail_clients": 40, "maker_gather_ms": 1, "tls": true},
 			"faults": [{"kind": "kill", "mode": "crash", "operators": [1], "at_s": 1, "for_s": 1.5}],`, "--generators=2",
@@ -81,6 +82,7 @@ func TestSoloRefusesWhatStandInsCannotPlay(t *testing.T) {
 		{`"faults": [{"kind": "pause", "operators": [1], "at_s": 1, "for_s": 1}],`, "--cores=1", "only kill, lie_reverse and lie_scatter"},
 		{kill + `[0]}],`, "--cores=1", "hits operator 0"},
 		{kill + `[2]}],`, "--leader=2", "never change the view"},
+		{"", "--scripted", "needs a crowd"},
 		{"", "--leader=5", "--leader must be from 0 to 4"},
 		{"", "--profile=lunch", `no phase has the label "lunch"`},
 		{"", "--program=/nowhere/tidewater", "go build"},

@@ -43,7 +43,9 @@ type Client struct {
 	number int
 	site   *site
 	links  []operatorLink
-	sender *sender.Sender
+	// listener is the sender, except in a Reciter, which has none.
+	listener listener
+	sender   *sender.Sender
 
 	// shared says that it writes all that is due at once, as a busy client does.
 	shared    bool
@@ -56,6 +58,16 @@ type Client struct {
 	left     bool
 
 	up, pending atomic.Int64
+}
+
+// listener is told what happens on a client's connections.
+type listener interface {
+	Up(operator int, greeting sender.Greeting, now time.Time)
+	Down(operator int, cause sender.Cause, now time.Time)
+	Hear(operator int, frame protocol.Frame, now time.Time)
+	Spoke(operator int, now time.Time)
+	Abandon(error)
+	Ended() sender.Reports
 }
 
 // chain is the state of one trader's Stream.
@@ -220,7 +232,7 @@ func (c *Client) leave() {
 		return
 	}
 	c.left = true
-	c.sender.Abandon(client.ErrClosed)
+	c.listener.Abandon(client.ErrClosed)
 	c.drop()
 	c.settle()
 	for _, p := range c.planned {

@@ -254,10 +254,10 @@ func (c *conn) handle(message []byte) error {
 	c.cross(&c.lastIn, len(message), func() {
 		// A receipt holds, though its connection ended while it crossed.
 		if _, proven := frame.(*protocol.Receipts); proven || !c.closed {
-			k.client.sender.Hear(k.operator, frame, l.wall())
+			k.client.listener.Hear(k.operator, frame, l.wall())
 		}
 		if !c.closed {
-			k.client.sender.Spoke(k.operator, l.wall())
+			k.client.listener.Spoke(k.operator, l.wall())
 		}
 		k.client.settle()
 	})
@@ -307,6 +307,6 @@ func (c *conn) close(cause sender.Cause) {
 		k.backoff = 0
 	}
 	k.redial()
-	k.client.sender.Down(k.operator, cause, l.wall())
+	k.client.listener.Down(k.operator, cause, l.wall())
 	k.client.settle()
 }

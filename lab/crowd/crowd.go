@@ -107,20 +107,36 @@ func (c *Crowd) idlest(work float64) *loop {
 }
 
 func (c *Crowd) add(number, site int, work float64, shared bool) *Client {
-	c.added.Add(1)
-	l := c.idlest(work)
-	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators), shared: shared, streams: map[uint64]*chain{}}
+	member := c.newClient(number, site, work)
 	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice, EndOnRefusal: true, Unordered: true}
 	member.sender = sender.New(config, transport{member}, time.Now())
-	// As in package client, the choice of door is independent for each operator.
-	doors, biases := c.Scene.Random("doors", uint64(number)), c.Scene.Random("biases", uint64(number))
+	member.listener, member.shared, member.streams = member.sender, shared, map[uint64]*chain{}
+	biases := c.Scene.Random("biases", uint64(number))
 	for operator := range member.links {
 		member.sender.SetBias(operator, time.Duration(biases.Int64N(int64(sender.MaxBias))))
+	}
+	c.enrol(member)
+	return member
+}
+
+// newClient makes a client with no listener.
+func (c *Crowd) newClient(number, site int, work float64) *Client {
+	member := &Client{loop: c.idlest(work), number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators)}
+	// As in package client, the choice of door is independent for each operator.
+	doors := c.Scene.Random("doors", uint64(number))
+	for operator := range member.links {
 		member.links[operator] = operatorLink{client: member, operator: operator, door: doors.IntN(len(c.Scene.Doors[operator]))}
 		if c.Scene.Shaped {
 			member.links[operator].detour = link.Detour(c.Scene.Workload, number, operator)
 		}
 	}
+	return member
+}
+
+// enrol gives a client to its loop, which dials for it.
+func (c *Crowd) enrol(member *Client) {
+	l := member.loop
+	c.added.Add(1)
 	c.down.Add(int64(c.Operators))
 	l.post(func() {
 		l.clients[member] = true
@@ -128,7 +144,6 @@ func (c *Crowd) add(number, site int, work float64, shared bool) *Client {
 			l.undialled = append(l.undialled, &member.links[operator])
 		}
 	})
-	return member
 }
 
 // ErrTurnedAway means that an operator answered, but would not or could not take another connection.

@@ -92,7 +92,7 @@ func (k *operatorLink) roundTrip() time.Duration {
 // fail notes a dial that came to nothing.
 func (k *operatorLink) fail() {
 	k.redial()
-	k.client.sender.Down(k.operator, sender.Broken, k.client.loop.wall())
+	k.client.listener.Down(k.operator, sender.Broken, k.client.loop.wall())
 }
 
 // redial tries the next door: at once if this is the first failure, and then ever more slowly.
@@ -132,7 +132,7 @@ func (k *operatorLink) adopt(c *conn, greeting sender.Greeting) {
 	l.down.Add(-1)
 	k.client.up.Add(1)
 	greeting.RoundTrip = k.client.site.roundTrips[k.operator] + 2*k.detour
-	k.client.sender.Up(k.operator, greeting, l.wall())
+	k.client.listener.Up(k.operator, greeting, l.wall())
 	k.client.settle()
 	c.digest(nil) // what came with the greeting
 }

@@ -22,7 +22,7 @@ func (c *Client) settle() {
 		}
 	}
 	l.woken = l.woken[:0]
-	ended := c.sender.Ended()
+	ended := c.listener.Ended()
 	ended.Deliver()
 }
 

@@ -50,6 +50,7 @@ type loop struct {
 // scratch is memory that all of a loop's connections use in turn.
 type scratch struct {
 	read, plain, written []byte
+	recited              []byte
 	load                 sender.Load
 	wrapped              [2]wrapped // the latest first
 	joined               [2]joined  // likewise

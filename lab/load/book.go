@@ -93,13 +93,27 @@ func (b *book) settle(txs []*traffic.Tx) {
 	defer b.mu.Unlock()
 	for _, tx := range txs {
 		b.txs.Write(tx.Tx)
-		b.summary.add(&tx.Tx)
-		if tx.Outcome == record.Receipted {
-			b.size = max(b.size, tx.Position+1)
-			b.remember(&tx.Tx)
-		}
+		b.count(&tx.Tx)
 	}
 	b.awaited.Add(-int64(len(txs)))
+}
+
+// enter is settle for records that may not have been awaited.
+func (b *book) enter(txs []record.Tx) {
+	b.txs.Write(txs...)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range txs {
+		b.count(&txs[i])
+	}
+}
+
+func (b *book) count(tx *record.Tx) {
+	b.summary.add(tx)
+	if tx.Outcome == record.Receipted {
+		b.size = max(b.size, tx.Position+1)
+		b.remember(tx)
+	}
 }
 
 func (b *book) remember(tx *record.Tx) {

@@ -213,7 +213,7 @@ func (f *flight) settle(outcomes []client.Outcome, members []int, first bool) {
 
 // hear notes the end of one attempt.
 func (f *flight) hear(tx *traffic.Tx, t *tries, outcome *client.Outcome, now time.Duration) {
-	now += f.generator.relayHop(tx)
+	now += f.generator.relayHop(&tx.Tx)
 	t.chances--
 	notSent := outcome.Err != nil && errors.Is(outcome.Err, client.ErrNotSent)
 	if t.out = t.out || !notSent; tx.Streamed && outcome.ID != (protocol.ID{}) {

@@ -62,7 +62,7 @@ func TestALiarListsEachTransactionAloneAndBackwards(t *testing.T) {
 	w := &n.standIns[1].writer
 	w.mirror([]entry{{7*window + 10, run{frameOf(n.traffic, 0, 1, 2, 3), whole}}}, window)
 	var listed []byte
-	for _, e := range takeDue(&w.mirrored, 8*window-1) {
+	for _, e := range w.takeDue(&w.mirrored, 8*window-1) {
 		listed = append(listed, e.refs()[0], byte(e.count()))
 	}
 	if !slices.Equal(listed, []byte{3, 1, 2, 1, 1, 1}) {
