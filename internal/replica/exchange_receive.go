@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/net/budget"
 	"tidewater/internal/net/peer"
+	"tidewater/protocol"
 )
 
 // futileRate bounds the entries that a peer has this node look up, and the transactions that it has it
@@ -64,6 +65,11 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 	} else if xc.hold(from, w) && finding == lane.Laborious {
 		xc.guessOn(w)
 	}
+}
+
+// heard returns how far a peer's link has read its lane.
+func (xc *exchange) heard(from int) protocol.Stamp {
+	return protocol.Stamp(xc.inbox.senders[from].heard.Load())
 }
 
 // skips reports whether the checkpoint that is being taken covers a segment. It is safe from any goroutine.

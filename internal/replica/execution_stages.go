@@ -67,6 +67,12 @@ func (ex *execution) execute() {
 	c.notePace(ex.now.Since)
 }
 
+// watermarks returns those of the last blocks that were ordered and sealed.
+func (ex *execution) watermarks() (ordered, sealed protocol.Stamp) {
+	c := &ex.chain
+	return c.parentOf(c.ordered).Watermark(), c.parentOf(c.sealed).Watermark()
+}
+
 // inEpoch returns an Event that does f unless the steps were started over.
 func (ex *execution) inEpoch(epoch int, f func()) Event {
 	return func() {

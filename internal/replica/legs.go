@@ -67,7 +67,7 @@ func (r *Replica) noteLegs() {
 	var held, heard [protocol.MaxOperators]protocol.Stamp
 	for lane := range n {
 		held[lane] = r.lanes.Frontier(lane)
-		heard[lane] = max(held[lane], protocol.Stamp(r.exchange.inbox.senders[lane].heard.Load()))
+		heard[lane] = max(held[lane], r.exchange.heard(lane))
 	}
 	ranked := held
 	slices.Sort(ranked[:n])
@@ -75,7 +75,7 @@ func (r *Replica) noteLegs() {
 	l.at, l.last, l.behind = r.now.Since, slices.Index(held[:n], ranked[f]), ranked[min(f+1, n-1)]-ranked[f]
 
 	proposed, prepared, certified := r.machine.Watermarks()
-	c := &r.execution.chain
+	ordered, sealed := r.execution.watermarks()
 	l.reached = [Legs]protocol.Stamp{r.now.Clock, held[r.Self], heard[f], ranked[f], proposed, prepared, certified,
-		c.parentOf(c.ordered).Watermark(), c.parentOf(c.sealed).Watermark(), r.head.Time, c.result.Time}
+		ordered, sealed, r.head.Time, r.execution.result().Time}
 }
