@@ -18,14 +18,14 @@ import (
 type metrics struct {
 	registry *prometheus.Registry
 
-	passTime, syncTime          prometheus.Observer
-	stageTime                   [replica.Stages]prometheus.Observer
-	blockWait                   [replica.Milestones]prometheus.Observer
-	batchSize                   prometheus.Observer
-	badMessages, valvePositions prometheus.Counter
-	pending                     prometheus.Gauge
-	lanes                       []laneMetrics
-	oldestPending               atomic.Int64 // a stamp, or 0 if nothing is pending
+	passTime, syncTime             prometheus.Observer
+	stageTime                      [replica.Stages]prometheus.Observer
+	certified, executed, published prometheus.Observer
+	batchSize                      prometheus.Observer
+	badMessages, valvePositions    prometheus.Counter
+	pending                        prometheus.Gauge
+	lanes                          []laneMetrics
+	oldestPending                  atomic.Int64 // a stamp, or 0 if nothing is pending
 
 	batch, batchLength uint64 // the batch of the last entry seen, and its length so far
 }
@@ -45,9 +45,7 @@ func newMetrics(n *node) *metrics {
 	wait := with.NewHistogramVec(prometheus.HistogramOpts{Name: "tidewater_block_wait_seconds",
 		Help:    "Time from a block's watermark until it reached a stage here.",
 		Buckets: []float64{.01, .02, .025, .03, .04, .05, .075, .1, .15, .2, .25, .3, .35, .4, .5, .6, .8, 1, 1.5, 2}}, []string{"stage"})
-	for milestone, name := range [replica.Milestones]string{"reported", "held", "proposed", "voted", "certified", "executed", "published"} {
-		m.blockWait[milestone] = wait.WithLabelValues(name)
-	}
+	m.certified, m.executed, m.published = wait.WithLabelValues("certified"), wait.WithLabelValues("executed"), wait.WithLabelValues("published")
 	m.batchSize = with.NewHistogram(prometheus.HistogramOpts{Name: "tidewater_shared_batch_size",
 		Help: "Sizes of the closed batches that have more than one transaction.", Buckets: prometheus.ExponentialBuckets(2, 4, 10)})
 	m.badMessages = with.NewCounter(prometheus.CounterOpts{Name: "tidewater_bad_peer_messages_total",
@@ -70,9 +68,9 @@ func newMetrics(n *node) *metrics {
 }
 
 func (m *metrics) observe(t replica.Trace) {
-	for milestone, wait := range t.Waits {
-		m.blockWait[milestone].Observe(wait.Seconds())
-	}
+	m.certified.Observe(t.Certified.Seconds())
+	m.executed.Observe(t.Executed.Seconds())
+	m.published.Observe(t.Published.Seconds())
 	m.observeSurvey(t.Survey)
 	if t.ValveOpen {
 		m.valvePositions.Add(float64(len(t.Entries)))

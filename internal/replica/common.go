@@ -35,7 +35,6 @@ type common struct {
 
 	edition    editionState
 	counts     Counts
-	timeline   timeline
 	grown      bool          // the lanes have changed since agreement last looked
 	finalRules rules.Rules   // of the last final block, as far as it names them
 	lastWork   time.Duration // when any lane last listed something

@@ -187,6 +187,7 @@ func (ex *execution) appendTrace(traces []Trace, s *step) []Trace {
 	if ex.Observe == nil || ex.now.Clock-s.sealed.Result.Time > maxLag {
 		return traces
 	}
-	ex.reach(Published, s.sealed.Result.Time)
-	return append(traces, Trace{Waits: ex.waitsOf(s.sealed.Result.Time), Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
+	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
+	return append(traces, Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(ex.now.Clock),
+		Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
 }

@@ -16,7 +16,6 @@ func detached(item pool.Item) *pool.Tx { return item.Tx() }
 
 func (ex *execution) certified(b *consensus.Block) {
 	ex.requireRules(b)
-	ex.reach(Certified, b.Watermark())
 	if ex.chain.certify(b, ex.now.Clock) {
 		ex.rewind()
 	}
@@ -121,10 +120,9 @@ func (ex *execution) seal(s *step) bool {
 		ex.checker.Settle(txs)
 		sealed := sealer.Seal(ordered)
 		return ex.inEpoch(epoch, func() {
-			if ex.chain.takeSealed(sealed); ex.chain.sealed == ex.chain.published { // the sealer has made up for a rewind
+			if ex.chain.takeSealed(sealed, ex.now.Clock); ex.chain.sealed == ex.chain.published { // the sealer has made up for a rewind
 				ex.listing.reviewHeld()
 			}
-			ex.reach(Executed, sealed.Result.Time)
 			ex.guardCheckpoint()
 			ex.machine.Executed(ex.now.Since, s.hash, sealed.Result)
 		})

@@ -45,7 +45,6 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 	}
 	h.lanes.SetWideCuts(h.Rules.WideCutsAfter(parent))
 	verdict := h.lanes.Check(parent.Cut, b.Cut, consensus.Leader(h.Genesis, b.View))
-	h.noteProposal(b, verdict)
 	if verdict == consensus.Valid && b.Watermark() <= parent.Watermark() && h.futile(parent, b.View) {
 		return consensus.Wait // for lanes that would give the leader a reason
 	}
@@ -101,7 +100,7 @@ func (h host) Broadcast(m consensus.Message) {
 	// So the block goes ahead, while the vote waits for the disk.
 	switch m := m.(type) {
 	case *consensus.Proposal:
-		if h.noteProposal(m.Block, consensus.Valid); !h.edition.outdated {
+		if !h.edition.outdated {
 			h.Env.Send(Everyone, peer.Urgent, consensus.Encode([]byte{TagConsensus}, &consensus.Blocks{Chain: []*consensus.Block{m.Block}}))
 		}
 	case *consensus.Commit:

@@ -182,8 +182,6 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	}
 	if r.grown {
 		r.grown = false
-		r.reach(Reported, r.lanes.Frontier(r.Self))
-		r.reach(Held, r.lanes.Supported())
 		r.machine.Retry(now.Since)
 	}
 	r.execution.execute()

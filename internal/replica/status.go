@@ -117,10 +117,10 @@ func (r *Replica) behind() string {
 // Trace is the life of one block here. Each length runs from the block's
 // watermark, on the node's clock.
 type Trace struct {
-	Waits     [Milestones]time.Duration
-	Entries   []protocol.Entry
-	Survey    order.Survey
-	ValveOpen bool
+	Certified, Executed, Published time.Duration
+	Entries                        []protocol.Entry
+	Survey                         order.Survey
+	ValveOpen                      bool
 }
 
 // Backlog returns how long ago the oldest block that is now being ordered or

@@ -56,7 +56,6 @@ var columns = []column{
 	scaled("cores", "process_cpu_seconds_total", 1), scaled("queued", "lab_waiting_for_a_core_seconds_total", 1),
 	scaled("listed", "tidewater_events_total{listed}", 0.001), scaled("relayed", "tidewater_events_total{relayed}", 0.001),
 	machineShare("user"), machineShare("kernel"), machineShare("packets"), machineShare("disk"), machineShare("idle"), machineShare("stolen"),
-	meanWait("reported"), meanWait("held"), meanWait("proposed"), meanWait("voted"),
 }
 
 type row struct {
