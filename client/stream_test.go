@@ -336,3 +336,31 @@ func TestTrapForgedStatementsProveNothing(t *testing.T) {
 		t.Errorf("it ended with %v", (<-ended)[0].Err)
 	}
 }
+
+func TestATicketShowsTheNoncesThatTheFeedHas(t *testing.T) {
+	network, c, s := openStream(t, patient)
+	key := protocol.GenerateKey()
+	calls := []client.Call{{Key: key}, {Key: key, Nonce: 7}}
+	first, second := post(t, s, calls...), post(t, s, calls...)
+	urgent, err := s.SendUrgent(nil, calls...)
+	if err != nil || !advice.Urgent(urgent.IDs()[0].UnitExpiry()) {
+		t.Fatalf("the urgent calls lack their mark: %v", err)
+	}
+	bundles := map[protocol.ID]bool{}
+	for _, ticket := range []*client.Ticket{first, second, urgent} {
+		bundles[ticket.IDs()[0]] = true
+	}
+	eventually(t, "all desks have all", func() bool { return len(network.Pending()) == len(bundles)*network.Genesis.N() })
+	network.Seal()
+	for _, ticket := range []*client.Ticket{first, second, urgent} {
+		if _, err := ticket.Wait(within(t)); err != nil {
+			t.Fatal(err)
+		}
+		for i, id := range ticket.IDs() {
+			found, err := c.Find(within(t), id)
+			if err != nil || found.Body().Nonce != ticket.Nonces()[i] {
+				t.Errorf("call %d shows the nonce %d, but the feed has %v: %v", i, ticket.Nonces()[i], found, err)
+			}
+		}
+	}
+}

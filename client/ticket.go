@@ -11,22 +11,33 @@ import (
 // Ticket stands for the calls of one Send, which share a bundle. It is safe for concurrent use.
 type Ticket struct {
 	stream *Stream
-	// Its count calls start at index offset in the bundle.
-	offset, count int
-	bundle        protocol.ID // set under the stream's lock
-	done          func([]Outcome)
+	nonces []uint64    // one for each call
+	offset int         // of its first call in the bundle
+	bundle protocol.ID // set under the stream's lock
+	done   func([]Outcome)
 
 	ended    chan struct{}
 	outcomes []Outcome // set before ended is closed
 }
 
-func newTicket(s *Stream, calls int, done func([]Outcome)) *Ticket {
-	return &Ticket{stream: s, count: calls, done: done, ended: make(chan struct{})}
+func newTicket(s *Stream, done func([]Outcome)) *Ticket {
+	return &Ticket{stream: s, done: done, ended: make(chan struct{})}
 }
+
+// carry notes t's calls, which have their nonces by now.
+func (t *Ticket) carry(calls []Call) {
+	t.nonces = make([]uint64, len(calls))
+	for i, call := range calls {
+		t.nonces[i] = call.Nonce
+	}
+}
+
+// Nonces returns the nonce of each call, by which a venue may name an order.
+func (t *Ticket) Nonces() []uint64 { return slices.Clone(t.nonces) }
 
 // end picks t's outcomes out of the whole bundle's.
 func (t *Ticket) end(outcomes []Outcome) {
-	t.outcomes = slices.Clone(outcomes[t.offset:][:t.count])
+	t.outcomes = slices.Clone(outcomes[t.offset:][:len(t.nonces)])
 	for i := range t.outcomes {
 		t.outcomes[i].Index = i
 	}
@@ -59,7 +70,7 @@ func (t *Ticket) link() {
 // IDs returns the ID of each call. An ID depends on the whole bundle, so calls that are still gathering leave now.
 func (t *Ticket) IDs() []protocol.ID {
 	t.link()
-	ids := make([]protocol.ID, t.count)
+	ids := make([]protocol.ID, len(t.nonces))
 	for i := range ids {
 		ids[i] = t.bundle.Call(t.offset + i)
 	}
@@ -76,7 +87,7 @@ func (t *Ticket) Wait(ctx context.Context) ([]Outcome, error) {
 	if t.hasEnded() {
 		return slices.Clone(t.outcomes), t.outcomes[0].Err
 	}
-	outcomes := make([]Outcome, t.count)
+	outcomes := make([]Outcome, len(t.nonces))
 	for i, id := range t.IDs() {
 		outcomes[i] = Outcome{Index: i, ID: id, Err: &UnknownError{ID: id, Cause: ctx.Err()}}
 	}

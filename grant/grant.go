@@ -1,5 +1,5 @@
 // Package grant lets an Ed25519 key trade for an owner that has only an Ethereum key or a passkey.
-// Operators know nothing of grants. A venue's executor finds them in the feed, and keeps a [Table]:
+// A [Wallet] signs them. Operators know nothing of grants. A venue's executor finds them in the feed, and keeps a [Table]:
 //
 //	if m, err := grant.Parse(call.Payload); err == nil {
 //		err = table.Apply(entry, call.Account, m)
@@ -35,6 +35,7 @@ package grant
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -47,6 +48,8 @@ const (
 
 	schemeWallet  = 1
 	schemePasskey = 2
+
+	expiryLimit = 1 << 47
 )
 
 // ErrOtherPayload means that a payload is not meant as a grant or a revocation.
@@ -87,7 +90,7 @@ func Parse(payload []byte) (*Message, error) {
 	}
 	r := protocol.NewReader(fields)
 	key, expiry := r.Hash(), r.Uint64()
-	if expiry >= 1<<47 {
+	if expiry >= expiryLimit {
 		r.Fail(errors.New("its expiry is out of range"))
 	}
 	m := &Message{Key: protocol.PublicKey(key), Expiry: protocol.Stamp(expiry) * protocol.Millisecond, payload: payload}
@@ -112,3 +115,8 @@ func (m *Message) Revokes() bool { return m.Expiry == 0 }
 func (m *Message) Verify(venue Venue) error { return m.proof.verify(venue, m) }
 
 func (m *Message) expiryMs() uint64 { return uint64(m.Expiry / protocol.Millisecond) }
+
+// head returns the part of m's payload that comes before the scheme.
+func (m *Message) head() []byte {
+	return binary.BigEndian.AppendUint64(append([]byte(tagGrant), m.Key[:]...), m.expiryMs())
+}

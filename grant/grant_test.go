@@ -25,9 +25,9 @@ func must[T any](value T, err error) T {
 }
 
 type vector struct {
-	Name, Payload string
-	Owner, Key    protocol.PublicKey
-	ExpiryMs      uint64 `json:"expiry_ms"`
+	Name, Secret, Payload string
+	Owner, Key            protocol.PublicKey
+	ExpiryMs              uint64 `json:"expiry_ms"`
 }
 
 func (v vector) bytes() []byte { return must(hex.DecodeString(v.Payload)) }

@@ -5,7 +5,6 @@ import (
 	"crypto/elliptic"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,7 +60,6 @@ func (p passkeyProof) verify(venue Venue, m *Message) error {
 
 // challenge returns what a passkey signs, as a browser writes it.
 func challenge(venue Venue, m *Message) string {
-	expiry := binary.BigEndian.AppendUint64(nil, m.expiryMs())
-	hash := sha256.Sum256(slices.Concat([]byte(tagGrant), m.Key[:], expiry, venue.Network[:], []byte(venue.Name)))
+	hash := sha256.Sum256(slices.Concat(m.head(), venue.Network[:], []byte(venue.Name)))
 	return base64.RawURLEncoding.EncodeToString(hash[:])
 }

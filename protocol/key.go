@@ -3,7 +3,10 @@ package protocol
 import (
 	standard "crypto/ed25519"
 	"crypto/rand"
+	"crypto/x509"
 	"encoding/hex"
+	"encoding/pem"
+	"errors"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -42,6 +45,17 @@ func GenerateKey() *PrivateKey {
 func KeyFromSeed(seed [32]byte) *PrivateKey {
 	key := ed25519.NewKeyFromSeed(seed[:])
 	return &PrivateKey{key: func() ed25519.PrivateKey { return key }}
+}
+
+// KeyFromPEM reads a file that tidewater keygen wrote. Its error never quotes the text.
+func KeyFromPEM(text []byte) (*PrivateKey, error) {
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(standard.PrivateKey); ok {
+			return KeyFromSeed([32]byte(key.Seed())), nil
+		}
+	}
+	return nil, errors.New("not an Ed25519 private key in PKCS #8 PEM, as tidewater keygen writes it")
 }
 
 // Seed returns the secret from which KeyFromSeed makes k.

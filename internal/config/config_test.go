@@ -212,7 +212,7 @@ func FuzzFiles(f *testing.F) {
 	f.Add([]byte("retain = '2TB'"))
 	f.Add([]byte("-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		parseKey(text)
+		_, _ = protocol.KeyFromPEM(text)
 		if size, err := ParseRetain(string(text)); err == nil && size < minRetain && string(text) != "all" {
 			t.Errorf("%q is %d bytes", text, size)
 		}

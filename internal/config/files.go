@@ -2,7 +2,6 @@ package config
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/x509"
 	"encoding"
 	"encoding/json"
@@ -139,24 +138,11 @@ func ReadKey(path string) (*protocol.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := parseKey(text)
-	if key == nil {
-		return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM, as tidewater keygen writes it", path)
+	key, err := protocol.KeyFromPEM(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s is %w", path, err)
 	}
 	return key, nil
-}
-
-func parseKey(text []byte) *protocol.PrivateKey {
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil
-	}
-	parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-	key, ok := parsed.(ed25519.PrivateKey)
-	if !ok {
-		return nil
-	}
-	return protocol.KeyFromSeed([32]byte(key.Seed()))
 }
 
 func readSecret(path string) ([]byte, error) {

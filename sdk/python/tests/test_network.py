@@ -144,6 +144,18 @@ class ProxiedTest(NetworkCase):
         self.assertEqual([after[it.ids()[0]] for it in (other, cancel, free, last)], [order.ids(), order.ids(), [bytes(32)], other.ids()])
         self.assertEqual([it._flight.expiry % 16 == 15 for it in (order, other, free, last)], [False, False, True, False], "the mark of urgency")
 
+    async def test_a_ticket_shows_its_nonces_and_urgent_calls_follow_no_other(self) -> None:
+        order, cancel = self.stream.send(Call(KEY, "order"), Call(KEY, "order", 7)), self.stream.send(Call(KEY, "cancel"), urgent=True)
+        for ticket in order, cancel:
+            receipts, nonces = await ticket, list[int]()
+            async with aclosing(self.client.follow(receipts[0].entry.position)) as pages:
+                while len(nonces) < len(receipts):
+                    nonces += [call.nonce for _, call in (await anext(pages)).entries]
+            self.assertEqual(ticket.nonces, tuple(nonces[: len(receipts)]))
+        await eventually(lambda: cancel.ids()[0] in map(id_of, self.proxies[0].received))
+        frame = next(frame for frame in self.proxies[0].received if id_of(frame) == cancel.ids()[0])
+        self.assertEqual((frame[58:90], frame[17] % 16), (bytes(32), 15))
+
     async def test_after_a_freeze_a_fresh_id_is_not_called_too_far(self) -> None:
         [receipt] = await sent(self.stream)
         for link in self.client._nodes.links:

@@ -37,10 +37,11 @@ export interface StreamOptions {
 
 export interface SendOptions {
   /**
-   * For a cancel: the order's ticket, or null if the order already has its position. The calls leave at once, even in
-   * an overload, and are ordered after the ticket's calls. They are not part of the stream's order, so any other call
-   * may be ordered before or after them.
+   * For a cancel. The calls leave at once, even in an overload. They are not part of the stream's order, so any other
+   * call may be ordered before or after them. To cancel an order that has no position yet, use `after`.
    */
+  urgent?: boolean;
+  /** Makes the calls urgent, and orders them after this ticket's, unless it is null. */
   after?: Ticket | null;
 }
 
@@ -95,9 +96,9 @@ export class Stream {
    */
   send(given: StreamCall | readonly StreamCall[], options: SendOptions = {}): Ticket {
     if ((options as Partial<StreamCall>).payload !== undefined) json.refuse("several calls", "given as one array");
-    const { after } = options;
+    const { after, urgent = false } = options;
     const calls = [given].flat().map(({ signer, payload, nonce = nextNonce() }) => checkCall(this.genesis, { signer, nonce, payload: copyOf(payload) }));
-    const size = mostBytes(calls), shares = calls.map(shareOfCall), alone = after !== undefined;
+    const size = mostBytes(calls), shares = calls.map(shareOfCall), alone = urgent || after !== undefined;
     if (calls.length === 0) json.refuse("what is sent", "one call or more");
     if (after && !(after instanceof Ticket)) json.refuse("after", "a ticket, or null");
     if (!fits(calls.length, size)) throw tooLarge();
@@ -105,7 +106,7 @@ export class Stream {
     const last = this.#gathering;
     if (last && (alone || !fits(last.count + calls.length, last.size + size))) this.flush();
     const parcel = alone ? new Parcel({ order: after?.seal() }) : this.#gathering ?? this.#gather();
-    const ticket = new Ticket(parcel, parcel.count, calls.length, this);
+    const ticket = new Ticket(parcel, parcel.count, calls.map(({ nonce }) => nonce), this);
     parcel.calls.push(...calls);
     parcel.shares.push(...shares);
     parcel.size += size;
@@ -138,14 +139,19 @@ function copyOf(payload: unknown): Uint8Array {
 
 /** Stands for the calls of one `send`. Nobody need wait for it. */
 export class Ticket {
+  /** The nonce of each call, by which a venue may name an order. */
+  readonly nonces: readonly bigint[];
+
   /** @internal */
-  constructor(private readonly parcel: Parcel, private readonly offset: number, private readonly count: number, private readonly stream: Stream) {}
+  constructor(private readonly parcel: Parcel, private readonly offset: number, nonces: bigint[], private readonly stream: Stream) {
+    this.nonces = Object.freeze(nonces);
+  }
 
   /** Gives the ID of each call. An ID depends on the whole bundle, so calls that are still gathering leave now. */
   async ids(): Promise<string[]> {
     await this.seal().linked;
     const bundle = fromHex(this.parcel.id);
-    return Array.from({ length: this.count }, (_, index) => toHex(callId(bundle, this.offset + index)));
+    return this.nonces.map((_, index) => toHex(callId(bundle, this.offset + index)));
   }
 
   /**
@@ -154,7 +160,7 @@ export class Ticket {
    */
   async wait({ signal }: CallOptions = {}): Promise<Receipt[]> {
     const outcome = this.parcel.outcome ?? await (signal ? this.#until(signal) : this.parcel.ended);
-    if (Array.isArray(outcome)) return outcome.slice(this.offset, this.offset + this.count);
+    if (Array.isArray(outcome)) return outcome.slice(this.offset, this.offset + this.nonces.length);
     throw outcome instanceof UnknownOutcomeError ? new UnknownOutcomeError(await this.ids(), outcome.cause) : outcome;
   }
 

@@ -392,3 +392,18 @@ function receiptsFrame({ entry: { position, batch, time, id, ref }, path, certif
   }
   return Buffer.from(["82", u32(1), u64(position), u64(batch), u64(time), id, ref, u32(path.length), ...left, ...right, u32(0)].join(""), "hex");
 }
+
+test("a ticket shows its nonces, and urgent calls follow no other", async (t) => {
+  const { client, proxies } = await connect(t), stream = client.stream(LONG);
+  const order = stream.send([call("order"), { ...call("order"), nonce: 7 }]), cancel = stream.send(call("cancel"), { urgent: true });
+  for (const ticket of [order, cancel]) {
+    const receipts = await ticket.wait(), nonces = [];
+    for await (const page of client.follow(receipts[0].entry.position)) {
+      if (nonces.push(...page.entries.map(({ transaction }) => transaction.nonce)) >= receipts.length) break;
+    }
+    assert.deepEqual(ticket.nonces, nonces.slice(0, receipts.length));
+  }
+  await eventually("it has both", () => bundlesOf(proxies[0]).length >= 2);
+  const [id] = await cancel.ids(), { header } = bundlesOf(proxies[0]).find((bundle) => idOf(bundle) === id);
+  assert.deepEqual([header.after, header.expiry % 16], [undefined, 15]);
+});

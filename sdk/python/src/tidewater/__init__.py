@@ -6,6 +6,7 @@ from ._certificate import Certificate
 from ._client import Client
 from ._errors import NotSentError, TidewaterError, UnknownOutcomeError
 from ._genesis import Genesis
+from ._grant import Wallet, sign_grant, sign_revocation
 from ._keys import Key
 from ._never import NeverError, NeverProof, verify_never
 from ._page import Delay, Page
@@ -32,6 +33,9 @@ __all__ = [
     "TidewaterError",
     "Transaction",
     "UnknownOutcomeError",
+    "Wallet",
+    "sign_grant",
+    "sign_revocation",
     "verify_never",
     "verify_receipt",
 ]

@@ -39,21 +39,22 @@ class Stream:
         self._left_at = -inf
         self._unsigned: list[tuple[Flight, list[bundle.Checked], Flight | None]] = []  # these wait for the operators' time
 
-    async def submit(self, *calls: bundle.Call, after: "Ticket | EllipsisType | None" = ...) -> list[Receipt]:
+    async def submit(self, *calls: bundle.Call, urgent: bool = False, after: "Ticket | EllipsisType | None" = ...) -> list[Receipt]:
         """`send`, and then wait for the receipts."""
         try:
-            ticket = self.send(*calls, after=after)
+            ticket = self.send(*calls, urgent=urgent, after=after)
         except NotSentError:
             await asyncio.sleep(0)  # a caller that retries at once would starve the loop, and never hear that there is room
             raise
         return await ticket
 
-    def send(self, *calls: bundle.Call, after: "Ticket | EllipsisType | None" = ...) -> "Ticket":
+    def send(self, *calls: bundle.Call, urgent: bool = False, after: "Ticket | EllipsisType | None" = ...) -> "Ticket":
         """Sends calls after all earlier ones, and returns at once. They take consecutive positions or none. If it raises, none was sent.
 
-        For a cancel, pass the order's ticket as `after`, or None if the order already has its position. The calls then
-        leave at once, even in an overload. They come after that order, but are not part of the stream's order.
+        Cancels are `urgent`: they leave at once, even in an overload, and are not part of the stream's order. To cancel an
+        order that has no position yet, pass its ticket as `after`. That makes the calls urgent too, even if it is None.
         """
+        after = None if urgent and after is ... else after
         sender, loop = self._sender, asyncio.get_running_loop()
         checked = [bundle.check_call(sender.nodes.genesis, call) for call in calls]
         size = bundle.ACCOUNT_BYTES * len({key.public for key, *_ in checked}) + sum(bundle.CALL.size + len(payload) for *_, payload in checked)
@@ -68,7 +69,7 @@ class Stream:
         if (last := self._gathering) and (after is not ... or not bundle.fits(last.calls + len(checked), last.size + size)):
             self.flush()
         flight = self._gathering or Flight(self._chain)
-        ticket = Ticket(self, flight, range(flight.calls, flight.calls + len(checked)))
+        ticket = Ticket(self, flight, flight.calls, tuple(nonce for _, nonce, _ in checked))
         flight.calls += len(checked)
         flight.size += size
         flight.weight += weight
@@ -133,10 +134,12 @@ class Stream:
 class Ticket:
     """Stands for the calls of one `send`. Await it for their receipts, any number of times or not at all. Cancelling the wait recalls nothing."""
 
-    __slots__ = ("_flight", "_indexes", "_stream")
+    __slots__ = ("_flight", "_indexes", "_stream", "nonces")
 
-    def __init__(self, stream: Stream, flight: Flight, indexes: range) -> None:
-        self._stream, self._flight, self._indexes = stream, flight, indexes
+    def __init__(self, stream: Stream, flight: Flight, first: int, nonces: tuple[int, ...]) -> None:
+        self._stream, self._flight, self._indexes = stream, flight, range(first, first + len(nonces))
+        self.nonces = nonces
+        """The nonce of each call, by which a venue may name an order."""
 
     def ids(self) -> list[bytes]:
         """Gives the ID of each call. An ID depends on the whole bundle, so calls that are still gathering leave now."""
