@@ -121,3 +121,7 @@ Twice the machines give a host twice the chances to slow an operator. So 1,000,0
 3. **Signatures fill a slow machine.** Without AVX-512 they were 44% of an operator, before they became a quarter cheaper. One that cannot check them all never catches up under that load, so restarts in turn pile up. [Delegated keys](delegated-keys.md) would halve them.
 4. **A full machine waits in Go's scheduler.** A trailing voter was 90% busy by the clock on 0.3 of a core. [Priorities did not help](stage-priority.md).
 5. **The work is 2 to 2.6 times its limit,** and the test network takes about two more cores of the eight.
+
+## The question for the legs
+
+With five dead or lying, which leg of a block's way grows, and whose lane does the leader wait for? One machine cannot say, since its operators are alike and share their cores. Then, after each change to the governor, the lanes or the core: do the step, the aftermath and restarts in turn hold on unequal machines?
