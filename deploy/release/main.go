@@ -19,6 +19,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -36,6 +37,7 @@ func main() {
 	out := flag.String("out", filepath.Join(root, "out", "release"), "the folder to write, which must be empty or absent")
 	arches := flag.String("arch", "amd64,arm64", "the processors to build for")
 	flag.Parse()
+	syscall.Umask(0o022) // a wheel keeps its files' modes
 	if err := run(*out, strings.Split(*arches, ",")); err != nil {
 		fmt.Fprintln(os.Stderr, "release:", err)
 		os.Exit(1)
@@ -48,13 +50,13 @@ func run(out string, arches []string) error {
 		return err
 	}
 	for _, arch := range arches {
-		for _, write := range []func(string) error{r.writeProgram, r.writePackage, r.writeImage} {
+		for _, write := range []func(string) error{r.writeProgram, r.writePackage, r.writeImage, r.writeRollup, r.writeLibrary} {
 			if err := write(arch); err != nil {
 				return fmt.Errorf("%s: %w", arch, err)
 			}
 		}
 	}
-	if err := r.writeClient(); err != nil {
+	if err := errors.Join(r.writeTypeScript(), r.writeWheel()); err != nil {
 		return err
 	}
 	return r.writeChecksums()
@@ -104,16 +106,10 @@ func (r release) writeProgram(arch string) error {
 	return err
 }
 
-func (r release) writeClient() error {
-	dir := filepath.Join(root, "sdk/typescript")
-	if _, err := output(dir, nil, "npm", "ci", "--ignore-scripts"); err != nil {
-		return err
-	}
-	name, err := output(dir, nil, "npm", "pack", "--silent", "--pack-destination", r.out)
-	if err != nil {
-		return err
-	}
-	return resetModes(filepath.Join(r.out, strings.TrimSpace(name)))
+func (r release) writeRollup(arch string) error {
+	path := filepath.Join(r.out, fmt.Sprintf("tidewater-evm_%s_linux_%s", r.version, arch))
+	_, err := output(filepath.Join(root, "evm"), []string{"CGO_ENABLED=0", "GOOS=linux", "GOARCH=" + arch}, "go", "build", "-trimpath", "-o", path, ".")
+	return err
 }
 
 func (r release) writeChecksums() error {
