@@ -9,7 +9,7 @@ func (ex *execution) backlog() time.Duration {
 	if c.sealed == c.sealing {
 		oldest = c.ordered
 	}
-	if oldest >= c.ordering {
+	if oldest >= c.ordering || c.steps[oldest].foreseen {
 		return 0
 	}
 	return max(ex.now.Clock-c.steps[oldest].certifiedAt, 0).Duration()

@@ -188,6 +188,6 @@ func (ex *execution) appendTrace(traces []Trace, s *step) []Trace {
 		return traces
 	}
 	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
-	return append(traces, Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(ex.now.Clock),
+	return append(traces, Trace{Certified: since(s.certifiedAt), Executed: since(max(s.certifiedAt, s.executedAt)), Published: since(ex.now.Clock),
 		Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
 }

@@ -21,12 +21,11 @@ func (ex *execution) certified(b *consensus.Block) {
 	}
 }
 
-// rewind orders the steps again from the checkpoint, after one of them lost.
+// rewind orders the steps again from a savepoint, after one of them lost.
 func (ex *execution) rewind() {
-	orderer, sealer, base := ex.chain.orderer, ex.sealer.Load(), ex.chain.base
-	ex.Env.Go(Order, func() Event { return ex.failOn(orderer.Rewind(base, detached)) })
-	ex.Env.Go(Seal, func() Event { return ex.failOn(sealer.Rewind(base)) })
-	ex.chain.startOver()
+	orderer, sealer, from := ex.chain.orderer, ex.sealer.Load(), ex.chain.startOver()
+	ex.Env.Go(Order, func() Event { return ex.failOn(orderer.Rewind(from, detached)) })
+	ex.Env.Go(Seal, func() Event { return ex.failOn(sealer.Rewind(from)) })
 	ex.counts.Rewinds++
 }
 
@@ -45,9 +44,10 @@ func (ex *execution) takeFinal(b *consensus.Block) {
 
 // execute moves every step as far as it can go.
 func (ex *execution) execute() {
-	if ex.state == Joining || ex.edition.outdated {
+	if ex.tellDue(); ex.state == Joining || ex.edition.outdated {
 		return
 	}
+	ex.foresee()
 	c := &ex.chain
 	for s, parent := c.toOrder(); s != nil && ex.order(s, parent); s, parent = c.toOrder() {
 		c.ordering++
@@ -96,7 +96,7 @@ func (ex *execution) order(s *step, parent *consensus.Block) bool {
 		ordered, lonely := orderer.Order(ledger.Input{Block: s.block, Segments: segments}), orderer.Lonely(ex.Self)
 		return ex.inEpoch(epoch, func() {
 			ex.chain.takeOrdered(ordered)
-			ex.listing.noteOrdered(ordered, segments[ex.Self], lonely)
+			ex.tell(s, func() { ex.listing.noteOrdered(ordered, segments[ex.Self], lonely) })
 		})
 	})
 	return true
@@ -123,8 +123,10 @@ func (ex *execution) seal(s *step) bool {
 			if ex.chain.takeSealed(sealed, ex.now.Clock); ex.chain.sealed == ex.chain.published { // the sealer has made up for a rewind
 				ex.listing.reviewHeld()
 			}
-			ex.guardCheckpoint()
-			ex.machine.Executed(ex.now.Since, s.hash, sealed.Result)
+			ex.tell(s, func() {
+				ex.guardCheckpoint()
+				ex.machine.Executed(ex.now.Since, s.hash, sealed.Result)
+			})
 		})
 	})
 	return true

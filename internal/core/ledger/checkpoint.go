@@ -39,8 +39,9 @@ type Checkpoint struct {
 	oldest protocol.Stamp // nothing of either format that expires before it will be output
 	sealState
 	orderState
-	signatures []byte // of the IDs in the snapshot
-	snapshot   []byte // the ordering rule's
+	signatures []byte  // of the IDs in the snapshot
+	snapshot   []byte  // the ordering rule's
+	frozen     *Frozen // in place of those two, in a savepoint
 
 	bytes []byte
 }

@@ -10,7 +10,7 @@
 //
 // A block whose watermark crosses a multiple of CheckpointInterval takes a
 // Checkpoint. Restore needs one and the feed's entries of its window; Rewind
-// needs only the checkpoint. The stages forget nothing until Forget names a
+// needs only the checkpoint, or a Sealed.Savepoint. The stages forget nothing until Forget names a
 // checkpoint that is final.
 //
 // An ID never takes two positions, even where each of its references is ordered: see

@@ -116,17 +116,17 @@ func (c *Checkpoint) readPage(window Window, from uint64) ([]protocol.Entry, err
 	return entries, nil
 }
 
-// Rewind undoes every block after a checkpoint, which must be one that this
+// Rewind undoes every block after a checkpoint or a savepoint, which must be one that this
 // Orderer took or was restored from, and no older than the last given to Forget.
 func (o *Orderer) Rewind(c *Checkpoint, resolve Resolver) error {
 	chain, err := o.chain.upTo(c)
 	if err == nil {
-		err = o.load(c, resolve)
+		err = o.load(c.thawed(), resolve)
 	}
 	if err != nil {
 		return err
 	}
-	o.chain = chain
+	o.chain, o.unsaved = chain, 0
 	o.ordered.truncate(c.outputs)
 	return nil
 }
