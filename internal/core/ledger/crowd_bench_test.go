@@ -28,6 +28,8 @@ var crowds = []crowd{
 	{name: "routes5-1M", rate: 1e6, spread: 5 * ms, loss: 0.0001},
 	{name: "routes20-1M", rate: 1e6, spread: 20 * ms, loss: 0.0001},
 	{name: "routes20-2M", rate: 2e6, spread: 20 * ms, loss: 0.0001},
+	{name: "detours10-1M", rate: 1e6, spread: 10 * ms, apart: true, loss: 0.0001},
+	{name: "detours10-dead5-1M", rate: 1e6, spread: 10 * ms, apart: true, faulty: 5, loss: 0.0001},
 	{name: "loss0.1-1M", rate: 1e6, loss: 0.001},
 	{name: "dead5-1M", rate: 1e6, faulty: 5, loss: 0.0001},
 	{name: "dead5-loss0.1-1M", rate: 1e6, faulty: 5, loss: 0.001},
