@@ -48,7 +48,6 @@ type index struct {
 	freeGroups freeSet
 	searched   int64 // tiles since the last rebuild, beyond usualTiles for each output
 	cluster    cluster
-	sheets     sheets
 }
 
 func (x *index) init(lanes int) { x.lanes, x.tileCells = lanes, lanes*fan }
@@ -131,7 +130,6 @@ const opened = 1
 func (x *index) addGroup() {
 	group := len(x.entries) / groupSize
 	x.entries, x.filed, x.wake = extend(x.entries, groupSize), extendWith(x.filed, groupSize, missingCode), extendWith(x.wake, fan, missingCode)
-	x.sheets.of = append(x.sheets.of[:group], groupUse{})
 	x.addTiles(0, fan)
 	for depth, tile := 1, group; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
 		x.addTiles(depth, 1)
@@ -174,7 +172,6 @@ func (x *index) has(kind maskKind, column int32) bool {
 
 func (x *index) remove(column int) {
 	x.live--
-	x.sheets.leave(column)
 	x.filed[column] = missingCode
 	x.unmark(unowed, column>>4, 1<<(column&(fan-1)))
 	for depth := range maxDepth {
@@ -204,7 +201,6 @@ func (x *index) appendLive(ids []entryID) []entryID {
 
 // empty removes every entry.
 func (x *index) empty() {
-	x.dropSheets()
 	for depth := range x.levels {
 		level := &x.levels[depth]
 		level.codes, level.masks = level.codes[:0], level.masks[:0]

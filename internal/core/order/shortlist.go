@@ -83,27 +83,10 @@ func (s *searcher) listOne(id entryID) {
 func (s *searcher) listBelow(depth, first int, which uint16) {
 	var hits [fan]uint16
 	o := s.o
-	for left := which; depth == 1 && left != 0 && !s.stopped; left &= left - 1 {
-		group := first + bits.TrailingZeros16(left)
-		if sheet := o.index.sheets.of[group].sheet; sheet != nil {
-			which &^= left & -left
-			if leaves := s.passSheet(sheet, group); leaves != 0 {
-				s.listBelow(0, group*fan, leaves)
-			}
-		}
-	}
-	if which == 0 || s.stopped {
-		return
-	}
 	passed := s.scanWith(s.query, o.f, &hits, depth, first, which)
 	// The target's own tiles are loosened again as soon as it is output.
 	if vain := which &^ passed &^ (1 << uint(s.own>>(4*depth)-first)); vain != 0 {
-		if depth == 0 {
-			o.noteVain(first/fan, vain)
-		}
-		if depth > 0 || o.index.sheets.of[first/fan].sheet == nil {
-			o.index.tighten(o.kernel, depth, first, vain)
-		}
+		o.index.tighten(o.kernel, depth, first, vain)
 	}
 	for ; passed != 0 && !s.stopped; passed &= passed - 1 {
 		i := bits.TrailingZeros16(passed) % fan

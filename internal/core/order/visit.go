@@ -15,13 +15,12 @@ type tuning struct {
 	longestList   int   // the blockers after which listBlockers gives up
 	longestSifted int   // the same with a sieve, since searches then cost more
 
-	sheetTiles int32  // the leaves of a group that are compared in vain before it gets a sheet
 	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
 	sieveLife  uint64 // in outputs
 	cellShift  uint   // a cell of the sieve is at least 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 48, longestSifted: 256, fewColumns: 4, sheetTiles: 16, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 48, longestSifted: 256, fewColumns: 4, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.

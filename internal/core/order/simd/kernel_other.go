@@ -40,15 +40,3 @@ func TouchNumbered[T, I any]([]T, []I, uintptr) {}
 func TouchPointed[I any]([]I, uintptr, uintptr) {}
 
 func TouchRing[T, I any]([]T, []I, uintptr) {}
-
-func (Kernel) Pass(hits *Group, s *Sheet, query []int32, most int) uint16 {
-	return s.passPortable(hits, query, most)
-}
-
-func (Kernel) bounds(cells []int32, stride int) (low, high int32) {
-	return boundsPortable(cells, stride)
-}
-
-func (Kernel) grade(rows *[GroupGrades]Group, cells []int32, stride int, scale *scales, i int) {
-	gradePortable(rows, cells, stride, scale, i)
-}
