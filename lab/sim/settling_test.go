@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -10,14 +11,18 @@ import (
 	"tidewater/protocol"
 )
 
+func calmWorldOf6(tick, delay time.Duration) *world {
+	w := calmWorld(tick, delay)
+	for _, m := range w.machines {
+		m.book = rulestest.Earlier(6)
+	}
+	return w
+}
+
 // onlyEdition6Meets plays a calm world under both editions. Edition 7 holds the settled time for a second agreement.
 func onlyEdition6Meets(t *testing.T, tick, delay time.Duration, limit func(*world) error) {
 	t.Helper()
-	old := calmWorld(tick, delay)
-	for _, m := range old.machines {
-		m.book = rulestest.Earlier(6)
-	}
-	if err := limit(old); err != nil {
+	if err := limit(calmWorldOf6(tick, delay)); err != nil {
 		t.Errorf("edition 6: %v", err)
 	}
 	knownbug.Always(t, limit(calmWorld(tick, delay)))
@@ -41,8 +46,8 @@ func TestTheSettledTimeOfAnIdleNetworkTrailsByOneAgreement(t *testing.T) {
 
 func TestATakersDelayAfterAQuietSpellEndsWithinFourTicks(t *testing.T) {
 	t.Parallel()
-	for _, reached := range []int{5, 1} {
-		onlyEdition6Meets(t, 10*ms, ms, func(w *world) error {
+	sentTo := func(reached int) func(*world) error {
+		return func(w *world) error {
 			var worst protocol.Stamp
 			for i := range 8 {
 				w.breakQuietSpell(i, reached)
@@ -56,6 +61,10 @@ func TestATakersDelayAfterAQuietSpellEndsWithinFourTicks(t *testing.T) {
 				return fmt.Errorf("sent to %d, the settled time is up to %v short", reached, worst.Duration())
 			}
 			return nil
-		})
+		}
 	}
+	if err := cmp.Or(sentTo(5)(calmWorldOf6(10*ms, ms)), sentTo(5)(calmWorld(10*ms, ms))); err != nil {
+		t.Error(err)
+	}
+	onlyEdition6Meets(t, 10*ms, ms, sentTo(1))
 }
