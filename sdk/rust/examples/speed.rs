@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{env, fs, sync::mpsc, thread};
 
-use tidewater::{Call, Client, Key, Ticket};
+use tidewater::{Call, Client, ErrorKind, Key, Ticket};
 
 const LENGTH: Duration = Duration::from_secs(5);
 
@@ -21,8 +21,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let due = began + LENGTH * n / sends;
         thread::sleep(due.saturating_duration_since(Instant::now()));
         let at = Instant::now();
-        if let Ok(ticket) = stream.send(&vec![Call::new(&keys[n as usize % keys.len()], &payload); group]) {
-            sent.send((due, ticket))?;
+        match stream.send(&vec![Call::new(&keys[n as usize % keys.len()], &payload); group]) {
+            Err(error) if error.kind == ErrorKind::NotSent => {}
+            ticket => sent.send((due, ticket?))?,
         }
         sending += at.elapsed();
     }

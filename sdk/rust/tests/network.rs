@@ -1,6 +1,6 @@
 //! The crate against real operators. `$TIDEWATER` names the program. Calls live long, so that no pause of the machine fails a test.
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{self, Child, Command, Stdio};
 use std::time::Duration;
@@ -27,11 +27,12 @@ impl Localnet {
             .args(["localnet", "-n", "5", "--port", "0", "--dir"])
             .arg(&folder)
             .stdout(Stdio::piped())
-            .stderr(Stdio::null())
+            .stderr(Stdio::piped())
             .spawn()
             .unwrap();
         let mut network = Localnet { process, folder, genesis: String::new() };
-        assert!(BufReader::new(network.process.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ready:")));
+        let ready = BufReader::new(network.process.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ready:"));
+        assert!(ready, "localnet ended: {}", io::read_to_string(network.process.stderr.take().unwrap()).unwrap());
         network.genesis = fs::read_to_string(network.folder.join("genesis.json")).unwrap();
         network
     }
@@ -47,7 +48,7 @@ impl Drop for Localnet {
     fn drop(&mut self) {
         Command::new("kill").args(["-INT", &self.process.id().to_string()]).status().unwrap();
         self.process.wait().unwrap();
-        fs::remove_dir_all(&self.folder).unwrap();
+        fs::remove_dir_all(&self.folder).ok(); // it is missing after a failed start
     }
 }
 
