@@ -181,21 +181,6 @@ TEXT ·addPointsIFMA(SB), 0, $2624-24
 	ADD_POINTS
 	RETURN
 
-#define SIGNED(m, negated) LOAD(VPBROADCASTQ, m, Z5, Z6, Z7, Z8, Z9); MASKED(VPBROADCASTQ, negated, Z5, Z6, Z7, Z8, Z9)
-#define SIGNED_PRODUCT(a, m, negated) LEFT(a); SIGNED(m, negated); MULTIPLY
-
-// func addAffineIFMA(p *point8, q *affine8, lane int, negative uint8)
-TEXT ·addAffineIFMA(SB), 0, $2624-25
-	MOVQ  p+0(FP), DI
-	MOVQ  q+8(FP), SI
-	MOVQ  lane+16(FP), AX
-	LEAQ  (SI)(AX*8), SI
-	KMOVB negative+24(FP), K1
-	CONSTANTS
-	TEMPORARIES
-	ADD_AFFINE
-	RETURN
-
 // func doubleIFMA(p *point8, times int)
 TEXT ·doubleIFMA(SB), 0, $2624-16
 	MOVQ p+0(FP), DI
@@ -212,10 +197,10 @@ loop:
 #define ROWS \
 	MOVQ 0(SI), AX; MOVQ 8(SI), BX; MOVQ 16(SI), CX; MOVQ 24(SI), DX; \
 	MOVQ 32(SI), R8; MOVQ 40(SI), R9; MOVQ 48(SI), R10; MOVQ 56(SI), R11
-#define GATHER(at) \
+#define GATHER(at, to) \
 	VMOVDQU64 at(AX), Z0; VMOVDQU64 at(BX), Z1; VMOVDQU64 at(CX), Z2; VMOVDQU64 at(DX), Z3; \
 	VMOVDQU64 at(R8), Z4; VMOVDQU64 at(R9), Z5; VMOVDQU64 at(R10), Z6; VMOVDQU64 at(R11), Z7; \
-	TRANSPOSE; STORE8(8*at(DI), 64)
+	TRANSPOSE; STORE8(8*at(to), 64)
 #define SCATTER(at) \
 	LOAD8(8*at(DI), 64); TRANSPOSE; \
 	VMOVDQU64 Z8, at(AX); VMOVDQU64 Z9, at(BX); VMOVDQU64 Z10, at(CX); VMOVDQU64 Z11, at(DX); \
@@ -226,7 +211,7 @@ TEXT ·gatherIFMA(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), DI
 	MOVQ rows+8(FP), SI
 	ROWS
-	GATHER(0); GATHER(64); GATHER(128)
+	GATHER(0, DI); GATHER(64, DI); GATHER(128, DI)
 	RETURN
 
 // func scatterIFMA(p *point8, rows *[8]*row)
@@ -235,4 +220,19 @@ TEXT ·scatterIFMA(SB), NOSPLIT, $0-16
 	MOVQ rows+8(FP), SI
 	ROWS
 	SCATTER(0); SCATTER(64); SCATTER(128)
+	RETURN
+
+// func addAffineIFMA(p *point8, list *affine, steps *[2]step)
+TEXT ·addAffineIFMA(SB), 0, $3648-24
+	MOVQ p+0(FP), DI
+	MOVQ list+8(FP), SI
+	MOVQ steps+16(FP), R9
+	FETCH_NEXT
+	PLACE(0, AX); PLACE(1, BX); PLACE(2, CX); PLACE(3, DX); PLACE(4, R8); PLACE(6, R10); PLACE(7, R11); PLACE(5, R9)
+	LEAQ 2560+63(SP), SI // past the temporaries
+	ANDQ $~63, SI
+	GATHER(0, SI); GATHER(64, SI)
+	CONSTANTS
+	TEMPORARIES
+	ADD_AFFINE
 	RETURN

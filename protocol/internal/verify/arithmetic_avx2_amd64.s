@@ -33,7 +33,6 @@ FOUR(toSign<>, 63, 62, 61, 60)
 #define HIGHS 2592(BX)
 #define LEFT_SUMS 2880(BX)
 #define RIGHT_SUMS 2912(BX)
-#define FACTOR 3200(BX)
 #define BEGIN TEMPORARIES; CONSTANTS
 #define CONSTANTS VMOVDQU low26<>(SB), Y13; VMOVDQU low51<>(SB), Y14; VMOVDQU nineteen<>(SB), Y15
 
@@ -93,13 +92,11 @@ FOUR(toSign<>, 63, 62, 61, 60)
 #define PRODUCT(a, b) CONVOLVE(LOW, a, b); PUT(LOWS); CONVOLVE(HIGH, a, b); PUT(HIGHS); CONVOLVE(BOTH, a, b); COMBINE
 #define SQUARE(m) CONVOLVE_SELF(LOW, m); PUT(LOWS); CONVOLVE_SELF(HIGH, m); PUT(HIGHS); CONVOLVE_SELF(BOTH, m); COMBINE
 
-// SIGNS moves the low four bits of AX to the sign bits of Y12.
-#define SIGNS VMOVQ AX, X12; VPBROADCASTQ X12, Y12; VPSLLVQ toSign<>(SB), Y12, Y12
-#define EITHER(LOAD, m, other, out) LOAD m, Y5; LOAD other, Y6; VBLENDVPD Y12, Y6, Y5, Y5; VMOVDQU Y5, out
-#define CHOOSE(LOAD, m, other, out) \
-	SIGNS; EITHER(LOAD, m, other, out); EITHER(LOAD, 64+m, 64+other, 64+out); EITHER(LOAD, 128+m, 128+other, 128+out); \
-	EITHER(LOAD, 192+m, 192+other, 192+out); EITHER(LOAD, 256+m, 256+other, 256+out)
-#define SIGNED_PRODUCT(a, m, negated) CHOOSE(VPBROADCASTQ, m, negated, FACTOR); PRODUCT(a, FACTOR)
+// CHOOSE takes other's lanes by the low four bits of AX, which it first moves to the sign bits of Y12.
+#define EITHER(m, other) VMOVDQU m, Y5; VBLENDVPD Y12, other, Y5, Y5; VMOVDQU Y5, m
+#define CHOOSE(m, other) \
+	VMOVQ AX, X12; VPBROADCASTQ X12, Y12; VPSLLVQ toSign<>(SB), Y12, Y12; \
+	EITHER(m, other); EITHER(64+m, 64+other); EITHER(128+m, 128+other); EITHER(192+m, 192+other); EITHER(256+m, 256+other)
 
 // HALVES and NEXT make a loop over the halves of CX values. R8 is the step, which is 32 and 288 in turn.
 #define HALVES ADDQ CX, CX; MOVQ $32, R8
@@ -183,9 +180,9 @@ TEXT ·chooseAVX2(SB), NOSPLIT, $0-17
 	MOVQ    f+0(FP), DI
 	MOVQ    other+8(FP), SI
 	MOVBQZX which+16(FP), AX
-	CHOOSE(VMOVDQU, 0(DI), 0(SI), 0(DI))
+	CHOOSE(0(DI), 0(SI))
 	SHRQ    $4, AX
-	CHOOSE(VMOVDQU, 32(DI), 32(SI), 32(DI))
+	CHOOSE(32(DI), 32(SI))
 	RETURN
 
 // func addPointsAVX2(p, q *point8, twoD *field8)
@@ -198,23 +195,6 @@ TEXT ·addPointsAVX2(SB), 0, $3584-24
 loop:
 	ADD_POINTS
 	NEXT(loop)
-	RETURN
-
-// func addAffineAVX2(p *point8, q *affine8, lane int, negative uint8)
-TEXT ·addAffineAVX2(SB), 0, $3584-25
-	MOVQ    p+0(FP), DI
-	MOVQ    q+8(FP), SI
-	MOVQ    lane+16(FP), AX
-	LEAQ    (SI)(AX*8), SI
-	MOVBQZX negative+24(FP), AX
-	MOVQ    $2, CX
-	BEGIN
-loop:
-	ADD_AFFINE
-	ADDQ $32, DI
-	SHRQ $4, AX
-	DECQ CX
-	JNZ  loop
 	RETURN
 
 // func doubleAVX2(p *point8, times int)
@@ -256,4 +236,26 @@ TEXT ·scatterAVX2(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), DI
 	MOVQ rows+8(FP), SI
 	HALF(SCATTER); HALF(SCATTER)
+	RETURN
+
+#define GATHER_AFFINES(lane) \
+	PLACE(lane, AX); PLACE((lane+1), BX); PLACE((lane+2), CX); PLACE((lane+3), DX); \
+	GATHER(0); GATHER(16); GATHER(32); GATHER(48); GATHER(64); GATHER(80); GATHER(96); GATHER(112); \
+	ADDQ $32, DI
+
+// func addAffineAVX2(p *point8, list *affine, steps *[2]step)
+TEXT ·addAffineAVX2(SB), 0, $4288-24
+	MOVQ list+8(FP), SI
+	MOVQ steps+16(FP), R9
+	FETCH_NEXT
+	LEAQ 3200+63(SP), DI // past the temporaries
+	ANDQ $~63, DI
+	GATHER_AFFINES(0); GATHER_AFFINES(4)
+	LEAQ -64(DI), SI
+	MOVQ p+0(FP), DI
+	MOVQ $1, CX
+	BEGIN; HALVES
+loop:
+	ADD_AFFINE
+	NEXT(loop)
 	RETURN

@@ -235,7 +235,14 @@ func wellFormed(sig *[64]byte) bool {
 	return canonical((*[32]byte)(sig[:32])) && scalar.ScMinimalVartime(sig[32:])
 }
 
-func wellFormedKey(key *[32]byte) bool { return canonical(key) && !slices.Contains(smallOrder, *key) }
+func wellFormedKey(key *[32]byte) bool {
+	for i := range smallOrder {
+		if small := &smallOrder[i]; small[1] == key[1] && *small == *key { // one byte nearly always tells
+			return false
+		}
+	}
+	return canonical(key)
+}
 
 // appendSigned appends R, A and M.
 func appendSigned(text []byte, key *[32]byte, message []byte, sig *[64]byte) []byte {

@@ -77,7 +77,7 @@ func (t *combTables) verify(message []byte, sig *[64]byte) bool {
 	l.addDigits(t.comb, &k, 0)
 	l.addDigits(minusBase(), &s, 0)
 	l.fold(0)
-	l.addPoint(&l.result, 0, 0)
+	l.addPoints(&l.result, &[8]int{}, 0)
 	return l.result.smallLanes()&1 == 1
 }
 

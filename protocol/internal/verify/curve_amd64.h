@@ -46,19 +46,23 @@
 	PRODUCT(G, H); PUT(B); \
 	FINISH_SUM
 
-// The fields of an affine8, moved on to one lane. SIGNED_PRODUCT multiplies by the first that
-// it is given in every lane, but by the second in the lanes that subtract.
+// PLACE points a register at the affine that one lane of the step at R9 names, in the list at SI.
+// FETCH_NEXT has the cache fetch those of the step after it.
+#define PLACE(lane, r) MOVL 4*lane(R9), r; SHLQ $7, r; ADDQ SI, r
+#define FETCH(lane) PLACE((8+lane), AX); PREFETCHT0 0(AX); PREFETCHT0 64(AX)
+#define FETCH_NEXT FETCH(0); FETCH(1); FETCH(2); FETCH(3); FETCH(4); FETCH(5); FETCH(6); FETCH(7)
+
+// ADD_AFFINE finds the lanes' affines turned into three fields from SI on.
 #define Y_MINUS_X 0(SI)
 #define Y_PLUS_X 320(SI)
 #define XY2D 640(SI)
-#define MINUS_XY2D 960(SI)
 #define ADD_AFFINE \
 	GET(PY); MINUS(PX); CARRY; PUT(E); \
 	GET(PY); PLUS(PX); CARRY; PUT(G); \
 	GET(PZ); TWICE; PUT(D); \
-	SIGNED_PRODUCT(PT, XY2D, MINUS_XY2D); PUT(C); \
-	SIGNED_PRODUCT(E, Y_MINUS_X, Y_PLUS_X); PUT(A); \
-	SIGNED_PRODUCT(G, Y_PLUS_X, Y_MINUS_X); PUT(B); \
+	PRODUCT(PT, XY2D); PUT(C); \
+	PRODUCT(E, Y_MINUS_X); PUT(A); \
+	PRODUCT(G, Y_PLUS_X); PUT(B); \
 	FINISH_SUM
 
 #define DOUBLE \

@@ -32,8 +32,18 @@ func (d *digits) set(scalar *[32]byte, width int) {
 	binary.LittleEndian.PutUint64(d[32:], halves[width][4]+carry)
 }
 
-// group returns the stored digits from 8g to 8g+7, in its lowest 8*width bits.
-func (d *digits) group(g, width int) uint64 { return binary.LittleEndian.Uint64(d[g*width:]) }
+// eight returns the stored digits from 8g to 8g+7, with one in each byte.
+func (d *digits) eight(g, width int) uint64 {
+	group := binary.LittleEndian.Uint64(d[g*width:])
+	if width == 8 {
+		return group
+	}
+	var spread uint64
+	for lane := range 8 {
+		spread |= group >> (lane * width) & (1<<width - 1) << (8 * lane)
+	}
+	return spread
+}
 
 // groups returns how many groups of eight digits hold a scalar below 2^size.
 func groups(size, width int) int { return (size + 2 + 8*width - 1) / (8 * width) }

@@ -2,7 +2,7 @@ package verify
 
 import "encoding/binary"
 
-// leastKeysToCache spares a program that checks only certificates the cache's 1.6 MB.
+// leastKeysToCache spares a program that checks only certificates the cache's 1.4 MB.
 const leastKeysToCache = 128
 
 // keyCache remembers decoded keys for the lanes. A key's own bytes choose its slot.
@@ -12,31 +12,62 @@ type keyCache struct {
 
 	// Scratch space, for the points that it lacks.
 	unknown [][32]byte
-	onCurve []bool
+	places  []int
+	warmth  uint64 // keeps the loads of warm
 }
 
-// decodedKey is one lane of an affine8.
 type decodedKey struct {
-	used                             bool
-	encoding                         [32]byte
-	yMinusX, yPlusX, xy2d, minusXY2d limbs
+	encoding [32]byte
+	point    affine
+	state    slotState
 }
+
+// slotState lets a key that comes again outlast one that comes once, as most do.
+type slotState uint8
+
+const (
+	empty slotState = iota
+	stored
+	found // since another key last wanted the slot
+)
 
 func (c *keyCache) slot(encoding *[32]byte) *decodedKey {
 	return &c.slots[binary.LittleEndian.Uint16(encoding[:])%cachedKeys]
 }
 
-func (c *keyCache) has(encoding *[32]byte) bool {
-	return c.slots != nil && c.slot(encoding).used && c.slot(encoding).encoding == *encoding
+// find returns nil for a key that it lacks.
+func (c *keyCache) find(encoding *[32]byte) *affine {
+	if c.slots == nil {
+		return nil
+	}
+	k := c.slot(encoding)
+	if k.state == empty || k.encoding != *encoding {
+		return nil
+	}
+	k.state = found
+	return &k.point
 }
 
-func (k *decodedKey) store(encoding *[32]byte, q *affine8, lane int) {
-	*k = decodedKey{true, *encoding, q.yMinusX.get(lane), q.yPlusX.get(lane), q.xy2d.get(lane), q.minusXY2d.get(lane)}
+func (c *keyCache) offer(encoding *[32]byte, point *affine) {
+	if c.slots == nil {
+		return
+	}
+	if k := c.slot(encoding); k.state == found {
+		k.state = stored
+	} else {
+		*k = decodedKey{*encoding, *point, stored}
+	}
 }
 
-func (k *decodedKey) load(q *affine8, lane int) {
-	q.yMinusX.set(lane, k.yMinusX)
-	q.yPlusX.set(lane, k.yPlusX)
-	q.xy2d.set(lane, k.xy2d)
-	q.minusXY2d.set(lane, k.minusXY2d)
+// warm fetches the keys' slots side by side. Each find would otherwise wait for memory in turn.
+func (c *keyCache) warm(keys [][32]byte) {
+	if c.slots == nil {
+		return
+	}
+	var sum uint64
+	for i := range keys {
+		k := c.slot(&keys[i])
+		sum += uint64(k.encoding[0]) + k.point.yMinusX[4] + k.point.xy2d[2] + uint64(k.state)
+	}
+	c.warmth = sum
 }

@@ -3,6 +3,7 @@ package verify
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -116,7 +117,14 @@ func checkFormulas(t *testing.T, c [8]field8, lane int, negative uint8) {
 	p, q := point8{x: c[0], y: c[1], z: c[2], t: c[3]}, point8{x: c[4], y: c[5], z: c[6], t: c[7]}
 	sum, mixedSum, twice := p, p, p
 	sum.add(&q)
-	addAffine(&mixedSum, &affine8{c[4], c[5], c[6], c[7]}, lane, negative)
+	var list [16]affine
+	var steps [2]step
+	for j := range 8 {
+		list[2*j] = affine{yMinusX: c[4].get(j), yPlusX: c[5].get(j), xy2d: c[6].get(j)}
+		list[2*j+1] = affine{yMinusX: c[5].get(j), yPlusX: c[4].get(j), xy2d: c[7].get(j)}
+		steps[0][j], steps[1][j] = uint32((lane+j)%8*2+int(negative>>j&1)), math.MaxUint32
+	}
+	addAffine(&mixedSum, &list[0], &steps)
 	double(&twice, 1)
 	for j := range 8 {
 		at := func(i, lane int) *big.Int { return c[i].get(lane).value() }
@@ -132,8 +140,8 @@ func checkFormulas(t *testing.T, c [8]field8, lane int, negative uint8) {
 			finish(what, got, minus(b, a), minus(d, c), plus(d, c), plus(b, a))
 		}
 		added("addPoints", &sum, minus(at(5, j), at(4, j)), plus(at(5, j), at(4, j)), times(at(7, j), twoD[0].get(0).value()), at(6, j))
-		n := int(negative >> j & 1)
-		added("addAffine", &mixedSum, at(4+n, lane), at(5-n, lane), at(6+n, lane), big.NewInt(1))
+		n, from := int(negative>>j&1), (lane+j)%8
+		added("addAffine", &mixedSum, at(4+n, from), at(5-n, from), at(6+n, from), big.NewInt(1))
 		g, h := minus(times(x, x), times(y, y)), plus(times(x, x), times(y, y))
 		finish("double", &twice, minus(h, times(plus(x, y), plus(x, y))), plus(times(plus(z, z), z), g), g, h)
 	}
@@ -209,7 +217,7 @@ func checkDecoding(t *testing.T, l *lanes, encodings [][32]byte) {
 		// Adding B makes the result depend on all of x, and not only on its sign.
 		var p point8
 		gather(&p, (*[8]*row)(slices.Repeat([]*row{&baseMultiples()[129]}, 8)))
-		l.addPoint(&p, i, 2)
+		l.addPoints(&p, &[8]int{i, i}, 2)
 		base := curve.ED25519_BASEPOINT_POINT
 		if encodeLane(t, &p, 0) != encode(curve.NewEdwardsPoint().Add(base, want)) || encodeLane(t, &p, 1) != encode(want.Sub(base, want)) {
 			t.Fatalf("%x is decoded to another point", e)

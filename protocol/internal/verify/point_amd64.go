@@ -1,5 +1,7 @@
 package verify
 
+import "slices"
+
 // point8 is eight points in extended coordinates: x = X/Z, y = Y/Z and xy = T/Z.
 // The formulas are those of RFC 8032, section 5.1.4. They are complete: they hold
 // for all points of the curve, whether equal, opposite or of small order.
@@ -11,13 +13,26 @@ type point8 struct {
 // row is one lane of a point8.
 type row [24]uint64
 
-// affine8 is eight decoded points, ready to be added or subtracted.
-type affine8 struct{ yMinusX, yPlusX, xy2d, minusXY2d field8 }
+// affine is a decoded point, ready to be added. It fills two cache lines.
+type affine struct {
+	yMinusX, yPlusX, xy2d limbs
+	_                     uint64
+}
+
+// step names an affine for each lane, by its place in a list.
+type step [8]uint32
 
 var (
-	identity    = point8{y: one[0], z: one[0]}
-	identityRow = row{5: 1, 10: 1}
+	identity     = point8{y: one[0], z: one[0]}
+	identityRows = [8]row(slices.Repeat([]row{{5: 1, 10: 1}}, 8))
 )
+
+// setNegative needs an xy2d as mul leaves it, whose limbs are below those of 2p.
+func (a *affine) setNegative(of *affine) {
+	const first, rest = 2 * (limbMask - 18), 2 * limbMask
+	t := &of.xy2d
+	a.yMinusX, a.yPlusX, a.xy2d = of.yPlusX, of.yMinusX, limbs{first - t[0], rest - t[1], rest - t[2], rest - t[3], rest - t[4]}
+}
 
 // gather loads each lane of p from its row.
 func gather(p *point8, rows *[8]*row) {
@@ -46,13 +61,13 @@ func addPoints(p, q *point8, twoD *field8) {
 	}
 }
 
-// addAffine adds one lane of q to every lane of p, but subtracts it from those
-// whose bits are set in negative.
-func addAffine(p *point8, q *affine8, lane int, negative uint8) {
+// addAffine adds to p the points of a list that the first step names. It has those of the second
+// fetched into the cache, and they need not exist.
+func addAffine(p *point8, list *affine, steps *[2]step) {
 	if hasIFMA {
-		addAffineIFMA(p, q, lane, negative)
+		addAffineIFMA(p, list, steps)
 	} else {
-		addAffineAVX2(p, q, lane, negative)
+		addAffineAVX2(p, list, steps)
 	}
 }
 
@@ -69,10 +84,10 @@ func (p *point8) add(q *point8) { addPoints(p, q, &twoD[0]) }
 
 // take copies one lane of q.
 func (p *point8) take(q *point8, lane int) {
-	choose(&p.x, &q.x, 1<<lane)
-	choose(&p.y, &q.y, 1<<lane)
-	choose(&p.z, &q.z, 1<<lane)
-	choose(&p.t, &q.t, 1<<lane)
+	lane &= 7
+	for i := range p.x {
+		p.x[i][lane], p.y[i][lane], p.z[i][lane], p.t[i][lane] = q.x[i][lane], q.y[i][lane], q.z[i][lane], q.t[i][lane]
+	}
 }
 
 // smallLanes returns a bit for each lane whose point is of small order. It spoils p.
@@ -96,10 +111,9 @@ func rowsOf(rows *[8]row) *[8]*row {
 // decoder is the scratch space to decode 64 points at a time.
 type decoder struct{ x, y, u, v, a, b wide }
 
-// decode follows RFC 8032, section 5.1.3, for canonical encodings. There are eight
-// to each affine8, or fewer to the last, whose spare lanes get anything.
-func (d *decoder) decode(out []affine8, encodings [][32]byte, onCurve []bool) {
-	n := len(out)
+// decode follows RFC 8032, section 5.1.3, for canonical encodings. point then gives each.
+func (d *decoder) decode(encodings [][32]byte, onCurve []bool) {
+	n := (len(encodings) + 7) / 8
 	x, y, u, v, a, b := d.x[:n], d.y[:n], d.u[:n], d.v[:n], d.a[:n], d.b[:n]
 	for i := range encodings {
 		y[i/8].set(i%8, limbsOf(&encodings[i]))
@@ -141,10 +155,12 @@ func (d *decoder) decode(out []affine8, encodings [][32]byte, onCurve []bool) {
 	add(v, y, x)
 	mul(a, x, y)
 	mul(a, a, twoD[:])
-	sub(b, zero[:], a)
-	for g := range out {
-		q := &out[g]
-		q.yMinusX, q.yPlusX, q.xy2d, q.minusXY2d = u[g], v[g], a[g], b[g]
+}
+
+func (d *decoder) point(i int, out *affine) {
+	g, lane := i/8, i&7
+	for j := range out.xy2d {
+		out.yMinusX[j], out.yPlusX[j], out.xy2d[j] = d.u[g][j][lane], d.v[g][j][lane], d.a[g][j][lane]
 	}
 }
 
