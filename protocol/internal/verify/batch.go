@@ -55,7 +55,7 @@ type engine interface {
 	// named later. The first is B, and those before firstR are likely to come again.
 	decode(encodings [][32]byte, firstR int, onCurve []bool)
 	// vanishes reports whether 8 times the sum of all the terms is zero. The scalars
-	// of the short ones are below 2^weightBits.
+	// of the short ones are below 2^weightBits. No point is in two terms.
 	vanishes(short, long []term) bool
 	// each sets the verdict of each signature by condition 3.
 	each(signatures []signature, verdicts []bool)

@@ -32,17 +32,21 @@ func (d *digits) set(scalar *[32]byte, width int) {
 	binary.LittleEndian.PutUint64(d[32:], halves[width][4]+carry)
 }
 
-// eight returns the stored digits from 8g to 8g+7, with one in each byte.
-func (d *digits) eight(g, width int) uint64 {
-	group := binary.LittleEndian.Uint64(d[g*width:])
-	if width == 8 {
-		return group
+// eight returns digits 8g to 8g+7, with one in each byte: their sizes, and 1 for each that is negative.
+func (d *digits) eight(g, width int) (sizes, negative uint64) {
+	const ones = 0x0101010101010101
+	stored := binary.LittleEndian.Uint64(d[g*width:])
+	if width < 8 {
+		packed := stored
+		stored = 0
+		for lane := range 8 {
+			stored |= packed >> (lane * width) & (1<<width - 1) << (8 * lane)
+		}
 	}
-	var spread uint64
-	for lane := range 8 {
-		spread |= group >> (lane * width) & (1<<width - 1) << (8 * lane)
-	}
-	return spread
+	top := uint(width-1) & 7
+	below := uint64(ones)<<top - ones // half-1 in each byte
+	negative = ^stored >> top & ones
+	return (stored^negative*0xff)&below + negative, negative
 }
 
 // groups returns how many groups of eight digits hold a scalar below 2^size.

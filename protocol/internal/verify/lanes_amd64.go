@@ -40,7 +40,7 @@ func (b *bySize) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 // lanes is the engine that works on eight values at once.
 type lanes struct {
 	*scratch
-	points []affine // each decoded point, and then its negative
+	points []affine // each decoded point and its negative, and then a spare pair with any value
 	keys   keyCache
 	summer
 }
@@ -61,7 +61,7 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 	if c.slots == nil && firstR >= leastKeysToCache {
 		c.slots = new([cachedKeys]decodedKey)
 	}
-	l.points, c.unknown, c.places = resize(l.points, 2*len(encodings)), c.unknown[:0], c.places[:0]
+	l.points, c.unknown, c.places = resize(l.points, 2*len(encodings)+2), c.unknown[:0], c.places[:0]
 	c.warm(encodings[:firstR])
 	for i := range encodings {
 		var known *affine

@@ -7,19 +7,19 @@ import "math"
 // A lane adds up its points in order of their digits' sizes, the largest first. Once it has passed size b,
 // its sum holds every point whose digit is at least that large. So adding those sums gives each point as often as its digit says.
 type summer struct {
-	digits  []digits    // by term
-	eights  []uint64    // likewise, those in hand
-	ranks   [][8]uint16 // and their places in the order
-	order   []step
-	ends    [8][maxSize + 1]uint16 // by lane and size, how many digits are at least that large
-	atLeast []point8               // by size
+	digits []digits // by term
+	// Each lane has a list for each size, of places in lanes.points. No point is in two terms.
+	first   [8][256]uint16
+	next    [][8]uint16 // by point
+	passed  []mark
+	atLeast []point8 // by size
 }
 
-// A place in the order fits 16 bits.
-const _ = uint16(2*maxWaiting + 2)
+// mark is a size that a lane has passed.
+type mark struct{ lane, size uint8 }
 
-// maxSize is that of the largest digit at the greatest width.
-const maxSize = 1 << 7
+// nowhere ends a list. It is past the places of B, of each signature's key and R, and of the spare point.
+const nowhere, _ = math.MaxUint16, uint(math.MaxUint16 - 2*(2*maxWaiting+2))
 
 func (l *lanes) vanishes(short, long []term) bool {
 	return l.vanishesBy(bestWidth(len(short), len(long)), short, long)
@@ -47,13 +47,17 @@ func (l *lanes) vanishesBy(width int, short, long []term) bool {
 	for i := range short {
 		l.digits[len(long)+i].set(&short[i].scalar, width)
 	}
-	l.atLeast = resize(l.atLeast, 1<<(width-1)+1)
+	l.next, l.atLeast = resize(l.next, len(l.points)/2), resize(l.atLeast, 1<<(width-1)+1)
 	l.result = identity
 	for g := groups(scalarBits, width) - 1; g >= 0; g-- {
+		for lane := range l.first {
+			for size := range l.atLeast {
+				l.first[lane][size] = nowhere
+			}
+		}
+		l.list(long, l.digits, g, width)
 		if g < groups(weightBits, width) {
-			l.sort(g, width, long, short)
-		} else {
-			l.sort(g, width, long, nil)
+			l.list(short, l.digits[len(long):], g, width)
 		}
 		l.walk()
 		for size := 1; size < len(l.atLeast); size++ {
@@ -67,79 +71,53 @@ func (l *lanes) vanishesBy(width int, short, long []term) bool {
 	return l.result.smallLanes()&1 == 1
 }
 
-// sort sets the order and the ends of every lane j, by digit 8g+j.
-//
-// No load here comes between another and a store whose address that one gave. Hosts often forbid a load to
-// pass such a store, and the usual way of sorting by counts then takes three times as long.
-func (l *lanes) sort(g, width int, long, short []term) {
-	half, count := 1<<(width-1), len(long)+len(short)
-	l.eights, l.ranks = resize(l.eights, count), resize(l.ranks, count)
-	eights, ranks := l.eights, l.ranks
-	for i := range eights {
-		eights[i] = l.digits[i].eight(g, width)
-	}
-	var starts [8][2 * maxSize]uint16 // by the digit as it is stored
-	for i, eight := range eights {
-		rank := &ranks[i]
-		for lane := range starts {
-			seen := &starts[lane][uint8(eight)]
-			rank[lane], *seen, eight = *seen, *seen+1, eight>>8
+// list puts each term's point, or its negative, in the list for the size of its digit 8g+j, in every lane j.
+func (l *lanes) list(terms []term, digits []digits, g, width int) {
+	for i := range terms {
+		point := terms[i].point
+		sizes, negative := digits[i].eight(g, width)
+		next, places := &l.next[point], uint16(2*point)
+		for lane := range next {
+			first := &l.first[lane][uint8(sizes)]
+			next[lane], *first = *first, places+uint16(uint8(negative))
+			sizes, negative = sizes>>8, negative>>8
 		}
-	}
-	for lane := range starts {
-		at, end := &starts[lane], uint16(0)
-		for size := half; size >= 0; size-- {
-			at[half-size], end = end, end+at[half-size]
-			if 0 < size && size < half {
-				at[half+size], end = end, end+at[half+size]
-			}
-			l.ends[lane][size] = end
-		}
-	}
-	for i, eight := range eights {
-		rank := &ranks[i]
-		for lane := range starts {
-			rank[lane], eight = rank[lane]+starts[lane][uint8(eight)], eight>>8
-		}
-	}
-	l.order = resize(l.order, count+1) // addAffine looks at the step after the last
-	order, sign := l.order, uint(width-1)&7
-	for _, terms := range [...][]term{long, short} {
-		for i := range terms {
-			// The top bit of a stored digit is clear if it is negative.
-			negative, plus := ^eights[i]>>sign, uint32(2*terms[i].point)
-			for lane, place := range &ranks[i] {
-				order[place][lane], negative = plus+uint32(negative&1), negative>>8
-			}
-		}
-		eights, ranks = eights[len(terms):], ranks[len(terms):]
 	}
 }
 
-// walk sets atLeast from size 1 up. The points with a digit of zero come last, and are in none of those sums.
+// walk sets atLeast from size 1 up. It chooses each step one ahead, so that its points can be fetched meanwhile.
 func (l *lanes) walk() {
-	var sizes [8]int
-	var due [8]uint16 // when each lane has passed its size
+	// A lane that has ended adds the spare point for ever.
+	spare := uint16(len(l.points) - 2)
+	var steps [2]step
+	var sizes [8]uint8
+	var places [8]uint16
 	for lane := range sizes {
-		sizes[lane] = len(l.atLeast) - 1
-		due[lane] = l.ends[lane][sizes[lane]]
+		l.next[spare/2][lane], l.first[lane][0] = spare, spare
+		sizes[lane] = uint8(len(l.atLeast) - 1)
+		places[lane] = l.first[lane][sizes[lane]]
 	}
 	l.running = identity
-	for at, open := uint16(0), len(sizes); ; at++ {
-		for lane := range due {
-			for due[lane] == at {
-				l.atLeast[sizes[lane]].take(&l.running, lane)
-				if sizes[lane]--; sizes[lane] > 0 {
-					due[lane] = l.ends[lane][sizes[lane]]
-				} else {
-					due[lane], open = math.MaxUint16, open-1
-				}
+	next := l.next
+	for left, begun := 8*(len(l.atLeast)-1), false; left > 0; begun = true {
+		passed := l.passed[:0]
+		steps[0] = steps[1]
+		for lane := range places {
+			place := places[lane]
+			for place == nowhere {
+				passed = append(passed, mark{uint8(lane), sizes[lane]})
+				sizes[lane]--
+				place = l.first[lane][sizes[lane]]
 			}
+			steps[1][lane], places[lane] = uint32(place), next[place/2][lane]
 		}
-		if open == 0 {
-			return
+		if begun {
+			addAffine(&l.running, &l.points[0], &steps)
 		}
-		addAffine(&l.running, &l.points[0], (*[2]step)(l.order[at:]))
+		for _, m := range passed {
+			l.atLeast[m.size].take(&l.running, int(m.lane))
+		}
+		l.passed, left = passed, left-len(passed)
 	}
 }
 
