@@ -13,16 +13,16 @@ import (
 
 const (
 	usualMemory = 4 << 30
-	// A door is given clientBytes for each of its clients, which is a little more than it asks, and doorBytes at least.
-	doorBytes   = 128 << 20
-	clientBytes = 17 << 10
+	// A door is given up to doorBytes for its frames and its readers' pages, and clientBytes for each of its clients.
+	doorBytes   = 256 << 20
+	clientBytes = 16 << 10
 
 	tlsCert, tlsKey = "tls.crt", "tls.key"
 )
 
 func (o *Operator) doorMemory() int64 {
 	w := o.Scene.Workload
-	return max(doorBytes, clientBytes*int64(load.CrowdSize(w)/w.Doors))
+	return min(doorBytes, cmp.Or(o.Memory, usualMemory)/4/int64(w.Doors)) + clientBytes*int64(load.CrowdSize(w)/w.Doors)
 }
 
 // startDoor writes a door's settings beside the core's, and starts it.
