@@ -95,11 +95,26 @@ func (r Reading) addSystem(pid int) {
 	}
 	if system, err := procfs.NewDefaultFS(); err == nil {
 		if stat, err := system.Stat(); err == nil {
-			all := stat.CPUTotal
-			for use, seconds := range map[string]float64{"user": all.User + all.Nice, "kernel": all.System, "packets": all.IRQ + all.SoftIRQ,
-				"disk": all.Iowait, "idle": all.Idle, "stolen": all.Steal} {
-				r["lab_machine_"+use+"_seconds_total"] = seconds
+			for _, use := range machineUses {
+				r[use.series()] = use.seconds(&stat.CPUTotal)
 			}
 		}
 	}
 }
+
+// machineUse is one of the things on which a machine's processors spend their time.
+type machineUse struct {
+	name    string
+	seconds func(*procfs.CPUStat) float64
+}
+
+var machineUses = []machineUse{
+	{"user", func(s *procfs.CPUStat) float64 { return s.User + s.Nice }},
+	{"kernel", func(s *procfs.CPUStat) float64 { return s.System }},
+	{"packets", func(s *procfs.CPUStat) float64 { return s.IRQ + s.SoftIRQ }},
+	{"disk", func(s *procfs.CPUStat) float64 { return s.Iowait }},
+	{"idle", func(s *procfs.CPUStat) float64 { return s.Idle }},
+	{"stolen", func(s *procfs.CPUStat) float64 { return s.Steal }},
+}
+
+func (u machineUse) series() string { return "lab_machine_" + u.name + "_seconds_total" }

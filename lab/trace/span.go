@@ -37,26 +37,28 @@ func busy(name, stage string) column {
 	return scaled(name, "tidewater_work_seconds_sum{"+stage+"}", 100)
 }
 
-func machineShare(use string) column {
-	return column{use, func(rate func(string) float64) float64 {
-		var all float64
-		for _, each := range []string{"user", "kernel", "packets", "disk", "idle", "stolen"} {
-			all += rate("lab_machine_" + each + "_seconds_total")
-		}
-		return 100 * rate("lab_machine_"+use+"_seconds_total") / all
-	}}
+func machineShares() (shares []column) {
+	for _, use := range machineUses {
+		shares = append(shares, column{use.name, func(rate func(string) float64) float64 {
+			var all float64
+			for _, each := range machineUses {
+				all += rate(each.series())
+			}
+			return 100 * rate(use.series()) / all
+		}})
+	}
+	return shares
 }
 
 // lastWait is the column that orders the rows.
 const lastWait = 2
 
-var columns = []column{
+var columns = append([]column{
 	meanWait("certified"), meanWait("executed"), meanWait("published"),
 	busy("voter", "turn"), busy("order", "order"), busy("seal", "seal"), busy("store", "store"), busy("sync", "sync"),
 	scaled("cores", "process_cpu_seconds_total", 1), scaled("queued", "lab_waiting_for_a_core_seconds_total", 1),
 	scaled("listed", "tidewater_events_total{listed}", 0.001), scaled("relayed", "tidewater_events_total{relayed}", 0.001),
-	machineShare("user"), machineShare("kernel"), machineShare("packets"), machineShare("disk"), machineShare("idle"), machineShare("stolen"),
-}
+}, machineShares()...)
 
 type row struct {
 	name    string
