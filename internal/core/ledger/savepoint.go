@@ -7,8 +7,8 @@ import "slices"
 // Operators take them at different blocks, and none affects a result.
 
 // A savepoint is taken once savepointWork units have been output for each that it may have to copy. It then costs about a
-// hundredth of the stage, and a Rewind orders again about three times what it has to load.
-const savepointWork = 3
+// fiftieth of the stage, and a Rewind orders again up to four times what it has to load.
+const savepointWork = 4
 
 // beginSavepoint ends a block that takes no checkpoint. It returns the Orderer's part of a savepoint, or nil if none is due.
 func (o *Orderer) beginSavepoint(out *Ordered) *Checkpoint {
