@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/net/peer"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/wait"
@@ -82,3 +83,6 @@ func (n *node) watchHoles(ctx context.Context) {
 		old = h
 	})
 }
+
+// current is catchup.Config.Current. Release 0.6.0 speaks version 5.
+func (n *node) current(operator int) bool { return n.mesh.Stats(operator, peer.Bulk).Version > 5 }

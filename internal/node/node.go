@@ -260,7 +260,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		Env: world, Units: n.units(), LingerBytes: n.lingerBytes(), HeldBytes: n.heldBytes(), UnsyncedBytes: n.unsyncedBytes(), RetainTxs: n.retainTxs(), UnprovenCalls: n.unprovenCalls(),
 		Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
 		MarkFolder: func(version int) error { return n.owner().Mark(n.FS, n.DataDir, version) },
-		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames})
+		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Current: n.current})
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,8 @@ func (n *node) watchReports(ctx context.Context) {
 func (n *node) runReports(ctx context.Context) {
 	wait.Every(ctx, surveyInterval, func() {
 		var err error
-		for done := false; !done && err == nil && ctx.Err() == nil; {
+		// What it finds is of no use until a join has landed, and that needs the processors.
+		for done := n.status.Load().State == replica.Joining; !done && err == nil && ctx.Err() == nil; {
 			done, err = n.reports.Survey()
 		}
 		if err = cmp.Or(err, n.reports.Recheck()); err != nil {

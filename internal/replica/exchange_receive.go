@@ -111,7 +111,7 @@ func (xc *exchange) accept(from int, w *waiting) {
 		xc.passOn(s)
 	}
 	// What the others make final without this node needs no relay. The sweep takes what is left.
-	if s.Lane != xc.Self && !xc.state.leftBehind() {
+	if s.Lane != xc.Self && !xc.state.leftBehind() && !xc.parked {
 		xc.listing.noteEntries(s.Lane, unusual)
 	}
 }

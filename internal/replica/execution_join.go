@@ -63,6 +63,11 @@ type joining struct {
 // hasCheckpoint reports whether a peer's is being fetched or restored.
 func (ex *execution) hasCheckpoint() bool { return ex.joining.fetching || ex.joining.restoring }
 
+// mayJump reports whether it has one, or is about to look for one.
+func (ex *execution) mayJump() bool {
+	return ex.hasCheckpoint() || !ex.joining.searching && ex.whyJoin(ex.machine.Status()) != ""
+}
+
 func (ex *execution) stuck() bool { return ex.joining.searching && !ex.joining.fetching }
 
 func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
@@ -80,7 +85,7 @@ func (ex *execution) pause() catchup.Pause {
 }
 
 func (ex *execution) openJoining() {
-	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Fail: func(err error) { ex.Env.Fail(err) },
+	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Current: ex.Current, Fail: func(err error) { ex.Env.Fail(err) },
 		Send: func(to int, message []byte) { ex.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
 }
 
@@ -180,13 +185,16 @@ func (ex *execution) followJoin(status consensus.Status) {
 	chosen := j.service.Status()
 	passed := ex.head.Time-ex.chain.result.Time > ledger.CheckpointInterval || status.Certified.Height > status.Executed+uint64(ledger.CheckpointInterval/ex.tick())
 	j.fetching = chosen.Vouched || passed && ex.now.Since-j.began < offersWithin
-	awaits := chosen.Vouched && ex.prefersNext(chosen.Time)
-	j.service.AwaitNext(awaits)
-	if !chosen.Vouched || ex.state != Joining {
+	latest := ex.head.Time / ledger.CheckpointInterval * ledger.CheckpointInterval // which peers are about to offer
+	if chosen.Vouched {
+		latest = chosen.Time
+	}
+	awaits := ex.prefersNext(latest)
+	j.service.Expect(catchup.Outlook{Size: ex.head.Size, AwaitNext: awaits && chosen.Vouched})
+	if !j.fetching || ex.state != Joining {
 		return
 	}
-	j.landing = chosen.Time
-	if awaits {
+	if j.landing = latest; awaits {
 		j.landing = (j.landing/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
 	}
 	ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
@@ -213,9 +221,9 @@ func (ex *execution) restoreJoined(joined *catchup.Joined) {
 	}
 	ex.joining.restoring = true
 	ex.exchange.skipBefore(func(lane int) protocol.Stamp { return joined.Checkpoint.Block.Cut[lane].Frontier })
-	fetched := ex.now.Since
+	fetched, orderer, sealer, base := ex.now.Since, ex.chain.orderer, ex.sealer.Load(), ex.chain.base
 	ex.Env.Go(Order, func() Event {
-		state, err := ex.rebuild(joined.Checkpoint, joined.Window)
+		state, err := ex.rebuildFrom(ledger.Bequeath(orderer, sealer, base), joined.Checkpoint, joined.Window)
 		return func() {
 			ex.joining.restoring = false
 			if err != nil {

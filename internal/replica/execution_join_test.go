@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
 	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
@@ -56,6 +61,52 @@ func TestANodeJoinsRatherThanHoldTooMuchThatLacksACertificate(t *testing.T) {
 		ex.chain.ordering, ex.chain.ordered, ex.chain.steps[2].certificate = 3, 3, certificate
 		if ex.tickJoining(); ex.joining.searching != (certificate == nil) {
 			t.Errorf("with the certificate %v, searching is %v", certificate, ex.joining.searching)
+		}
+	}
+}
+
+func TestARestartedLaneKeepsTimeInAJoinOnceTheCutsHavePassedItsOldChain(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		b := newBench(t).ready()
+		b.listing.own.writer = lane.NewWriter(b.Genesis, 0, keyOf(0))
+		b.read(Frame{Stamp: 1, Items: []pool.Item{b.frame}})
+		b.advance(time.Second)
+		b.listing.sealLane()
+		old := b.lanes.Latest(0)
+		b.listing.requireRestart()
+		b.state, b.head.Time = Joining, 5*protocol.Second
+		b.advance(4 * time.Second)
+		if b.listing.sealLane(); b.lanes.Latest(0) != old {
+			t.Fatal("it restarted before it knew what had become of the old chain")
+		}
+		cut := slices.Repeat([]consensus.Tip{{Frontier: b.head.Time}}, b.Genesis.N())
+		if cut[0] = (consensus.Tip{}); taken {
+			cut[0] = consensus.Tip{Height: old.Height, Hash: old.Sum(), Frontier: old.Frontier}
+		}
+		b.lanes.Finalize(&consensus.Block{Cut: cut})
+		b.advance(time.Second)
+		b.listing.sealLane()
+		if _, relisted := b.lastChain(); b.lanes.Latest(0).Frontier != b.now.Clock || (relisted == 0) != taken {
+			t.Errorf("taken: %t; its lane reaches %v, and lists %d again", taken, b.lanes.Latest(0).Frontier, relisted)
+		}
+	}
+}
+
+func TestAStartLeavesTheWorkInItsLogToAJoinIfTheNetworkHasGoneOn(t *testing.T) {
+	for head, parked := range map[protocol.Result]bool{{}: false, {Time: 3 * protocol.Second, Size: 450_000}: true} {
+		b := newBench(t)
+		b.parked, b.head = true, head
+		b.execution.certified(&consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash(), Cut: make([]consensus.Tip, b.Genesis.N())})
+		step := func() (ordering bool) {
+			b.unpark()
+			b.execution.execute()
+			return b.execution.chain.ordering > 0
+		}
+		if step() {
+			t.Error("it orders before it has heard from its peers")
+		}
+		if b.ready(); step() == parked {
+			t.Errorf("with the head at %+v, parked is %t", head, b.parked)
 		}
 	}
 }

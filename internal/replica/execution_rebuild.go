@@ -19,7 +19,11 @@ type ledgerState struct {
 }
 
 // rebuild touches no state, so it may run on any goroutine.
-func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window) (state ledgerState, err error) {
+func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window) (ledgerState, error) {
+	return ex.rebuildFrom(ledger.Legacy{}, checkpoint, window)
+}
+
+func (ex *execution) rebuildFrom(legacy ledger.Legacy, checkpoint *ledger.Checkpoint, window ledger.Window) (state ledgerState, err error) {
 	state.checkpoint = checkpoint
 	config := ledger.Config{Genesis: ex.Genesis, Rules: ex.Rules}
 	for lane := range ex.Genesis.N() {
@@ -27,7 +31,7 @@ func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window
 			config.Unheeded.Add(lane)
 		}
 	}
-	state.orderer, state.sealer, err = ledger.Restore(config, checkpoint, window, detached)
+	state.orderer, state.sealer, err = legacy.Restore(config, checkpoint, window, detached)
 	if err == nil {
 		state.pending = state.orderer.Freeze().Txs()
 	}

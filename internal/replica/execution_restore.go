@@ -69,11 +69,16 @@ func (ex *execution) resumeRetention(last, offered *history.Checkpoint) error {
 	return ex.Archive.MakeRoom()
 }
 
-// start returns the block of the checkpoint that was restored, and what is kept as pending with it.
-func (ex *execution) start() (*consensus.Block, []*pool.Tx) {
+// start returns the block of the checkpoint that was restored.
+func (ex *execution) start() *consensus.Block {
 	ex.chain.moved = ex.now.Since
 	if base := ex.chain.base.Block; base.Height > 0 {
 		ex.noteFinalRules(base)
 	}
+	return ex.chain.base.Block
+}
+
+// restored returns that block too, and what is kept as pending with it.
+func (ex *execution) restored() (*consensus.Block, []*pool.Tx) {
 	return ex.chain.base.Block, ex.chain.retained[0].pending
 }

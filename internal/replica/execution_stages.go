@@ -44,7 +44,7 @@ func (ex *execution) takeFinal(b *consensus.Block) {
 
 // execute moves every step as far as it can go.
 func (ex *execution) execute() {
-	if ex.tellDue(); ex.state == Joining || ex.edition.outdated {
+	if ex.tellDue(); ex.state == Joining || ex.parked || ex.edition.outdated {
 		return
 	}
 	ex.foresee()

@@ -39,7 +39,8 @@ func (b *bench) reopened() *bench {
 	must(b.t, err)
 	again := &bench{Replica: r, t: b.t, sent: b.sent}
 	again.now = b.now
-	again.listing.resume(again.execution.start())
+	again.listing.recoverLane(again.execution.start())
+	again.listing.resume(again.execution.restored())
 	return again.ready()
 }
 

@@ -29,11 +29,15 @@ func (ls *listing) replayOwn(s *lane.Segment) {
 	}
 }
 
-// resume queues for relay what the other lanes in the log list and the own lane lacks,
-// and finishes a restart of the lane that a crash cut short. It takes the restored checkpoint's block, and what was pending then.
+// recoverLane finishes a restart of the lane that a crash cut short. It takes the restored checkpoint's block.
+func (ls *listing) recoverLane(base *consensus.Block) { ls.own.writer.Recover(ls.ownAbove(base)) }
+
+func (ls *listing) ownAbove(b *consensus.Block) []*lane.Segment {
+	return ls.lanes.From(ls.Self, b.Cut[ls.Self].Height+1)
+}
+
+// resume queues for relay what the other lanes list and the own lane lacks. It takes the restored checkpoint's block, and what was pending then.
 func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
-	own := ls.lanes.From(ls.Self, base.Cut[ls.Self].Height+1)
-	ls.own.writer.Recover(own)
 	pending := map[protocol.Ref]bool{}
 	for _, tx := range wasPending {
 		if !tx.Listed && !tx.Done {
@@ -61,7 +65,7 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 		}
 		ls.noteEntries(s.Lane, open)
 	}
-	ls.precheck(own)
+	ls.precheck(ls.ownAbove(base))
 }
 
 // precheck verifies what the own lane lists and the feed lacks. The verdicts on
@@ -80,4 +84,27 @@ func (ls *listing) precheck(own []*lane.Segment) {
 	if len(unchecked) > 0 {
 		ls.Env.Go(Seal, func() Event { ls.checker.Settle(unchecked); return nil })
 	}
+}
+
+// awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That
+// is nearly all final if the network has gone on, and every peer would have to fetch it again.
+func (sg *signer) awaitsLedger() bool {
+	last := sg.lanes.Latest(sg.Self)
+	if !sg.mustRestart || last == nil || sg.execution.stuck() || sg.state == Joining {
+		return false
+	}
+	past := last.Frontier + protocol.SpanOf(nearHead)
+	return sg.execution.result().Time < past && past <= sg.head.Time
+}
+
+// mayKeepTime says whether the lane can go on through a join, with nothing new in it. With f operators dead the watermark
+// waits for it, though the quorum may do without its vote. A new key must wait for the ledger. So must
+// a restart, until the final cuts show that they have left little of the old chain to list again.
+func (sg *signer) mayKeepTime() bool {
+	last := sg.lanes.Latest(sg.Self)
+	if !sg.own.maySign() || sg.rekey || last == nil {
+		return false
+	}
+	_, untaken := sg.lanes.Open()
+	return !sg.mustRestart || sg.lanes.Watermark() >= last.Frontier+protocol.SpanOf(nearHead) && untaken <= lane.MaxSegmentTxs
 }

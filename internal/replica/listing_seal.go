@@ -42,17 +42,6 @@ func (sg *signer) nextFrontier() protocol.Stamp {
 	return sg.now.Clock
 }
 
-// awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That
-// is nearly all final if the network has gone on, and every peer would have to fetch it again.
-func (sg *signer) awaitsLedger() bool {
-	last := sg.lanes.Latest(sg.Self)
-	if !sg.mustRestart || last == nil || sg.execution.stuck() {
-		return false
-	}
-	past := last.Frontier + protocol.SpanOf(nearHead)
-	return sg.execution.result().Time < past && past <= sg.head.Time
-}
-
 // resting reports whether the lane may go without an empty segment.
 func (sg *signer) resting() bool {
 	if !sg.lanes.Resting() {
@@ -60,12 +49,6 @@ func (sg *signer) resting() bool {
 	}
 	due := sg.execution.checkpointDue()
 	return sg.now.Clock < due || due <= sg.lanes.Latest(sg.Self).Frontier
-}
-
-// mayKeepTime says whether the lane can go on through a join, with nothing in it. With f operators dead the watermark
-// waits for it, though the quorum may do without its vote. A restart or a new key must wait for the ledger.
-func (sg *signer) mayKeepTime() bool {
-	return sg.own.maySign() && !sg.mustRestart && !sg.rekey && sg.lanes.Latest(sg.Self) != nil
 }
 
 // acks promises nothing new during a join, which may drop what arrives meanwhile.

@@ -45,14 +45,27 @@ func Open(config Config) (*Replica, error) {
 // Start is the Event with which a replica begins.
 func (r *Replica) Start() {
 	r.listing.leaveChain(!r.machine.Status().WasStale)
-	base, pending := r.execution.start()
+	base := r.execution.start()
 	r.machine.Start(r.now.Since, base)
-	r.started = true
+	r.started, r.parked = true, true
 	r.succeed()
 	r.askKeyNote()
 	r.resumeUntil = r.machine.Status().Certified.Height + uint64(maxLag/r.tick())
 	r.noteState()
-	r.listing.resume(base, pending)
+	r.listing.recoverLane(base)
+}
+
+// unpark takes up the blocks and relays that the log had under way, unless a join passes over them.
+// They are seconds of work under load, so they wait until the peers have said where the network is, or had the time to.
+func (r *Replica) unpark() {
+	switch {
+	case !r.parked:
+	case r.counts.Joins > 0:
+		r.parked = false
+	case (r.listing.rejoined() || r.now.Since > nearHead) && !r.execution.mayJump():
+		r.parked = false
+		r.listing.resume(r.execution.restored())
+	}
 }
 
 // replay reads the log from its mark, and returns the last checkpoint and the last

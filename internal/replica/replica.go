@@ -101,6 +101,8 @@ type Config struct {
 	BusyCalls int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
+	// Current is catchup.Config's.
+	Current func(peer int) bool
 	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait
 	// until Pass has taken those that the peer had by frontier, so that Pass need not look them up.
 	AwaitFrames func(peer int, frontier protocol.Stamp)
@@ -178,6 +180,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.listing.moveLines()
 	r.head = r.machine.Head() // the events that let a lane restart also tell how far the network has gone
 	if r.started {
+		r.unpark()
 		r.listing.sealLane()
 	}
 	if r.grown {

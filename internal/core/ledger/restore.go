@@ -28,6 +28,11 @@ type Resolver func(pool.Item) *pool.Tx
 // window only if the checkpoint's is not empty, and resolve once for each pending
 // copy, so the genesis checkpoint needs neither.
 func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
+	return Legacy{}.Restore(config, c, window, resolve)
+}
+
+// Restore is the package's Restore, but asks window only for what follows the legacy.
+func (l Legacy) Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
 	if err := config.Rules.Check(c.Block); err != nil {
 		return nil, nil, err
 	}
@@ -35,8 +40,9 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	config.patience = cmp.Or(config.patience, patience)
 	config.patienceTime = cmp.Or(config.patienceTime, patienceTime)
 	config.quantum = cmp.Or(config.quantum, quantum)
-	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
-	s := &Sealer{ids: newTable(), reach: reachOf(c), chain: checkpointChain{c.Block.Hash()}}
+	ordered, ids, from := l.tables(c)
+	o := &Orderer{config: config, ordered: ordered, chain: checkpointChain{c.Block.Hash()}}
+	s := &Sealer{ids: ids, reach: reachOf(c), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes names by their count, and must keep all of these.
 	remember := func(ref *protocol.Ref) {
 		if protocol.ID(*ref).UnitExpiry() >= c.Horizon {
@@ -47,7 +53,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	// Each table takes in one page while the next is read.
 	var filling sync.WaitGroup
 	defer filling.Wait()
-	for next := c.Window; next < c.Size; {
+	for next := from; next < c.Size; {
 		entries, err := c.readPage(window, next)
 		if err != nil {
 			return nil, nil, err

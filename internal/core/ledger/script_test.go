@@ -266,6 +266,8 @@ type node struct {
 	orderer *Orderer
 	sealer  *Sealer
 	feed    []protocol.Entry
+	// legacy, if set, gives what a restore starts from.
+	legacy func(*Checkpoint) Legacy
 }
 
 func newNode(tb testing.TB, config Config, s *script) *node {
@@ -290,7 +292,11 @@ func (n *node) restore(c *Checkpoint) {
 	}
 	n.feed = n.feed[:c.Size]
 	window := func(from, to uint64) ([]protocol.Entry, error) { return n.feed[from:min(to, from+7)], nil }
-	if n.orderer, n.sealer, err = Restore(n.config, decoded, window, n.resolve); err != nil {
+	var legacy Legacy
+	if n.legacy != nil {
+		legacy = n.legacy(decoded)
+	}
+	if n.orderer, n.sealer, err = legacy.Restore(n.config, decoded, window, n.resolve); err != nil {
 		n.tb.Fatal(err)
 	}
 }

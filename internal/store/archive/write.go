@@ -63,17 +63,12 @@ func (a *Archive) Import(p *protocol.Proven) error {
 	if err := a.verifyBodies(p); err != nil {
 		return err
 	}
-	return a.ImportUnpacked(p)
-}
-
-// ImportUnpacked is Import for what BundlePage.Unpack returned, whose bodies need no second hashing.
-func (a *Archive) ImportUnpacked(p *protocol.Proven) error {
-	span, err := a.verifyEntries(p)
+	proved, err := a.Prove(p)
 	if err == nil {
-		err = a.verifyBundles(p) // last, since it costs the most
+		err = proved.VerifySignatures() // last, since it costs the most
 	}
 	if err == nil {
-		a.keep(p, span)
+		proved.Keep()
 	}
 	return err
 }

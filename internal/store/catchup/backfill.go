@@ -28,19 +28,27 @@ type backfill struct {
 	budget     bucket
 	entryBytes int // The weight of an entry with its body and its share of a certificate, lately.
 	unchecked  int // Answers that have come, and wait for a turn or are in one.
+	hearings   []*hearing
+	witnesses  []witness // By peer.
 	verdicts
 }
 
 func newBackfill(config Config, p *pace) *backfill {
-	return &backfill{archive: config.Archive, pace: p, leastRate: config.BackfillRate, entryBytes: 400}
+	return &backfill{archive: config.Archive, pace: p, leastRate: config.BackfillRate, entryBytes: 400, witnesses: make([]witness, config.Genesis.N())}
 }
 
-func (b *backfill) wanted() []span { return b.archive.Missing() }
+func (b *backfill) wanted() []span {
+	missing := b.archive.Missing()
+	for _, h := range b.hearings {
+		missing = subtract(missing, h.span)
+	}
+	return missing
+}
 
 func (b *backfill) offeredBy(int) bool { return true }
 
 func (b *backfill) request(now time.Duration, id uint64, free span) (message, span) {
-	if b.archive.Backlog() > maxBacklog || b.unchecked >= maxUnchecked || !b.pace.allows(now, &b.budget, b.leastRate) {
+	if b.archive.Backlog() > maxBacklog || b.unchecked >= maxUnchecked || len(b.hearings) >= maxHearings-maxUnchecked || !b.pace.allows(now, &b.budget, b.leastRate) {
 		return nil, span{}
 	}
 	// Asking for less than fits keeps an answer from leaving a sliver behind.
@@ -58,12 +66,8 @@ func (b *backfill) check(asked span, answer message) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	store := b.archive.Import
-	if m.unpacked {
-		store = b.archive.ImportUnpacked
-	}
 	for _, p := range m.pages {
-		if err := store(p); err != nil {
+		if err := b.archive.Import(p); err != nil {
 			return 0, err
 		}
 	}

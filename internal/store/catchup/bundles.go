@@ -28,7 +28,7 @@ func (m *entries) pack() *bundlePages {
 
 // unpack works out the entries, which hashes every body. Proofs, certificates and signatures are left for the job to verify.
 func (m *bundlePages) unpack(network protocol.Hash) (*entries, error) {
-	unpacked := &entries{id: m.id, unpacked: true}
+	unpacked := &entries{id: m.id}
 	for _, page := range m.pages {
 		p, err := page.Unpack(network)
 		if err != nil {

@@ -36,6 +36,8 @@ type Config struct {
 	Send func(to int, message []byte)
 	// Fail is told of a certified checkpoint that cannot be read, or whose window the disk cannot take. It is called as Send is.
 	Fail func(error)
+	// Current reports whether a peer is connected, and runs a release after 0.6.0. If it is nil, all do. It is called as Send is.
+	Current func(peer int) bool
 
 	// ServeRate is the bytes a second served to all peers while the links have queues. Peers
 	// get equal shares, of at most half. The default is 48 MiB. Free links raise it: see pace.
@@ -45,6 +47,8 @@ type Config struct {
 
 	// decode stands in for ledger.DecodeCheckpoint in tests.
 	decode func([]byte) (*ledger.Checkpoint, error)
+	// fault stands in for that of UseTurns in tests.
+	fault func(peer int, err error)
 }
 
 // Status is a Service's progress, for logs and metrics.
@@ -61,6 +65,8 @@ type Status struct {
 	Wanted, Missing uint64
 	// These are totals since the start.
 	FetchedBytes, ServedBytes, BadAnswers uint64
+	// Witnessed counts the positions whose signatures needed no check.
+	Witnessed uint64
 }
 
 // Service is one node's catch-up. Times are monotonic, from any origin.
@@ -87,6 +93,9 @@ func New(config Config) *Service {
 	if config.decode == nil {
 		config.decode = ledger.DecodeCheckpoint
 	}
+	if config.Current == nil {
+		config.Current = func(int) bool { return true }
+	}
 	p := new(pace)
 	return &Service{config: config, pace: p, server: newServer(config, p), scheduler: newScheduler(config), backfill: newBackfill(config, p)}
 }
@@ -109,12 +118,20 @@ func (s *Service) Join(now time.Duration, lowest uint64) {
 	s.advance(now)
 }
 
-// AwaitNext says whether a join that has its checkpoint should wait for a newer one, if it has a round left.
-func (s *Service) AwaitNext(await bool) {
+// Outlook is what a joining node knows from agreement.
+type Outlook struct {
+	// Size is one that the final feed has reached.
+	Size uint64
+	// AwaitNext has a join that has its checkpoint wait for a newer one, if it has a round left.
+	AwaitNext bool
+}
+
+// Expect gives a join the latest outlook.
+func (s *Service) Expect(outlook Outlook) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.join != nil {
-		s.join.awaitsNext = await
+		s.join.outlook = outlook
 	}
 }
 
@@ -161,11 +178,18 @@ func (s *Service) Joined() *Joined {
 // Tick sends what is due. Call it every 10 to 100 ms.
 func (s *Service) Tick(now time.Duration) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.now.Store(int64(now))
-	s.pace.steer(now)
+	paused := s.yielding.Load() && len(s.backfill.wanted()) > 0
+	if s.pace.steer(now, paused); paused {
+		s.backfill.budget = bucket{filled: now}
+	}
 	s.advance(now)
 	s.judge(now)
+	overdue := s.backfill.overdue(now)
+	s.mu.Unlock()
+	for _, h := range overdue {
+		s.conclude(h)
+	}
 }
 
 // Connected says that a peer's connection is new, so earlier requests are lost.
@@ -209,7 +233,7 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 	}
 	decoded, err := decode(data)
 	switch m := decoded.(type) {
-	case *ask, *getChunk, *getEntries:
+	case *ask, *getChunk, *getEntries, *getDigest:
 		return s.handleRequest(now, from, m)
 	case *offers:
 		err = s.handleOffers(from, m)
@@ -217,6 +241,11 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 		s.mu.Lock()
 		s.scheduler.refused(now, from, m)
 		s.mu.Unlock()
+		s.testify(now, from, m.id, nil)
+	case *digest:
+		s.testify(now, from, m.id, &m.sum)
+	case *abridged:
+		return s.handleAnswer(now, from, m.id, m, len(data))
 	case *chunk:
 		return s.handleAnswer(now, from, m.id, m, len(data))
 	case *bundlePages:
@@ -225,6 +254,15 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 		return s.handleAnswer(now, from, m.id, m, len(data))
 	}
 	return s.handled(now, from, err)
+}
+
+// later does work that is a peer's to answer for, in a turn if there are turns.
+func (s *Service) later(peer int, work func() error) {
+	if s.errands != nil {
+		s.errands.start(peer, work)
+	} else if err := work(); err != nil && s.config.fault != nil {
+		s.config.fault(peer, err)
+	}
 }
 
 // since returns the time for work that may have waited for a turn.
@@ -242,7 +280,8 @@ func (s *Service) handleRequest(now time.Duration, from int, request message) er
 		}
 		return nil
 	}
-	if m, ok := request.(*getEntries); ok && m.bodies {
+	_, old := request.(*getDigest)
+	if m, ok := request.(*getEntries); old || ok && m.bodies {
 		return s.errands.run(from, answerBytes, serve)
 	}
 	return serve()
@@ -293,7 +332,7 @@ func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message
 	}
 	s.mu.Unlock()
 	take := func() error {
-		checked, end, err := s.check(r, m)
+		checked, end, err := s.check(from, r, m)
 		now := s.since(now)
 		s.mu.Lock()
 		if old {
@@ -318,9 +357,15 @@ func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message
 	return take()
 }
 
-func (s *Service) check(r *request, m message) (checked message, end uint64, err error) {
-	if packed, ok := m.(*bundlePages); ok {
-		if m, err = packed.unpack(s.config.Genesis.Network()); err != nil {
+func (s *Service) check(from int, r *request, m message) (checked message, end uint64, err error) {
+	switch answer := m.(type) {
+	case *bundlePages:
+		if r.job != job(s.backfill) {
+			return nil, 0, errWrongAnswer
+		}
+		return s.takeBundles(from, r.span, answer)
+	case *abridged:
+		if m, err = answer.expand(r.span); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -42,17 +42,24 @@ func (e *Errands) run(peer, bytes int, work func() error) error {
 	if e.rooms[peer].Acquire(e.ctx, weight) != nil {
 		return nil //nolint:nilerr // The node is stopping, which is not the peer's fault.
 	}
+	e.start(peer, func() error {
+		defer e.rooms[peer].Release(weight)
+		return work()
+	})
+	return nil
+}
+
+// start is run for work that has a limit of its own, and never waits.
+func (e *Errands) start(peer int, work func() error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.ctx.Err() == nil {
 		e.running.Go(func() {
-			defer e.rooms[peer].Release(weight)
 			if err := e.turns.Do(e.ctx, uint32(peer), work); err != nil && e.ctx.Err() == nil {
 				e.fault(peer, err)
 			}
 		})
 	}
-	return nil
 }
 
 // Wait returns once the context and all work have ended.

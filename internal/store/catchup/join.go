@@ -71,12 +71,15 @@ type join struct {
 	asked  time.Duration
 	window *window
 
+	outlook Outlook
+	// stored is a size of the feed that peers have had the time to store, and seen the one that they will have next.
+	stored, seen uint64
+
 	// The round: checkpoint is nil between rounds, and decoded until it is whole.
 	checkpoint *checkpoint
 	decoded    *ledger.Checkpoint
 	started    time.Duration // Of the round, or of the wait for one.
 	rounds     int           // Finished.
-	awaitsNext bool
 	finished   bool
 
 	verifiedMu sync.Mutex
@@ -166,6 +169,10 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 			j.checkpoint.peers[peer] = true
 		}
 	}
+	// The next checkpoint's window will take in all that becomes final until then.
+	if j.window.ahead = 0; j.outlook.AwaitNext && j.decoded != nil {
+		j.window.ahead = j.stored
+	}
 	return []job{j.checkpoint, j.window}
 }
 
@@ -173,7 +180,7 @@ func (j *join) ask(now time.Duration, s *scheduler) {
 	if now-j.asked < askEvery {
 		return
 	}
-	j.asked = now
+	j.asked, j.stored, j.seen = now, j.seen, j.outlook.Size
 	for _, peer := range s.order {
 		if !s.banned(now, peer) {
 			j.peers[peer].owed = min(j.peers[peer].owed+1, 4)
@@ -232,7 +239,7 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 		j.endRound()
 	case j.decoded == nil:
 		j.reviewChunks(now, best, trusted)
-	case len(j.window.wanted()) > 0:
+	case len(j.window.lacking(j.window.bounds)) > 0:
 		// Peers may have pruned this window, and hold a later one's.
 		idle := now - j.window.progress
 		if newer && idle >= patience || idle >= stallAfter && best != nil && best.height() > c.height() {
@@ -241,7 +248,7 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 	case newer && j.rounds+1 < maxRounds:
 		j.rounds++
 		j.endRound()
-	case !j.awaitsNext || j.rounds+1 == maxRounds:
+	case !j.outlook.AwaitNext || j.rounds+1 == maxRounds:
 		j.finished = true
 	}
 }

@@ -38,6 +38,10 @@ const (
 	kindEntries
 	kindRefusal
 	kindBundlePages
+	// A peer of release 0.6.0 is sent none of these.
+	kindAbridged
+	kindGetDigest
+	kindDigest
 )
 
 type span = archive.Range
@@ -83,8 +87,6 @@ type getEntries struct {
 type entries struct {
 	id    uint64
 	pages []*protocol.Proven
-	// unpacked says that the entries were worked out here, from their bodies. It is not sent.
-	unpacked bool
 }
 
 func (m *entries) span() span {
@@ -189,6 +191,12 @@ func decode(b []byte) (m message, err error) {
 		m = readEntries(r)
 	case kindBundlePages:
 		m = readBundlePages(r)
+	case kindAbridged:
+		m = readAbridged(r)
+	case kindGetDigest:
+		m = &getDigest{r.Uint64(), span{From: r.Uint64(), To: r.Uint64()}}
+	case kindDigest:
+		m = &digest{r.Uint64(), r.Hash()}
 	case kindRefusal:
 		m = &refusal{id: r.Uint64(), lacks: span{From: r.Uint64(), To: r.Uint64()}, code: protocol.Code(r.Uint8())}
 	default:

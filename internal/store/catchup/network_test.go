@@ -98,7 +98,7 @@ func newNetwork(t testing.TB, s setting, behind int, options archive.Options) *n
 		n.linkAt = make([]time.Duration, s.n)
 		n.Service = New(Config{
 			Genesis: w.feed.Genesis, Self: i, Archive: n.archive, Send: func(to int, data []byte) { w.send(i, to, data) },
-			ServeRate: 48 << 20 / s.scale, BackfillRate: 80 << 20 / s.scale, decode: decodeFake,
+			ServeRate: 48 << 20 / s.scale, BackfillRate: 80 << 20 / s.scale, decode: decodeFake, fault: func(peer int, _ error) { w.errors[peer]++ },
 		})
 		w.nodes = append(w.nodes, n)
 	}

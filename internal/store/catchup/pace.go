@@ -40,12 +40,15 @@ func (p *pace) allows(now time.Duration, b *bucket, least int) bool {
 }
 
 // steer raises the boost only while it binds, so that a new hole never starts with a rush.
-func (p *pace) steer(now time.Duration) {
+// A refill that is paused may be why its node fell behind, so the boost then falls fastest.
+func (p *pace) steer(now time.Duration, paused bool) {
 	elapsed, boost := float64(min(now-p.steered, boostHalves)), p.boost()
 	if p.limited.Swap(false) {
 		p.bindsUntil = now + 2*busyPause
 	}
 	switch {
+	case paused:
+		boost /= math.Exp2(2 * elapsed / float64(boostHalves))
 	case !p.free.Load():
 		boost /= math.Exp2(elapsed / float64(boostHalves))
 	case now < p.bindsUntil:

@@ -1,14 +1,12 @@
 package catchup
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/history"
@@ -66,11 +64,9 @@ func TestBackfillTakesWhatTheLinksCarryWithoutAQueue(t *testing.T) {
 		t.Error("a node that is behind fetches")
 	}
 	n.Yield(PauseNothing)
-	var rush error
 	if got := rateFor(time.Second / 2); got > 2 {
-		rush = fmt.Errorf("after a short pause it starts at %.2f times the rate", got)
+		t.Errorf("after a short pause it starts at %.2f times the rate", got)
 	}
-	knownbug.Always(t, rush)
 }
 
 func TestPeersShareTheRateThatTheLinksAllow(t *testing.T) {
@@ -139,7 +135,7 @@ func TestServingSpeedsUpForAPeerThatPausesAtEachRefusal(t *testing.T) {
 	p.free.Store(true)
 	for now := time.Duration(0); now < 2*time.Second; now += busyPause / 5 {
 		p.limited.Store(now%busyPause == 0)
-		p.steer(now)
+		p.steer(now, false)
 	}
 	if p.boost() < 8 {
 		t.Errorf("the boost is %.1f", p.boost())

@@ -29,6 +29,7 @@ type server struct {
 	rate    int
 	served  atomic.Uint64
 	pace    *pace
+	current func(peer int) bool
 
 	mu      sync.Mutex
 	clients []client
@@ -37,6 +38,7 @@ type server struct {
 
 type client struct {
 	bucket
+	digests     bucket // of the bytes that are read for them
 	activeUntil time.Duration
 }
 
@@ -48,7 +50,7 @@ type kept struct {
 }
 
 func newServer(config Config, p *pace) *server {
-	return &server{pace: p, archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
+	return &server{pace: p, current: config.Current, archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
 }
 
 func (s *server) offer(now time.Duration, certificate *protocol.Certificate, data []byte) {
@@ -78,6 +80,9 @@ func (s *server) offer(now time.Duration, certificate *protocol.Certificate, dat
 
 // answer returns the encoded answer to a request, or nil for none.
 func (s *server) answer(now time.Duration, from int, request message) []byte {
+	if m, ok := request.(*getDigest); ok {
+		return encode(s.witness(now, from, m))
+	}
 	admitted := s.admit(now, from)
 	var answer message
 	cost := requestCost
@@ -99,6 +104,9 @@ func (s *server) answer(now time.Duration, from int, request message) []byte {
 		answer = s.entries(m)
 		if e, ok := answer.(*entries); ok {
 			cost += len(e.pages) * len(e.pages[0].Certificate.Votes) * voteBytes
+			if !m.bodies && s.current(from) && e.namesBundle() {
+				answer, cost = e.abridge(), cost+len(e.pages[0].Entries)*protocol.EntrySize/2 // they are as dear to read
+			}
 		}
 	}
 	data := encode(answer)

@@ -73,7 +73,7 @@ func TestAJoinAwaitsTheNextCheckpointOnlyWhileItIsToldToAndHasRoundsLeft(t *test
 			if height := joiner.Status().Height; height > 0 {
 				tried[height] = true
 			}
-			joiner.AwaitNext(len(tried) <= rounds)
+			joiner.Expect(Outlook{AwaitNext: len(tried) <= rounds})
 			return joiner.Joined() != nil
 		})
 		if want := min(rounds+1, maxRounds); len(tried) != want {

@@ -21,7 +21,8 @@ type window struct {
 	genesis  *protocol.Genesis
 	archive  *archive.Archive
 	bounds   span
-	runs     []run // Sorted and disjoint.
+	ahead    uint64 // If it is past the bounds, the entries up to it are fetched too.
+	runs     []run  // Sorted and disjoint.
 	spill    spill
 	fail     func(error)
 	inMemory int // The heads of the runs.
@@ -36,9 +37,13 @@ func newWindow(config Config) *window {
 		unfetched: []span{{To: 1 << 63}}}
 }
 
-func (w *window) wanted() (spans []span) {
+func (w *window) wanted() []span {
+	return w.lacking(span{From: w.bounds.From, To: max(w.bounds.To, w.ahead)})
+}
+
+func (w *window) lacking(within span) (spans []span) {
 	for _, s := range w.unfetched {
-		spans = append(spans, w.archive.Holes(span{From: max(s.From, w.bounds.From), To: min(s.To, w.bounds.To)})...)
+		spans = append(spans, w.archive.Holes(span{From: max(s.From, within.From), To: min(s.To, within.To)})...)
 	}
 	return spans
 }

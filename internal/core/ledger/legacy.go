@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// Legacy is a ledger that is to be replaced by one at a later checkpoint. It has the
+// start of that one's window already, which is dear to read from the feed. The zero Legacy has nothing.
+type Legacy struct {
+	orderer *Orderer
+	sealer  *Sealer
+	final   *Checkpoint
+}
+
+// Bequeath takes both stages, and the last final checkpoint that they have passed, or were restored
+// from. The Legacy must be used on the Orderer's goroutine, and leaves both as they are.
+func Bequeath(o *Orderer, s *Sealer, final *Checkpoint) Legacy { return Legacy{o, s, final} }
+
+// tables returns the names that a later checkpoint must remember, as far as a position of its window.
+func (l Legacy) tables(c *Checkpoint) (ordered, ids *table, upTo uint64) {
+	if l.final == nil || l.final.Size <= c.Window || l.final.Block.Height >= c.Block.Height || l.final.naming != c.naming {
+		return newTable(), newTable(), c.Window
+	}
+	ordered = l.orderer.ordered.copyFrom(c.Horizon)
+	l.sealer.mutex.RLock()
+	ids = l.sealer.ids.copyFrom(c.oldest)
+	l.sealer.mutex.RUnlock()
+	ordered.truncate(l.final.outputs)
+	ids.truncate(seatOf(l.final.Size, false))
+	return ordered, ids, l.final.Size
+}
+
+// copyFrom returns a copy of what forget(oldest) would keep.
+func (t *table) copyFrom(oldest protocol.Stamp) *table {
+	copied := newTable()
+	for id, b := range t.buckets {
+		if spanOf(id) >= uint64(oldest/bucketSpan) {
+			copied.buckets[id] = b.clone()
+		}
+	}
+	return copied
+}
+
+func (b *bucket) clone() *bucket {
+	if b == nil {
+		return nil
+	}
+	copied := *b
+	copied.cells, copied.chunks, copied.older = slices.Clone(b.cells), slices.Clone(b.chunks), b.older.clone()
+	for i, chunk := range b.chunks {
+		copied.chunks[i] = slices.Clone(chunk)
+	}
+	return &copied
+}
