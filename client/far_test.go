@@ -39,11 +39,15 @@ func (l farLink) dial(ctx context.Context, _ int, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
+	return l.over(ctx, conn), nil
+}
+
+func (l farLink) over(ctx context.Context, conn net.Conn) net.Conn {
 	c := &farConn{Conn: conn, farLink: l, sent: make(chan segment, 1<<14), taken: make(chan segment, 1<<14)}
 	open, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	c.closed, c.close = open.Done(), cancel
 	go c.carry()
-	return c, nil
+	return c
 }
 
 func (c *farConn) carry() {

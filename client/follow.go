@@ -63,7 +63,7 @@ func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*pr
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
-	f := feed{client: c, next: from, window: minFeedWindow, width: width{split: c.config.split, busy: time.Now()}, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}, forged: nodeSet{}}
+	f := feed{client: c, next: from, window: minFeedWindow, width: width{flight: c.config.flight, busy: time.Now()}, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}, forged: nodeSet{}}
 	f.handle = func(page *protocol.Proven) {
 		if err := handle(page); err != nil {
 			cancel(err)
@@ -154,6 +154,7 @@ func (f *feed) blame(l *link, err error) {
 		f.pruned[l.number], f.forged[l.number] = true, true
 	case errors.Is(err, errSlowPage):
 		f.slow[l.number] = true
+		f.width.flight /= 2 // the line may have narrowed
 		limit := max(f.window, maxFeedWindow)
 		if len(f.slow) >= f.client.sender.Vouchers() {
 			limit = slowLineWindow
@@ -298,6 +299,7 @@ func (f *feed) await(ctx context.Context, l *link, s braid, pages <-chan pending
 func (f *feed) deliver(page *protocol.Proven) {
 	if len(page.Entries) > 0 {
 		page.NoteEditions(f.client.genesis)
+		f.width.weigh(page)
 		f.handle(page)
 		f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
 	}

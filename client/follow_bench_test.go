@@ -32,6 +32,7 @@ type mill struct {
 	random  *rand.Rand
 	edge    protocol.Edge
 	height  uint64
+	ago     time.Duration // how old the next block is
 }
 
 func keepPages(_ *door.Config, c *desk.Config) {
@@ -42,10 +43,14 @@ func keepPages(_ *door.Config, c *desk.Config) {
 }
 
 func newMill(t testing.TB, bundles int, shape func() (*protocol.PrivateKey, int)) *mill {
+	return newMillOf(t, bundles, 89, shape)
+}
+
+func newMillOf(t testing.TB, bundles, payload int, shape func() (*protocol.PrivateKey, int)) *mill {
 	m := &mill{Sequencer: doortest.Start(t, keepPages), random: rand.New(rand.NewPCG(3, 4))}
 	for range bundles {
 		account, count := shape()
-		calls := slices.Repeat([]protocol.UnsignedCall{{Key: account, Payload: make([]byte, 89)}}, count)
+		calls := slices.Repeat([]protocol.UnsignedCall{{Key: account, Payload: make([]byte, payload)}}, count)
 		calls[0].Nonce = m.random.Uint64()
 		bundle, err := protocol.SignBundle(m.Genesis.Network(), feedtest.Start, protocol.ID{}, calls)
 		if err != nil {
@@ -59,7 +64,7 @@ func newMill(t testing.TB, bundles int, shape func() (*protocol.PrivateKey, int)
 
 // add makes a block of at least so many calls.
 func (m *mill) add(t testing.TB, calls int) {
-	now, start := protocol.StampOf(time.Now()), m.edge.Size()
+	now, start := protocol.StampOf(time.Now().Add(-m.ago)), m.edge.Size()
 	entries, bodies := make([]protocol.Entry, 0, calls+8), protocol.Bodies{Txs: make([]protocol.Tx, 0, calls+8)}
 	for len(entries) < calls {
 		drawn := m.random.IntN(len(m.bundles))

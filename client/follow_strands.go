@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,13 @@ import (
 // A TCP connection carries a few megabytes each round trip at best, and nothing while it mends a loss. So a
 // reader with much in flight splits the feed into strands. journal/feed-strands.md has the measurements.
 const (
-	// It takes one for each strandTrip of the round trip. At 1,000,000 calls a second each then has 1.4 MB in flight.
+	// It takes up to one for each strandTrip of the round trip. At 1,000,000 calls a second each then has 1.4 MB in flight.
 	strandTrip = 8 * time.Millisecond
+	// Strands share the reader's line, and the awaited one gets only its part. So it takes no
+	// more than the line has been seen to bring a stride for in strideTrips round trips.
+	strideTrips = 3
+	// usualStride is the bytes of a stride until the reader has seen one.
+	usualStride = 128 << 10
 	// It splits once splitFlight bytes come in a round trip, and joins again after joinAfter with under a quarter of that.
 	splitFlight = 256 << 10
 	joinAfter   = 30 * time.Second
@@ -47,8 +53,9 @@ func (s *wholeSpell) next(now time.Time) *wholeSpell {
 
 // width decides how many strands a reader takes.
 type width struct {
-	split bool
-	busy  time.Time // when much was last in flight
+	flight float64   // the most bytes that have come in a round trip, or zero if it takes no strands
+	busy   time.Time // when much was last in flight
+	stride float64   // the bytes of one lately, or zero
 
 	// These are of the present connections.
 	roundTrip time.Duration
@@ -60,7 +67,8 @@ func (w *width) begin(roundTrip time.Duration) {
 	w.roundTrip, w.reviewed, w.received = roundTrip, time.Now(), 0
 }
 
-// review returns errRestrand if the feed should be split, or joined again.
+// review returns errRestrand if the feed should be joined again, or split into at least twice as many strands.
+// To change them costs a dozen round trips, so those that it has must be well used first.
 func (w *width) review(l *link, b braid) error {
 	since := time.Since(w.reviewed)
 	if since < max(w.roundTrip, strandTrip) {
@@ -68,26 +76,35 @@ func (w *width) review(l *link, b braid) error {
 	}
 	received := b.received()
 	w.observe(received-w.received, since, w.roundTrip)
-	if w.reviewed, w.received = time.Now(), received; (len(b) > 1) != (w.strands(l, w.roundTrip) > 1) {
+	w.reviewed, w.received = time.Now(), received
+	if strands := w.strands(l, w.roundTrip); len(b) > 1 && strands == 1 || strands >= 2*len(b) && w.flight >= float64(len(b)*splitFlight) {
 		return errRestrand
 	}
 	return nil
 }
 
 func (w *width) strands(l *link, roundTrip time.Duration) int {
-	if spell := l.whole.Load(); !w.split || spell != nil && time.Now().Before(spell.until) {
+	if spell := l.whole.Load(); spell != nil && time.Now().Before(spell.until) {
 		return 1
 	}
-	return min(max(int(roundTrip/strandTrip), 1), protocol.MaxStrands)
+	return max(min(int(roundTrip/strandTrip), int(strideTrips*w.flight/cmp.Or(w.stride, usualStride)), protocol.MaxStrands), 1)
+}
+
+// weigh takes a page that has entries.
+func (w *width) weigh(page *protocol.Proven) {
+	const span = 8 * protocol.StridePositions // over which sizes are averaged
+	count := float64(len(page.Entries))
+	stride := float64(page.Bodies().Size()) / count * protocol.StridePositions
+	w.stride = (cmp.Or(w.stride, stride)*span + stride*count) / (span + count)
 }
 
 // observe takes the bytes that have come in some time.
 func (w *width) observe(bytes uint64, in, roundTrip time.Duration) {
 	switch flight := float64(bytes) * float64(roundTrip) / float64(max(in, 1)); {
-	case flight >= splitFlight || w.split && flight >= splitFlight/4:
-		w.split, w.busy = true, time.Now()
+	case flight >= splitFlight || w.flight > 0 && flight >= splitFlight/4:
+		w.flight, w.busy = max(w.flight, flight), time.Now()
 	case time.Since(w.busy) > joinAfter:
-		w.split = false
+		w.flight = 0
 	}
 }
 

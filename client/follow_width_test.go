@@ -4,11 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater/protocol"
 )
 
 // Split returns config, with readers that have had much in flight before they begin.
 func Split(config Config) Config {
-	config.split = true
+	config.flight = 64 << 20
 	return config
 }
 
@@ -41,7 +43,7 @@ func TestAReaderSplitsOnlyWhileMuchIsInFlight(t *testing.T) {
 
 func TestOneLostStrandCostsSecondsAndANodeWithNoneIsSeldomAsked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, l := feed{width: width{split: true}, tried: nodeSet{}}, new(link)
+		f, l := feed{width: width{flight: 64 << 20}, tried: nodeSet{}}, new(link)
 		fail := func() time.Duration {
 			began := time.Now()
 			for f.blame(l, errNoStrands); f.width.strands(l, time.Second) == 1; {
@@ -62,4 +64,18 @@ func TestOneLostStrandCostsSecondsAndANodeWithNoneIsSeldomAsked(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReaderTakesNoMoreStrandsThanItsLineCanFill(t *testing.T) {
+	const roundTrip = 120 * time.Millisecond
+	for _, c := range []struct {
+		line          uint64 // bytes a second
+		payload, want int
+	}{{4e6, 4000, 1}, {10e6, 4000, 1}, {10e6, 1000, 4}, {4e6, 200, 9}, {100e6, 4000, 11}, {100e6, 200, 15}} {
+		var w width
+		w.weigh(&protocol.Proven{Entries: make([]protocol.Entry, 1), Txs: []protocol.Tx{make([]byte, c.payload)}})
+		if w.observe(c.line, time.Second, roundTrip); w.strands(new(link), roundTrip) != c.want {
+			t.Errorf("%+v: it takes %d strands", c, w.strands(new(link), roundTrip))
+		}
+	}
 }
