@@ -74,10 +74,12 @@ func (w *width) review(l *link, b braid) error {
 	if since < max(w.roundTrip, strandTrip) {
 		return nil
 	}
-	received := b.received()
+	received, before := b.received(), w.flight
 	w.observe(received-w.received, since, w.roundTrip)
 	w.reviewed, w.received = time.Now(), received
-	if strands := w.strands(l, w.roundTrip); len(b) > 1 && strands == 1 || strands >= 2*len(b) && w.flight >= float64(len(b)*splitFlight) {
+	strands := w.strands(l, w.roundTrip)
+	known := w.flight < before*5/4 || strands == mostStrands(w.roundTrip) // new connections are still gaining speed otherwise
+	if len(b) > 1 && strands == 1 || known && strands >= 2*len(b) && w.flight >= float64(len(b)*splitFlight) {
 		return errRestrand
 	}
 	return nil
@@ -87,7 +89,11 @@ func (w *width) strands(l *link, roundTrip time.Duration) int {
 	if spell := l.whole.Load(); spell != nil && time.Now().Before(spell.until) {
 		return 1
 	}
-	return max(min(int(roundTrip/strandTrip), int(strideTrips*w.flight/cmp.Or(w.stride, usualStride)), protocol.MaxStrands), 1)
+	return max(min(mostStrands(roundTrip), int(strideTrips*w.flight/cmp.Or(w.stride, usualStride))), 1)
+}
+
+func mostStrands(roundTrip time.Duration) int {
+	return min(int(roundTrip/strandTrip), protocol.MaxStrands)
 }
 
 // weigh takes a page that has entries.
