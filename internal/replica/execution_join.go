@@ -197,7 +197,9 @@ func (ex *execution) followJoin(status consensus.Status) {
 	if j.landing = latest; awaits {
 		j.landing = (j.landing/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
 	}
-	ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+	if chosen.Vouched { // otherwise all may be looking for one, and hold the last copies
+		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+	}
 	ex.exchange.skipBefore(func(int) protocol.Stamp { return j.landing - landingSlack })
 }
 
