@@ -1,4 +1,4 @@
-package main
+package book
 
 import (
 	"errors"
@@ -20,21 +20,20 @@ type timed struct {
 }
 
 // race executes calls, and returns their events. A live copy also learns of settled times between the calls.
-func race(live bool, calls ...timed) string {
+func race(t *testing.T, live bool, calls ...timed) string {
 	const start = 100 * protocol.Second
-	var events strings.Builder
-	b, now := newBook(), start
-	for position, c := range calls {
+	r, now := newRig(t, nil), start
+	defer r.Close()
+	for _, c := range calls {
 		for ; now < start+c.ms*protocol.Millisecond; now += 10 * protocol.Millisecond {
 			if live {
-				b.settle(now, &events)
+				must(0, r.Settle(now))
 			}
 		}
-		entry := protocol.Entry{Position: uint64(position), Time: protocol.EntryTime(now, now), ID: protocol.ID{1}}
-		b.apply(entry, protocol.Call{Account: c.key.Public(), Nonce: c.nonce, Payload: []byte(c.payload)}, &events)
+		r.apply(protocol.Entry{Time: protocol.EntryTime(now, now), ID: protocol.ID{1}}, c.key.Public(), c.nonce, c.payload)
 	}
-	b.settle(2*start, &events)
-	return names.Replace(events.String())
+	must(0, r.Settle(2*start))
+	return r.events()
 }
 
 var (
@@ -50,7 +49,7 @@ func TestNoLaterOrderKeepsAHeldTakerFromItsMaker(t *testing.T) {
 		"its cancel":                  {quote, buy, {80, taker, 2, "cancel 1"}},
 		"a later bid, behind a decoy": {quote, decoy, buy, {60, taker, 4, "buy 10 at 101"}, pull},
 	} {
-		if events := race(true, calls...); !strings.Contains(events, hit) {
+		if events := race(t, true, calls...); !strings.Contains(events, hit) {
 			t.Errorf("%s:\n%s", name, events)
 		}
 	}
@@ -58,14 +57,14 @@ func TestNoLaterOrderKeepsAHeldTakerFromItsMaker(t *testing.T) {
 
 func TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt(t *testing.T) {
 	var seen error
-	if !strings.Contains(race(true, quote, decoy, buy), hit) && strings.Contains(race(true, quote, decoy, buy, pull, timed{240, maker, 2, "cancel 1"}), hit) {
+	if !strings.Contains(race(t, true, quote, decoy, buy), hit) && strings.Contains(race(t, true, quote, decoy, buy, pull, timed{240, maker, 2, "cancel 1"}), hit) {
 		seen = errors.New("a choice at 200 ms beat a cancel at 240 ms")
 	}
 	knownbug.Always(t, seen)
 }
 
 func TestHeldTakersShareMakersInTheirOrder(t *testing.T) {
-	events := race(true, timed{0, maker, 1, "sell 5 at 100"}, timed{0, maker, 2, "sell 5 at 101"},
+	events := race(t, true, timed{0, maker, 1, "sell 5 at 100"}, timed{0, maker, 2, "sell 5 at 101"},
 		timed{20, taker, 1, "buy 3 at 101"}, timed{40, taker, 2, "buy 9 at 101"})
 	const want = `2 trade 3 at 100: taker/1 takes from maker/1
 3 trade 2 at 100: taker/2 takes from maker/1
@@ -88,7 +87,7 @@ func TestALiveCopyAndAReplayAgree(t *testing.T) {
 				calls[i].payload = fmt.Sprintf("%s %d at %d", []string{"buy", "sell"}[side], 1+random.IntN(9), 100+random.IntN(3))
 			}
 		}
-		if live, replay := race(true, calls...), race(false, calls...); live != replay || !strings.Contains(live, "trade") {
+		if live, replay := race(t, true, calls...), race(t, false, calls...); live != replay || !strings.Contains(live, "trade") {
 			t.Fatalf("seed %d: live\n%s\nreplayed\n%s", seed, live, replay)
 		}
 	}
