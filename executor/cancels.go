@@ -63,11 +63,7 @@ func (o *Orders[T]) sweep(account flat.Ref) {
 
 // withdraw cancels the orders that a name means, and reports whether there were any.
 func (o *Orders[T]) withdraw(name *Name, heldToo bool) (found bool) {
-	account := o.accounts.Find(&name.Owner)
-	if account == 0 {
-		return false
-	}
-	for ref := o.withNonce(account, name.Nonce); ref != 0; {
+	for ref := o.withNonce(name); ref != 0; {
 		order := o.open.At(ref)
 		if ref = order.twin; !name.means(&order.Name) || order.held && !heldToo {
 			continue

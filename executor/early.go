@@ -87,7 +87,7 @@ func (e *earlyCancels) stops(name Name) bool {
 
 // forget drops the cancels that have lapsed.
 func (e *earlyCancels) forget() {
-	for first := e.visits.First(); first != nil && first.At < *e.now; first = e.visits.First() {
+	for first := e.visits.Peek(0); first != nil && first.At < *e.now; first = e.visits.Peek(0) {
 		owner := e.visits.Pop().Ref
 		list := e.owners.Value(owner)
 		for range list.Count {

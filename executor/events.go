@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 
 	"golang.org/x/sync/semaphore"
 
-	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
 
@@ -19,8 +17,8 @@ const (
 	MaxEvent = 4096
 	// eventHead is the position, the owner and the length that precede an event's data in a batch.
 	eventHead = 8 + len(protocol.PublicKey{}) + 2
-	// batchBytes is when a batch leaves in mid-page, and syncBytes about the most of the log that one sync covers.
-	batchBytes, syncBytes = 1 << 20, 16 << 20
+	// batchBytes is when a batch leaves in mid-page.
+	batchBytes = 1 << 20
 	// Execution waits once so many events, or batches, wait for the disk.
 	queueBytes, queueJobs = 64 << 20, 4096
 )
@@ -79,14 +77,17 @@ func (x *Executor) Sync() error {
 	return x.usable()
 }
 
-// job is a batch of events, or else something to start once those before it are published.
+// job is a batch of events, or else something to start once those before it are on disk.
 type job struct {
 	events []byte
 	next   uint64 // the first position that was not executed whole
 	then   func(logged int64, mail mailState)
+
+	lines []byte
+	mail  mailState
 }
 
-// publisher writes events to disk on its own goroutine, and then shows them.
+// publisher files events for their owners on one goroutine, and writes their lines on another.
 type publisher struct {
 	jobs chan job
 	room *semaphore.Weighted
@@ -94,17 +95,27 @@ type publisher struct {
 }
 
 func (x *Executor) newPublisher() *publisher {
-	p := &publisher{make(chan job, queueJobs), semaphore.NewWeighted(queueBytes), make(chan struct{})}
+	p, filed := &publisher{make(chan job, queueJobs), semaphore.NewWeighted(queueBytes), make(chan struct{})}, make(chan job, queueJobs)
+	try := func(work func() error) {
+		if x.sound.Err() == nil {
+			if err := work(); err != nil {
+				x.fail(fmt.Errorf("publishing the events of %s: %w", x.config.Dir, err))
+			}
+		}
+	}
+	go func() {
+		defer close(filed)
+		for j := range p.jobs {
+			try(func() error { return x.file(&j) })
+			filed <- j
+		}
+	}()
 	go func() {
 		defer close(p.done)
-		for j := range p.jobs {
-			if x.sound.Err() == nil {
-				if err := x.publish(j, len(p.jobs) == 0); err != nil {
-					x.fail(fmt.Errorf("publishing the events of %s: %w", x.config.Dir, err))
-				}
-			}
+		for j := range filed {
+			try(func() error { return x.log.add(j.lines, len(filed) > 0 && j.then == nil, x.config.Output) })
 			if p.room.Release(int64(len(j.events))); j.then != nil {
-				go j.then(x.log.size, x.mail.state())
+				go j.then(x.log.size, j.mail)
 			}
 		}
 	}()
@@ -121,62 +132,18 @@ func (p *publisher) stop() {
 	<-p.done
 }
 
-// publish leaves the sync to a later job if one waits.
-func (x *Executor) publish(j job, last bool) error {
-	for event := range eventsOf(j.events) {
-		x.log.lines = x.config.Line(x.log.lines, event)
+// file gives a job's events to their owners, and makes their lines. Streams wait for no sync, since a replay gives the same events.
+func (x *Executor) file(j *job) error {
+	if j.then != nil {
+		j.mail = x.mail.state()
+		return nil
 	}
 	if err := x.mail.add(j.events, j.next); err != nil {
 		return err
 	}
-	if !last && j.then == nil && len(x.log.lines) < syncBytes && x.mail.unshown() < syncBytes {
-		return nil
+	j.lines = make([]byte, 0, len(j.events))
+	for event := range eventsOf(j.events) {
+		j.lines = x.config.Line(j.lines, event)
 	}
-	news, err := x.log.commit()
-	if err != nil {
-		return err
-	}
-	if x.mail.show(); x.config.Output != nil && len(news) > 0 {
-		_, err = x.config.Output.Write(news)
-	}
-	return err
-}
-
-// eventLog is the file of lines. After a kill it is longer than the snapshot says, and the replay writes the same bytes over
-// that tail, which also mends a torn write. So each event stands in it once, and a program that follows the file sees no cut.
-type eventLog struct {
-	file    disk.File
-	size    int64 // of what this state has written
-	printed int64 // the file's size when it was opened
-	lines   []byte
-}
-
-func (l *eventLog) open(files disk.FS, path string, size int64) (err error) {
-	if l.file, l.printed, err = openOrCreate(files, path); err == nil && l.printed < size {
-		return errors.New("it has lost its end: restore the folder, or empty it to replay the feed")
-	}
-	l.size = size
-	return err
-}
-
-func (l *eventLog) cutTail() error {
-	l.printed = l.size
-	return errors.Join(l.file.Truncate(l.size), l.file.Sync())
-}
-
-// commit makes the lines durable, and returns those that the file did not have whole.
-func (l *eventLog) commit() (news []byte, err error) {
-	lines := l.lines
-	if len(lines) == 0 {
-		return nil, nil
-	}
-	if _, err := l.file.WriteAt(lines, l.size); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(l.file.Sync(), l.file.CheckName()); err != nil {
-		return nil, err
-	}
-	old := lines[:min(max(l.printed-l.size, 0), int64(len(lines)))]
-	l.size, l.lines = l.size+int64(len(lines)), lines[:0]
-	return lines[bytes.LastIndexByte(old, '\n')+1:], nil
+	return nil
 }

@@ -50,7 +50,7 @@ type Config struct {
 
 	// Line appends an event's line in events.log, with its newline, or nothing. The default gives the position,
 	// the owner and the quoted data. Decode gives an event's data as a value for JSON, by default a string.
-	// Both run on other goroutines, and must not touch the tables.
+	// Both run on other goroutines, and must not touch the tables or keep their arguments.
 	Line   func(to []byte, event *Event) []byte
 	Decode func(data []byte) any
 	// Output gets each line once it is on disk. A kill may keep lines from it, but repeats none.
@@ -99,7 +99,8 @@ type Executor struct {
 	execute func(*Call)
 	state   state
 	cause   cause
-	call    Call
+	group   [groupCalls]Call
+	guesses [groupCalls]guess
 	busy    bool // the venue's functions may be running
 	store   flat.Store
 	nonces  nonces
@@ -109,6 +110,7 @@ type Executor struct {
 		hasAccount(*protocol.PublicKey) bool
 		settle(protocol.Stamp)
 		forget()
+		fetchAhead([]Call, []guess)
 	}
 	batch []byte // events that the publisher has yet to get
 	saver saver
@@ -163,7 +165,7 @@ func (x *Executor) declare() *flat.Store {
 func (x *Executor) Next() uint64 { return x.state.Next }
 
 // Run executes the feed from Next, until ctx ends or something fails. After a failed write, mend the disk and start again: nothing is lost.
-// An executor passes no bundles on, so its client can safely have SkipSignatures, which halves the cost of the feed.
+// An executor passes no bundles on, so its client can safely have SkipSignatures, which saves time.
 func (x *Executor) Run(ctx context.Context, network *client.Client) error {
 	if x.publisher == nil {
 		return errNotOpen
@@ -179,25 +181,37 @@ func (x *Executor) Run(ctx context.Context, network *client.Client) error {
 		func(certificate *protocol.Certificate) error { return x.Settle(certificate.Result.Settled()) })
 }
 
-// Apply executes calls, whose positions must run on from Next. Run calls it for each page, and a venue's tests can instead.
+// Apply executes calls, whose positions must run on from Next. It reads them twice, and their payloads must stay unchanged meanwhile.
+// Run calls it for each page, and a venue's tests can instead.
 func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	if err := x.usable(); err != nil {
 		return err
 	}
 	x.grants.VerifyAhead(calls)
 	var err error
-	x.busy = true
+	group := x.group[:0]
 	for entry, call := range calls {
-		if entry.Position != x.state.Next {
-			err = fmt.Errorf("position %d was given, and %d is next", entry.Position, x.state.Next)
+		if next := x.state.Next + uint64(len(group)); entry.Position != next {
+			err = fmt.Errorf("position %d was given, and %d is next", entry.Position, next)
 			break
 		}
-		x.call = Call{Entry: entry, Key: call.Account, Nonce: call.Nonce, Payload: call.Payload}
-		x.step(&x.call)
+		if group = append(group, Call{Entry: entry, Key: call.Account, Nonce: call.Nonce, Payload: call.Payload}); len(group) == groupCalls {
+			x.steps(group)
+			group = group[:0]
+		}
 	}
-	x.busy = false
+	x.steps(group)
 	x.flush()
 	return cmp.Or(x.usable(), err)
+}
+
+func (x *Executor) steps(calls []Call) {
+	x.busy = true
+	x.fetchAhead(calls)
+	for i := range calls {
+		x.step(&calls[i])
+	}
+	x.busy = false
 }
 
 func (x *Executor) step(call *Call) {
@@ -258,7 +272,9 @@ func (x *Executor) Close() error {
 	x.publisher.stop()
 	x.saver.wait()
 	err := x.usable()
-	x.publisher = nil
+	if x.publisher = nil; err == nil && x.log.printed <= x.log.size {
+		err = x.config.files.Remove(x.path(runningFile))
+	}
 	x.closeFiles()
 	return err
 }

@@ -46,23 +46,20 @@ type mailState struct {
 
 // mail files events for their owners. The publisher alone changes it, and does so under mu.
 type mail struct {
-	file     disk.File
-	block    []byte // room to build one
-	filled   int    // bytes in the open block's buckets
-	filed    int    // bytes since show
-	executed uint64 // the first position whose events may not be filed
-	woken    []*reader
+	file   disk.File
+	block  []byte // room to build one
+	filled int    // bytes in the open block's buckets
+	woken  []*reader
 
 	mu sync.Mutex
 	mailState
-	// Readers get the events below shown, which has all that came of executing up to position.
-	shown, position uint64
-	readers         map[tag][]*reader
-	streams         int
-	ready           bool
-	running         context.Context
-	stop            context.CancelFunc
-	serving         sync.WaitGroup
+	executed uint64 // how many positions the filed events cover
+	readers  map[tag][]*reader
+	streams  int
+	ready    bool
+	running  context.Context
+	stop     context.CancelFunc
+	serving  sync.WaitGroup
 	// Readers take turns, so that they leave cores to execution, and those that read the disk delay no live one.
 	liveTurns, diskTurns chan struct{}
 }
@@ -83,7 +80,7 @@ func (m *mail) open(files disk.FS, path string, saved mailState, position uint64
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.mailState, m.shown, m.position, m.executed, m.ready = saved, saved.Next, position, position, true
+	m.mailState, m.executed, m.ready = saved, position, true
 	m.Buckets = make([][]byte, buckets)
 	for i := range copy(m.Buckets, saved.Buckets) {
 		m.filled += len(m.Buckets[i])
@@ -109,9 +106,7 @@ func (m *mail) state() mailState {
 
 func (m *mail) sync() error { return errors.Join(m.file.Sync(), m.file.CheckName()) }
 
-func (m *mail) unshown() int { return m.filed }
-
-// add files a batch of events.
+// add files a batch of events, and wakes their readers.
 func (m *mail) add(batch []byte, executed uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -129,25 +124,11 @@ func (m *mail) add(batch []byte, executed uint64) error {
 		*bucket, m.filled, m.Next = append(b, e.Data...), m.filled+size, m.Next+1
 		if readers := m.readers[*owner]; len(readers) > 0 && !readers[0].due { // if the oldest is due, so are all
 			for _, r := range readers {
-				m.wakeLater(r)
+				r.due, m.woken = true, append(m.woken, r)
 			}
 		}
 	}
-	m.filed, m.executed = m.filed+len(batch), max(m.executed, executed)
-	return nil
-}
-
-func (m *mail) wakeLater(r *reader) {
-	if !r.due {
-		r.due, m.woken = true, append(m.woken, r)
-	}
-}
-
-// show lets readers have what is filed.
-func (m *mail) show() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.shown, m.position, m.filed = m.Next, m.executed, 0
+	m.executed = executed
 	for _, r := range m.woken {
 		r.due = false
 		select {
@@ -157,6 +138,7 @@ func (m *mail) show() {
 	}
 	clear(m.woken)
 	m.woken = m.woken[:0]
+	return nil
 }
 
 func sumOf(block int64, slot int, data []byte) uint32 {

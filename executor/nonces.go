@@ -198,7 +198,7 @@ func (n *nonces) dropStale(s *signer, spent []uint64) []uint64 {
 
 // forgetGuests drops the guests whose nonces are all stale.
 func (n *nonces) forgetGuests() {
-	for first := n.guests.First(); first != nil && first.At < *n.now; first = n.guests.First() {
+	for first := n.guests.Peek(0); first != nil && first.At < *n.now; first = n.guests.Peek(0) {
 		key := n.guests.Pop().Ref
 		if s := n.signers.Value(key); n.isStale(n.window(s)[s.Count-1]) {
 			n.move(s, nil)

@@ -3,9 +3,11 @@ package executor
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
@@ -16,6 +18,8 @@ const (
 	logFile      = "events.log"
 	mailFile     = "events.by-owner"
 	shelfFile    = "grants.db"
+	// runningFile exists unless the snapshot has all that was ever published.
+	runningFile = "running"
 )
 
 // ErrDamaged means that a file of the folder is not as it was written.
@@ -66,11 +70,14 @@ func (x *Executor) openFiles() error {
 		return fmt.Errorf("%s: %w", logFile, err)
 	}
 	changed := !reflect.DeepEqual(stored, wanted)
-	switch ahead := x.log.printed > kept.Logged; {
-	case ahead && !found && !x.saver.imported:
+	names, err := x.config.files.List(x.config.Dir)
+	switch {
+	case err != nil:
+		return err
+	case x.log.printed > 0 && !found && !x.saver.imported:
 		return errors.New("it has an event log but has lost its state: restore the folder, or empty it to replay the feed")
-	case ahead && changed:
-		return fmt.Errorf("it has events past its snapshot, which the settings %+v made: run it with those until it has caught up, and stop it cleanly", stored)
+	case changed && slices.Contains(names, runningFile):
+		return fmt.Errorf("it may have events past its snapshot, which the settings %+v made: run it with those until it has caught up, and stop it cleanly", stored)
 	case stored.Version > wanted.Version, stored.Version < wanted.Version && x.config.Upgrade == nil:
 		return fmt.Errorf("version %d of the venue's rules made it, and this program has version %d", stored.Version, wanted.Version)
 	}
@@ -104,11 +111,13 @@ func (x *Executor) start(newRules bool) error {
 		x.saver.wait()
 	}
 	err := x.usable()
+	if err == nil {
+		err = disk.Replace(x.config.files, x.path(runningFile), func(io.Writer) error { return nil })
+	}
 	if err != nil {
 		x.publisher.stop()
 		x.publisher = nil
 	}
-	x.flush()
 	return err
 }
 

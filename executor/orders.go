@@ -70,12 +70,18 @@ type OrdersConfig[T any] struct {
 	Delay time.Duration
 	// Release executes a taker whose delay has ended. What it does not close stays open.
 	Release func(*Order[T])
-	// Cancelled takes an order off the venue's book. The executor then closes it. It is never a held taker.
+	// Cancelled takes an order off the venue's book. The executor then closes it, and it must close no other. It is never a held taker.
 	Cancelled func(*Order[T])
 	// Missed tells of a cancel that found no order. If inAdvance, the order is refused when it comes.
 	Missed func(name Name, inAdvance bool)
 	// Tripped tells that an owner's deadline has passed, just before its orders are cancelled.
 	Tripped func(owner protocol.PublicKey)
+
+	// These two only save time, in a venue that outgrows the processor's cache. They may Prefetch, and must change no table.
+	// Ahead sees each call a little early, without its Owner, and returns the nonce of the order that it places or cancels.
+	// Near sees an order that may soon be cancelled or released.
+	Ahead func(*Call) (nonce uint64)
+	Near  func(*Order[T])
 }
 
 // Orders keeps a venue's open orders, each with data of type T, and applies the rules on
@@ -107,7 +113,7 @@ func NewOrders[T any](x *Executor, config OrdersConfig[T]) *Orders[T] {
 		o.switches.load()
 		for ref := range o.open.Refs() {
 			if order := o.open.Peek(ref); !order.isTwin {
-				o.byNonce.Add(nonceHash(order.account, order.Nonce), ref)
+				o.byNonce.Add(nonceHash(&order.Owner, order.Nonce), ref)
 			}
 		}
 	})
@@ -118,14 +124,12 @@ func NewOrders[T any](x *Executor, config OrdersConfig[T]) *Orders[T] {
 	return o
 }
 
-func nonceHash(account flat.Ref, nonce uint64) uint32 {
-	return flat.Hash(&[2]uint64{uint64(account), nonce})
-}
+func nonceHash(owner *protocol.PublicKey, nonce uint64) uint32 { return flat.HashWith(owner, nonce) }
 
-// withNonce returns an account's oldest order with a nonce, or zero.
-func (o *Orders[T]) withNonce(account flat.Ref, nonce uint64) flat.Ref {
-	for ref := range o.byNonce.Candidates(nonceHash(account, nonce)) {
-		if order := o.open.Peek(ref); order.Nonce == nonce && order.account == account {
+// withNonce returns an owner's oldest order with a nonce, or zero.
+func (o *Orders[T]) withNonce(name *Name) flat.Ref {
+	for ref := range o.byNonce.Candidates(nonceHash(&name.Owner, name.Nonce)) {
+		if order := o.open.Peek(ref); order.Nonce == name.Nonce && order.Owner == name.Owner {
 			return ref
 		}
 	}
@@ -169,7 +173,7 @@ func (o *Orders[T]) add(name *Name, position uint64, data T) (*Order[T], error) 
 	if account == 0 {
 		return nil, ErrFull
 	}
-	last := o.withNonce(account, name.Nonce)
+	last := o.withNonce(name)
 	for twins := 1; last != 0 && o.open.Peek(last).twin != 0; last = o.open.Peek(last).twin {
 		if twins++; twins == grant.KeysOfOwner {
 			return nil, ErrNonceInUse
@@ -180,7 +184,7 @@ func (o *Orders[T]) add(name *Name, position uint64, data T) (*Order[T], error) 
 	if order.isTwin = last != 0; order.isTwin {
 		o.open.At(last).twin = ref
 	} else {
-		o.byNonce.Add(nonceHash(account, name.Nonce), ref)
+		o.byNonce.Add(nonceHash(&name.Owner, name.Nonce), ref)
 	}
 	o.list(order)
 	return order, nil
@@ -212,13 +216,13 @@ func (o *Orders[T]) Close(order *Order[T]) {
 		return
 	}
 	if order.isTwin {
-		before := o.open.At(o.withNonce(order.account, order.Nonce))
+		before := o.open.At(o.withNonce(&order.Name))
 		for before.twin != order.id {
 			before = o.open.At(before.twin)
 		}
 		before.twin = order.twin
 	} else {
-		hash := nonceHash(order.account, order.Nonce)
+		hash := nonceHash(&order.Owner, order.Nonce)
 		if o.byNonce.Remove(hash, order.id); order.twin != 0 {
 			o.open.At(order.twin).isTwin = false
 			o.byNonce.Add(hash, order.twin)
@@ -229,15 +233,12 @@ func (o *Orders[T]) Close(order *Order[T]) {
 	o.open.Remove(order.id)
 }
 
-// Get returns the open order with an ID, or nil. The ID must be zero or have come from an Order.
+// Get returns the open order with an ID, or nil for zero.
 func (o *Orders[T]) Get(id OrderID) *Order[T] {
 	if id == 0 {
 		return nil
 	}
-	if order := o.open.At(flat.Ref(id)); order.id != 0 {
-		return order
-	}
-	return nil
+	return o.open.At(flat.Ref(id))
 }
 
 // Len returns the number of open orders, held takers included.

@@ -36,7 +36,7 @@ type reader struct {
 	block  int64
 	offset int
 	wake   chan struct{}
-	due    bool // the next show will wake it
+	due    bool // the batch that is being filed will wake it
 }
 
 // join adds a reader, unless the mail is not open or has maxStreams. With no number, the reader gets only new events.
@@ -46,11 +46,10 @@ func (m *mail) join(owner tag, from *uint64) *reader {
 	if !m.ready || m.streams == maxStreams {
 		return nil
 	}
-	r := &reader{owner: owner, next: m.shown, block: -1, wake: make(chan struct{}, 1)}
+	r := &reader{owner: owner, next: m.Next, block: -1, wake: make(chan struct{}, 1)}
 	if from != nil {
 		r.next = *from
 	}
-	m.wakeLater(r) // events of its owner may be filed and not shown
 	m.readers[owner] = append(m.readers[owner], r)
 	m.streams++
 	m.serving.Add(1)
@@ -64,7 +63,6 @@ func (m *mail) leave(r *reader) {
 	if m.readers[r.owner] = slices.DeleteFunc(m.readers[r.owner], isIt); len(m.readers[r.owner]) == 0 {
 		delete(m.readers, r.owner)
 	}
-	m.woken = slices.DeleteFunc(m.woken, isIt)
 	m.streams--
 	m.serving.Done()
 }
@@ -73,19 +71,19 @@ func (m *mail) leave(r *reader) {
 type reading struct {
 	message []byte
 	empty   bool // it has no event
-	current bool // no shown event is left
+	current bool // no filed event is left
 }
 
 // read takes a reader through at most one block.
 func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (result reading, err error) {
 	m.mu.Lock()
-	blocks, first, bucket, shown := m.Blocks, m.First, m.Buckets[r.owner.bucket()], m.shown
-	message := Message[any]{Events: []Numbered[any]{}, Executed: m.position}
+	blocks, first, bucket, filed := m.Blocks, m.First, m.Buckets[r.owner.bucket()], m.Next
+	message := Message[any]{Events: []Numbered[any]{}, Executed: m.executed}
 	m.mu.Unlock()
 	if r.next >= first && r.block != blocks {
 		r.block, r.offset = blocks, 0
 	}
-	turns, end := m.liveTurns, shown
+	turns, end := m.liveTurns, filed
 	if r.block != blocks {
 		turns, bucket = m.diskTurns, nil
 	}
@@ -100,11 +98,11 @@ func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (re
 			return result, err
 		}
 	}
-	upTo, size := min(end, shown), 0
+	upTo, size := end, 0
 	for r.offset < len(bucket) {
 		e, length := cutRecord(bucket[r.offset:], first)
-		if e.number >= upTo || size >= messageBytes {
-			upTo = min(upTo, e.number)
+		if size >= messageBytes {
+			upTo = e.number
 			break
 		}
 		if r.offset += length; e.owner == r.owner && e.number >= r.next {
@@ -114,7 +112,7 @@ func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (re
 	if r.next = max(r.next, upTo); r.block < blocks && r.next >= end {
 		r.block, r.offset = r.block+1, 0
 	}
-	message.Next, result.empty, result.current = r.next, size == 0, r.next >= shown
+	message.Next, result.empty, result.current = r.next, size == 0, r.next >= filed
 	result.message, err = json.Marshal(message)
 	return result, err
 }

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -61,6 +62,17 @@ func readSection(from io.Reader, limit int64, into any) error {
 	return json.Unmarshal(text, into)
 }
 
+// uncached makes files that bypass the page cache, which would cost more processor time than the hash.
+type uncached struct{ disk.FS }
+
+func (u uncached) Create(name string) (disk.File, error) {
+	file, err := u.FS.Create(name)
+	if err == nil {
+		file.BypassCache()
+	}
+	return file, err
+}
+
 // write makes a frozen state durable, and then moves its grants to the shelf.
 func (x *Executor) write(s *state, k *kept) error {
 	change, err := x.shelf.change(k.Records)
@@ -74,8 +86,8 @@ func (x *Executor) write(s *state, k *kept) error {
 	if err := x.config.files.SyncDir(x.config.Dir); err != nil { // the other files may be new
 		return err
 	}
-	err = disk.Replace(x.config.files, x.path(snapshotFile), func(file io.Writer) error {
-		hash := sha256.New()
+	err = disk.Replace(uncached{x.config.files}, x.path(snapshotFile), func(to io.Writer) error {
+		file, hash := bufio.NewWriterSize(to, 4<<20), sha256.New()
 		hashed := io.MultiWriter(file, hash)
 		if _, err := io.WriteString(hashed, snapshotMagic); err != nil {
 			return err
@@ -84,14 +96,14 @@ func (x *Executor) write(s *state, k *kept) error {
 			return err
 		}
 		for _, region := range x.store.Regions {
-			for part := range slices.Chunk(region.Frozen(), 1<<20) {
+			for part := range slices.Chunk(region.Frozen(), 256<<10) {
 				if _, err := hashed.Write(part); err != nil {
 					return err
 				}
 			}
 		}
 		hash.Sum(k.Hash[:0])
-		return writeSection(file, k)
+		return errors.Join(writeSection(file, k), file.Flush())
 	})
 	if err != nil {
 		return err

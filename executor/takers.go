@@ -48,7 +48,7 @@ func (o *Orders[T]) doom(order *Order[T]) {
 func (o *Orders[T]) settle(settled protocol.Stamp) {
 	delay := o.config.Delay
 	for x := o.x; ; x.state.Released++ {
-		first := o.waiting.First()
+		first := o.waiting.Peek(0)
 		owner, a := o.switches.first()
 		switch {
 		case a != nil && (first == nil || a.Deadline <= first.Time+protocol.SpanOf(delay)):
@@ -58,6 +58,7 @@ func (o *Orders[T]) settle(settled protocol.Stamp) {
 			o.trip(owner)
 		case first != nil && protocol.Releases(settled, first.Time, delay):
 			x.cause = cause{first.Position, first.Time}
+			o.fetchTakers()
 			o.release(o.waiting.Pop())
 		default:
 			return

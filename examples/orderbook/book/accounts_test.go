@@ -9,9 +9,12 @@ import (
 	"tidewater/protocol"
 )
 
-func freeKey(i int) protocol.PublicKey { return protocol.PublicKey{byte(i), byte(i >> 8), byte(i >> 16), 1} }
+func freeKey(i int) protocol.PublicKey {
+	return protocol.PublicKey{byte(i), byte(i >> 8), byte(i >> 16), 1}
+}
 
 func TestFreeKeysShutNoAccountOutForGood(t *testing.T) {
+	t.Parallel()
 	const places, start, later = 10_000, 1000 * protocol.Second, 1100 * protocol.Second
 	r := newRig(t, func(r *rig) { r.config.Keys = places })
 	flood := func(now protocol.Stamp, from int) int {
@@ -50,6 +53,7 @@ func TestFreeKeysShutNoAccountOutForGood(t *testing.T) {
 }
 
 func TestAForgottenGuestsOrderStillCountsAsAnAccount(t *testing.T) {
+	t.Parallel()
 	const places, start = 10_000, 1000 * protocol.Second
 	venue, key, granted, _ := grantVectors()
 	r := newRig(t, func(r *rig) { r.config.Keys, r.config.Venue = places, venue })
@@ -61,6 +65,7 @@ func TestAForgottenGuestsOrderStillCountsAsAnAccount(t *testing.T) {
 }
 
 func TestAFullSideGivesUpItsWorstOrder(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, nil)
 	r.flood(maxResting, protocol.Entry{}, func(i int) protocol.Call {
 		return protocol.Call{Account: taker.Public(), Nonce: uint64(i), Payload: []byte("sell 1 at 999")}
@@ -71,6 +76,7 @@ func TestAFullSideGivesUpItsWorstOrder(t *testing.T) {
 }
 
 func TestAFloodOfOrdersShutsNoMarket(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, nil)
 	r.resting = crowded // as if other markets had them
 	r.flood(sureResting+1, protocol.Entry{}, func(i int) protocol.Call {

@@ -3,6 +3,7 @@
 package book
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -39,7 +40,8 @@ type Book struct {
 	sides   [markets][2]side
 	resting int
 
-	scratch []byte
+	requests [64]parsed // by position
+	scratch  []byte
 }
 
 // Open opens a book with a config that has the folder, the network, the origins and the outputs. The
@@ -56,11 +58,12 @@ func Open(config executor.Config, earlier Earlier) (*Book, error) {
 }
 
 func (b *Book) open(config executor.Config, begin func() error) error {
-	config.Venue.Name, config.Version, config.Begin = "orderbook", version, begin
+	config.Venue.Name, config.Version, config.Begin = cmp.Or(config.Venue.Name, "orderbook"), version, begin
 	config.Granted, config.Refused, config.Line, config.Decode = b.tellGrant, b.reject, appendLine, decode
 	b.Executor = executor.New(config)
 	b.orders = executor.NewOrders(b.Executor, executor.OrdersConfig[terms]{
 		Limit: maxOrders, Release: b.take, Cancelled: b.cancel, Missed: b.tellMiss, Tripped: b.tellTrip,
+		Ahead: b.readAhead, Near: b.fetchAround,
 	})
 	if err := b.Executor.Open(b.execute); err != nil {
 		return err
@@ -72,7 +75,7 @@ func (b *Book) open(config executor.Config, begin func() error) error {
 // execute runs one call. The network orders any bytes, so a payload that makes no sense is an event, never an error.
 func (b *Book) execute(call *executor.Call) {
 	var err error
-	switch r := parse(call.Payload); {
+	switch r := b.requestOf(call); {
 	case r.verb == place:
 		err = b.place(call, r.terms)
 	case r.verb == cancelOne:

@@ -61,6 +61,7 @@ func (d *desks) quote(key protocol.PublicKey, first uint64, count int) {
 }
 
 func TestTwoDesksLoseNoneOfEachOthersOrders(t *testing.T) {
+	t.Parallel()
 	d := newDesks(t)
 	d.quote(deskA, 1, 2*nonceWindow)
 	d.quote(deskB, 1, 2*nonceWindow)
@@ -78,6 +79,7 @@ func TestTwoDesksLoseNoneOfEachOthersOrders(t *testing.T) {
 }
 
 func TestNoKeyShutsOutAnother(t *testing.T) {
+	t.Parallel()
 	d, random := newDesks(t), rand.New(rand.NewPCG(1, 1))
 	var highs []uint64
 	for i := range uint64(2 * maxEarly) {
@@ -98,6 +100,7 @@ func TestNoKeyShutsOutAnother(t *testing.T) {
 }
 
 func TestACancelFindsAnotherKeysOrder(t *testing.T) {
+	t.Parallel()
 	d := newDesks(t)
 	old := nonceAt(d.now)
 	d.quote(deskA, 7, 2)
@@ -128,6 +131,7 @@ func TestACancelFindsAnotherKeysOrder(t *testing.T) {
 }
 
 func TestCancellingAnotherKeysOrdersShutsNoKeyOut(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Stamp{guestTime / 2, 1000 * guestTime} {
 		for _, own := range []uint64{1, nonceAt(today)} {
 			d := newDesks(t)
@@ -141,6 +145,7 @@ func TestCancellingAnotherKeysOrdersShutsNoKeyOut(t *testing.T) {
 }
 
 func TestRepeatedCancelsOfAWaitingTakerAreBounded(t *testing.T) {
+	t.Parallel()
 	d := newDesks(t)
 	d.quote(rival, 1, 1)
 	d.send(deskA, 1, "", "buy 5 at 9")
@@ -163,6 +168,7 @@ func TestRepeatedCancelsOfAWaitingTakerAreBounded(t *testing.T) {
 
 // A book of release 0.6.0 that took no grant goes on unasked, so a replay must read its history as that release did.
 func TestAPlainKeysCancelNamesNoKey(t *testing.T) {
+	t.Parallel()
 	d, plain := newDesks(t), protocol.PublicKey{4}
 	d.quote(plain, 5, 1)
 	d.send(plain, 6, "ignored 04000000/6: not an order", "cancel 5 of ", plain)
@@ -176,6 +182,7 @@ func withVersion3(fields string) func(*rig) {
 }
 
 func TestABookWithSharedNoncesKeepsItsResults(t *testing.T) {
+	t.Parallel()
 	if needsChoice(t, withVersion3(`"book":{}`)) {
 		t.Error("a book that had no grant is refused")
 	}

@@ -58,6 +58,7 @@ func (rel *release) finish(r *rig) string {
 }
 
 func TestAStoredBookOfTheReleaseGoesOnAsItDid(t *testing.T) {
+	t.Parallel()
 	for name, hasGrants := range map[string]bool{"plain": false, "grants": true} {
 		rel := loadRelease(name)
 		if needsChoice(t, rel.stored) != hasGrants {
@@ -80,6 +81,7 @@ func TestAStoredBookOfTheReleaseGoesOnAsItDid(t *testing.T) {
 }
 
 func TestABookThatIgnoredOneOfTodaysPayloadsGoesOnOnlyByChoice(t *testing.T) {
+	t.Parallel()
 	for _, payload := range []string{"cancel all", "cancel all after 1", "BT buy 1 at 1", "BT cancel 1"} {
 		rel := loadRelease("plain")
 		for i := range rel.Feed {
@@ -94,6 +96,7 @@ func TestABookThatIgnoredOneOfTodaysPayloadsGoesOnOnlyByChoice(t *testing.T) {
 }
 
 func TestABookThatReachedAnEarlierLimitGoesOnOnlyByChoice(t *testing.T) {
+	t.Parallel()
 	var spent []string
 	for i := range earlierAccounts {
 		spent = append(spent, fmt.Sprintf(`"%v":[1]`, freeKey(i)))
@@ -108,6 +111,7 @@ func TestABookThatReachedAnEarlierLimitGoesOnOnlyByChoice(t *testing.T) {
 }
 
 func TestAStateOfEarlierRulesGoesOnOnlyByChoice(t *testing.T) {
+	t.Parallel()
 	state := withState(`{"version":2,"network":"%v","next":1,"book":{"asks":[{"nonce":1,"quantity":1,"price":9}]}}`, network)
 	if !needsChoice(t, state) || newRig(t, state).resting != 1 {
 		t.Fatal("it must be refused unless its results are to be kept, and must then keep its order")
@@ -115,6 +119,7 @@ func TestAStateOfEarlierRulesGoesOnOnlyByChoice(t *testing.T) {
 }
 
 func TestAStateOfTheReleaseKeepsItsGrants(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, withState(`{"version":2,"network":"%v","next":2,"book":{"keys":{"grants":{"%v":{"owner":"%v"}},"revoked":{"%[3]v/%[2]v":true}}}}`, network, deskA, wallet))
 	for position := 2; position < 4; position++ {
 		r.apply(protocol.Entry{}, deskA, 0, "buy 1 at 9")
@@ -124,6 +129,7 @@ func TestAStateOfTheReleaseKeepsItsGrants(t *testing.T) {
 }
 
 func TestADamagedEarlierStateIsRefusedAndCostsNoEvent(t *testing.T) {
+	t.Parallel()
 	r := prepareRig(t, loadRelease("plain").stored)
 	path, logPath := filepath.Join(r.config.Dir, earlierFile), filepath.Join(r.config.Dir, "events.log")
 	sound, log := must(os.ReadFile(path)), must(os.ReadFile(logPath))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestMarketsShareNoncesAndNothingElse(t *testing.T) {
+	t.Parallel()
 	play(t, newRig(t, nil), 0, []step{
 		{maker, 1, "BT sell 10 at 101", "resting maker/1: sell 10 at 101 in BT"},
 		{maker, 1, "ET sell 10 at 101", "ignored maker/1: that nonce is spent"},
@@ -31,6 +32,7 @@ func TestMarketsShareNoncesAndNothingElse(t *testing.T) {
 }
 
 func TestCancelAllLetsNoHeldTakerBackOut(t *testing.T) {
+	t.Parallel()
 	events := race(t, true, timed{0, maker, 1, "sell 4 at 101"}, timed{0, taker, 2, "buy 1 at 1"}, buy,
 		timed{40, taker, 3, "cancel all"}, timed{60, taker, 4, "cancel all"})
 	const want = `3 cancelling all of taker
@@ -46,6 +48,7 @@ func TestCancelAllLetsNoHeldTakerBackOut(t *testing.T) {
 }
 
 func TestASwitchGoesBeforeTheTakersThatAreDueAfterIt(t *testing.T) {
+	t.Parallel()
 	set := func(ms protocol.Stamp, wait int) timed {
 		return timed{ms, maker, 100 + uint64(ms), fmt.Sprint("cancel all after ", wait)}
 	}
@@ -71,6 +74,7 @@ func TestASwitchGoesBeforeTheTakersThatAreDueAfterIt(t *testing.T) {
 }
 
 func TestASwitchWaitsForTheSettledTimeThroughARestart(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, nil)
 	at := func(now, settled protocol.Stamp) protocol.Entry {
 		return protocol.Entry{Time: protocol.EntryTime(today+now*protocol.Second, today+settled*protocol.Second), ID: expiring(2 * today)}
@@ -104,6 +108,7 @@ func randomCall(random *rand.Rand, i int) protocol.Call {
 }
 
 func TestCopiesThatRestartOrReplayHaveOneHash(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64, live bool, last string) (events string, saved executor.Snapshot) {
 		r := newRig(t, func(r *rig) {
 			r.past, r.config.Saved = &executor.Past{Grants: deskGrants()}, func(s executor.Snapshot) { saved = s }

@@ -38,6 +38,7 @@ func play(t *testing.T, r *rig, now protocol.Stamp, steps ...step) {
 }
 
 func TestBook(t *testing.T) {
+	t.Parallel()
 	play(t, newRig(t, nil), 0, []step{
 		{maker, 1, "sell 10 at 101", "resting maker/1: sell 10 at 101"},
 		{maker, 2, "sell 5 at 100", "resting maker/2: sell 5 at 100"},
@@ -54,6 +55,7 @@ func TestBook(t *testing.T) {
 }
 
 func TestANonceFillsOnce(t *testing.T) {
+	t.Parallel()
 	play(t, newRig(t, nil), 0, []step{
 		{maker, 1, "sell 10 at 101", "resting maker/1: sell 10 at 101"},
 		{taker, 1, "buy 5 at 101", "trade 5 at 101: taker/1 takes from maker/1"},
@@ -64,6 +66,7 @@ func TestANonceFillsOnce(t *testing.T) {
 }
 
 func TestACancelThatOvertakesItsOrderHolds(t *testing.T) {
+	t.Parallel()
 	play(t, newRig(t, nil), 0, []step{
 		{maker, 2, "cancel 1", "cancelled maker/1 in advance"},
 		{maker, 1, "sell 10 at 101", "ignored maker/1: that nonce is spent"},
@@ -72,6 +75,7 @@ func TestACancelThatOvertakesItsOrderHolds(t *testing.T) {
 }
 
 func TestAnOrderThatIsOrderedAfterItsExpiryIsNotExecuted(t *testing.T) {
+	t.Parallel()
 	b := newRig(t, nil)
 	play(t, b, protocol.Second, step{taker, 1, "buy 10 at 101", "resting taker/1: buy 10 at 101"})
 	play(t, b, protocol.Second+1, step{maker, 1, "sell 1 at 101", "ignored maker/1: it has expired"})
@@ -80,6 +84,7 @@ func TestAnOrderThatIsOrderedAfterItsExpiryIsNotExecuted(t *testing.T) {
 }
 
 func TestATakerWaitsForTheSettledTimeThroughARestart(t *testing.T) {
+	t.Parallel()
 	const ms, start = protocol.Millisecond, 100 * protocol.Second
 	r := newRig(t, nil)
 	for _, step := range []struct {
@@ -125,6 +130,7 @@ func grantVectors() (venue grant.Venue, key protocol.PublicKey, granted, revoked
 }
 
 func TestALateGrantStrandsNoOrder(t *testing.T) {
+	t.Parallel()
 	venue, key, granted, _ := grantVectors()
 	r := newRig(t, func(r *rig) { r.config.Venue = venue })
 	for _, payload := range []string{"sell 1 at 9", string(granted), "sell 1 at 9", "cancel 7"} {
@@ -138,6 +144,7 @@ func TestALateGrantStrandsNoOrder(t *testing.T) {
 }
 
 func TestAGrantedKeyTradesForItsOwnerThroughRestarts(t *testing.T) {
+	t.Parallel()
 	venue, key, granted, revoked := grantVectors()
 	for _, restarts := range []bool{true, false} {
 		r := newRig(t, func(r *rig) { r.config.Venue = venue })
@@ -157,6 +164,7 @@ func TestAGrantedKeyTradesForItsOwnerThroughRestarts(t *testing.T) {
 }
 
 func TestSpentNoncesOutliveARestartAndAnUpgrade(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, withState(`{"version":1,"network":"%s","next":1,"logged":0,"book":{"bids":null,"asks":[{"account":"%s","nonce":1,"quantity":1,"price":9}]}}`,
 		network, maker.Public()))
 	for _, step := range []step{
@@ -170,6 +178,7 @@ func TestSpentNoncesOutliveARestartAndAnUpgrade(t *testing.T) {
 }
 
 func TestCrashBetweenLogAndStateRepeatsNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, nil)
 	r.apply(protocol.Entry{}, maker.Public(), 1, "saved")
 	if _, err := Open(r.config, Earlier{}); err == nil {

@@ -54,10 +54,36 @@ func (b *Book) side(market Market, sells bool) *side {
 	return &b.sides[market][0]
 }
 
-// levelOf returns the index of a rank's level, which it adds if there is none.
+// guess returns where a rank's level would be if the side's prices were evenly spread. The side must have a level.
+func (s *side) guess(rank uint64) int {
+	last := len(s.levels) - 1
+	worst, best := s.levels[0].rank, s.levels[last].rank
+	switch {
+	case rank >= best:
+		return last
+	case rank <= worst:
+		return 0
+	}
+	return int(float64(rank-worst)/float64(best-worst)*float64(last) + 0.5)
+}
+
+// levelOf returns the index of a rank's level, which it adds if there is none. It searches outwards from a guess, which touches less memory.
 func (s *side) levelOf(rank uint64) int {
-	at, found := slices.BinarySearchFunc(s.levels, rank, func(l level, rank uint64) int { return cmp.Compare(l.rank, rank) })
-	if !found {
+	low, high := 0, 0
+	if len(s.levels) > 0 {
+		if low = s.guess(rank); s.levels[low].rank == rank {
+			return low
+		}
+		high = low + 1
+	}
+	for step := 1; low > 0 && s.levels[low].rank > rank; step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := 1; high < len(s.levels) && s.levels[high-1].rank < rank; step *= 2 {
+		low, high = high, min(high+step, len(s.levels))
+	}
+	at, found := slices.BinarySearchFunc(s.levels[low:high], rank, func(l level, rank uint64) int { return cmp.Compare(l.rank, rank) })
+	if at += low; !found {
 		s.levels = slices.Insert(s.levels, at, level{rank: rank})
 	}
 	return at

@@ -44,6 +44,7 @@ var (
 const hit = "trade 10 at 101: taker/1 takes from maker/1"
 
 func TestNoLaterOrderKeepsAHeldTakerFromItsMaker(t *testing.T) {
+	t.Parallel()
 	for name, calls := range map[string][]timed{
 		"a better offer":              {quote, buy, {80, taker, 2, "sell 10 at 100"}},
 		"its cancel":                  {quote, buy, {80, taker, 2, "cancel 1"}},
@@ -56,6 +57,7 @@ func TestNoLaterOrderKeepsAHeldTakerFromItsMaker(t *testing.T) {
 }
 
 func TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt(t *testing.T) {
+	t.Parallel()
 	var seen error
 	if !strings.Contains(race(t, true, quote, decoy, buy), hit) && strings.Contains(race(t, true, quote, decoy, buy, pull, timed{240, maker, 2, "cancel 1"}), hit) {
 		seen = errors.New("a choice at 200 ms beat a cancel at 240 ms")
@@ -64,6 +66,7 @@ func TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt(t *testing.T) {
 }
 
 func TestHeldTakersShareMakersInTheirOrder(t *testing.T) {
+	t.Parallel()
 	events := race(t, true, timed{0, maker, 1, "sell 5 at 100"}, timed{0, maker, 2, "sell 5 at 101"},
 		timed{20, taker, 1, "buy 3 at 101"}, timed{40, taker, 2, "buy 9 at 101"})
 	const want = `2 trade 3 at 100: taker/1 takes from maker/1
@@ -77,6 +80,7 @@ func TestHeldTakersShareMakersInTheirOrder(t *testing.T) {
 }
 
 func TestALiveCopyAndAReplayAgree(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(50) {
 		random, calls := rand.New(rand.NewPCG(seed, 1)), make([]timed, 100)
 		var ms protocol.Stamp

@@ -3,6 +3,8 @@ package flat
 import (
 	"hash/maphash"
 	"iter"
+	"math/bits"
+	"math/rand/v2"
 	"unsafe"
 )
 
@@ -21,11 +23,35 @@ type slot struct {
 	ref  Ref
 }
 
-// seed keeps strangers from choosing keys that collide.
-var seed = maphash.MakeSeed()
+// These keep strangers from choosing keys that collide.
+var seed, secret = maphash.MakeSeed(), rand.Uint64() | 1
 
 // Hash returns a key's hash for an Index.
 func Hash[K comparable](key *K) uint32 { return uint32(maphash.Comparable(seed, *key)) }
+
+// HashWith returns a hash of a key and a number.
+func HashWith[K comparable](key *K, number uint64) uint32 {
+	high, low := bits.Mul64(maphash.Comparable(seed, *key)^number, secret)
+	high, low = bits.Mul64(high^secret, low^0x9e3779b97f4a7c15)
+	return uint32(high ^ low)
+}
+
+// Prefetch starts to bring a value into the processor's cache.
+func Prefetch[T any](value *T) {
+	prefetch(unsafe.Pointer(value), unsafe.Add(unsafe.Pointer(value), max(unsafe.Sizeof(*value), 1)-1))
+}
+
+// Prefetch starts to fetch where a hash is filed.
+func (x *Index) Prefetch(hash uint32) { Prefetch(&x.slots[x.home(hash)]) }
+
+// Guess returns a Ref that has a hash, or zero.
+func (x *Index) Guess(hash uint32) Ref {
+	i := x.home(hash)
+	for x.slots[i].ref != 0 && x.slots[i].hash != hash {
+		i = x.after(i)
+	}
+	return x.slots[i].ref
+}
 
 // NewIndex returns an Index for up to limit Refs. Once the Store is loaded, fill must add them.
 func NewIndex(s *Store, limit int, fill func()) *Index {
@@ -104,7 +130,7 @@ func (x *Index) Remove(hash uint32, ref Ref) {
 // Map is a Pool whose values have keys.
 type Map[K comparable, V any] struct {
 	*Pool[Pair[K, V]]
-	index *Index
+	Index *Index
 }
 
 // Pair is an element of a Map.
@@ -116,9 +142,9 @@ type Pair[K comparable, V any] struct {
 // NewMap adds a Map to a Store.
 func NewMap[K comparable, V any](s *Store, name string, limit int) *Map[K, V] {
 	m := &Map[K, V]{Pool: NewPool[Pair[K, V]](s, name, limit)}
-	m.index = NewIndex(s, limit, func() {
+	m.Index = NewIndex(s, limit, func() {
 		for ref := range m.Refs() {
-			m.index.Add(Hash(&m.Peek(ref).Key), ref)
+			m.Index.Add(Hash(&m.Peek(ref).Key), ref)
 		}
 	})
 	return m
@@ -126,7 +152,7 @@ func NewMap[K comparable, V any](s *Store, name string, limit int) *Map[K, V] {
 
 // Find returns a key's Ref, or zero.
 func (m *Map[K, V]) Find(key *K) Ref {
-	for ref := range m.index.Candidates(Hash(key)) {
+	for ref := range m.Index.Candidates(Hash(key)) {
 		if m.Peek(ref).Key == *key {
 			return ref
 		}
@@ -141,12 +167,12 @@ func (m *Map[K, V]) Value(ref Ref) *V { return &m.At(ref).Value }
 func (m *Map[K, V]) Add(key *K) Ref {
 	ref, pair := m.Pool.Add()
 	pair.Key = *key
-	m.index.Add(Hash(key), ref)
+	m.Index.Add(Hash(key), ref)
 	return ref
 }
 
 // Remove frees a key and its value.
 func (m *Map[K, V]) Remove(ref Ref) {
-	m.index.Remove(Hash(&m.Peek(ref).Key), ref)
+	m.Index.Remove(Hash(&m.Peek(ref).Key), ref)
 	m.Pool.Remove(ref)
 }

@@ -63,53 +63,9 @@ func (p *Pool[T]) Refs() iter.Seq[Ref] {
 	}
 }
 
-// Queue gives its values back in the order in which they came.
-type Queue[T any] struct {
-	links *Pool[link[T]]
-	ends  array[[2]Ref] // the first and the last, in one cell
-}
-
-type link[T any] struct {
-	Value T
-	Next  Ref
-}
-
-// NewQueue adds a Queue to a Store.
-func NewQueue[T any](s *Store, name string, limit int) *Queue[T] {
-	q := &Queue[T]{NewPool[link[T]](s, name, limit), newArray[[2]Ref](s, name+"/ends", 1)}
-	q.ends.Cells = 1
-	return q
-}
-
-// Len returns how many values it holds.
-func (q *Queue[T]) Len() int { return q.links.Len() }
-
-// Push adds a value. There must be room.
-func (q *Queue[T]) Push(value T) {
-	ref, added := q.links.Add()
-	added.Value = value
-	ends := q.ends.at(0)
-	if ends[0] == 0 {
-		ends[0] = ref
-	} else {
-		q.links.At(ends[1]).Next = ref
+// PrefetchFree starts to fetch the values that the next few calls of Add will give.
+func (p *Pool[T]) PrefetchFree(count int) {
+	for _, ref := range p.free.cells[max(p.free.Cells-count, 0):p.free.Cells] {
+		Prefetch(p.Peek(ref))
 	}
-	ends[1] = ref
-}
-
-// First returns the oldest value, for reading, or nil.
-func (q *Queue[T]) First() *T {
-	if ref := q.ends.cells[0][0]; ref != 0 {
-		return &q.links.Peek(ref).Value
-	}
-	return nil
-}
-
-// Pop removes the oldest value, and returns it.
-func (q *Queue[T]) Pop() T {
-	ends := q.ends.at(0)
-	first := *q.links.Peek(ends[0])
-	q.links.Remove(ends[0])
-	ends[0] = first.Next
-	return first.Value
 }
