@@ -27,9 +27,12 @@ type trafficCall struct {
 
 func timeOfCall(i int) protocol.Stamp { return today + protocol.Stamp(i)*protocol.Microsecond }
 
-func newTraffic(accounts, calls int, even bool) *traffic {
+// positions is the length of the traffic. It ends just before a snapshot, so a restart after a kill repeats the most.
+const positions = 3 << 22
+
+func newTraffic(accounts int, even bool) *traffic {
 	const makers, marketCount = 500, 200
-	t, random := new(traffic), rand.New(rand.NewPCG(uint64(accounts), uint64(calls)))
+	t, random := new(traffic), rand.New(rand.NewPCG(uint64(accounts), 1))
 	zipf := func(count int) func() uint64 { return rand.NewZipf(random, 1.1, 4, uint64(count-1)).Uint64 }
 	busyMaker, busyMarket, busyAccount := zipf(makers), zipf(marketCount), zipf(accounts-makers)
 	add := func(account uint64, payload []byte) uint64 {
@@ -46,7 +49,7 @@ func newTraffic(accounts, calls int, even bool) *traffic {
 	for account := range uint64(accounts) {
 		last[account] = order(account, account%marketCount, 20+random.IntN(500))
 	}
-	for len(t.calls) < accounts+calls {
+	for len(t.calls) < positions {
 		account := makers + busyAccount()
 		if even {
 			account = makers + random.Uint64N(uint64(accounts-makers))
@@ -70,7 +73,7 @@ func newTraffic(accounts, calls int, even bool) *traffic {
 			last[account] = 0
 		}
 	}
-	t.calls = t.calls[:accounts+calls]
+	t.calls = t.calls[:positions]
 	return t
 }
 
@@ -94,14 +97,13 @@ func (t *traffic) play(b *Book, end int) {
 
 // BenchmarkBook times execution with its log, the owners' events and snapshots, and then opening the folder. It reads no feed.
 func BenchmarkBook(b *testing.B) {
-	const calls = 9_000_000
 	for _, c := range []struct {
 		name     string
 		accounts int
 		even     bool
 	}{{"small", 2000, false}, {"large", 2_000_000, false}, {"even", 2_000_000, true}} {
 		b.Run(c.name, func(b *testing.B) {
-			t := newTraffic(c.accounts, calls, c.even)
+			t, calls := newTraffic(c.accounts, c.even), positions-c.accounts
 			for b.Loop() {
 				b.StopTimer()
 				var saved executor.Snapshot
@@ -117,7 +119,7 @@ func BenchmarkBook(b *testing.B) {
 				b.Logf("%d orders are open, and %v", r.orders.Len(), saved)
 				b.StartTimer()
 			}
-			b.ReportMetric(float64(b.N)*calls/b.Elapsed().Seconds(), "calls/s")
+			b.ReportMetric(float64(b.N*calls)/b.Elapsed().Seconds(), "calls/s")
 		})
 	}
 }

@@ -46,12 +46,12 @@ func (d *desks) post(key protocol.PublicKey, nonce uint64, payload ...any) {
 func (d *desks) send(key protocol.PublicKey, nonce uint64, want string, payload ...any) {
 	d.Helper()
 	d.post(key, nonce, payload...)
-	if got := positions.ReplaceAllString(d.events(), "0 "); !strings.Contains(got, want) || want == "" && got != "" {
+	if got := linePosition.ReplaceAllString(d.events(), "0 "); !strings.Contains(got, want) || want == "" && got != "" {
 		d.Fatalf("%q with nonce %d: got %q, want %q", fmt.Sprint(payload...), nonce, got, want)
 	}
 }
 
-var positions = regexp.MustCompile(`(?m)^\d+ `)
+var linePosition = regexp.MustCompile(`(?m)^\d+ `)
 
 func (d *desks) quote(key protocol.PublicKey, first uint64, count int) {
 	d.Helper()

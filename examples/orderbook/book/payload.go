@@ -82,10 +82,17 @@ func parse(payload []byte) (r request) {
 		r.verb = cancelAllAfter
 	case count == 2 && parseNumber(words[1], &r.number):
 		r.verb = cancelOne
-	case count == 4 && is(2, "of") && parseNumber(words[1], &r.number) && r.key.UnmarshalText(words[3]) == nil:
+	case count == 4 && is(2, "of") && parseNumber(words[1], &r.number) && parseKey(words[3], &r.key):
 		r.verb = cancelOf
 	}
 	return r
+}
+
+func parseKey(word []byte, into *protocol.PublicKey) bool {
+	var key protocol.PublicKey // it alone goes on the heap
+	err := key.UnmarshalText(word)
+	*into = key
+	return err == nil
 }
 
 func parseNumber(word []byte, into *uint64) bool {

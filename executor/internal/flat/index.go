@@ -1,10 +1,7 @@
 package flat
 
 import (
-	"hash/maphash"
 	"iter"
-	"math/bits"
-	"math/rand/v2"
 	"unsafe"
 )
 
@@ -21,19 +18,6 @@ type Index struct {
 type slot struct {
 	hash uint32
 	ref  Ref
-}
-
-// These keep strangers from choosing keys that collide.
-var seed, secret = maphash.MakeSeed(), rand.Uint64() | 1
-
-// Hash returns a key's hash for an Index.
-func Hash[K comparable](key *K) uint32 { return uint32(maphash.Comparable(seed, *key)) }
-
-// HashWith returns a hash of a key and a number.
-func HashWith[K comparable](key *K, number uint64) uint32 {
-	high, low := bits.Mul64(maphash.Comparable(seed, *key)^number, secret)
-	high, low = bits.Mul64(high^secret, low^0x9e3779b97f4a7c15)
-	return uint32(high ^ low)
 }
 
 // Prefetch starts to bring a value into the processor's cache.
