@@ -15,6 +15,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/client"
@@ -93,7 +94,7 @@ type cause struct {
 	time     protocol.Stamp
 }
 
-// Executor is one copy of a venue. Only ServeHTTP is safe for concurrent use.
+// Executor is one copy of a venue. Only ServeHTTP and Read are safe for concurrent use.
 type Executor struct {
 	config  Config
 	execute func(*Call)
@@ -101,7 +102,8 @@ type Executor struct {
 	cause   cause
 	group   [groupCalls]Call
 	guesses [groupCalls]guess
-	busy    bool // the venue's functions may be running
+	busy    bool       // the venue's functions may be running
+	tables  sync.Mutex // held while the store is in use
 	store   flat.Store
 	nonces  nonces
 	grants  grant.Table
@@ -164,6 +166,13 @@ func (x *Executor) declare() *flat.Store {
 // Next returns the first position that has not been executed.
 func (x *Executor) Next() uint64 { return x.state.Next }
 
+// Read lets another goroutine look at the tables once Open has returned. Execution waits meanwhile, and look must change nothing.
+func (x *Executor) Read(look func()) {
+	x.tables.Lock()
+	defer x.tables.Unlock()
+	look()
+}
+
 // Run executes the feed from Next, until ctx ends or something fails. After a failed write, mend the disk and start again: nothing is lost.
 // An executor passes no bundles on, so its client can safely have SkipSignatures, which saves time.
 func (x *Executor) Run(ctx context.Context, network *client.Client) error {
@@ -206,6 +215,8 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 }
 
 func (x *Executor) steps(calls []Call) {
+	x.tables.Lock()
+	defer x.tables.Unlock()
 	x.busy = true
 	x.fetchAhead(calls)
 	for i := range calls {
@@ -237,6 +248,8 @@ func (x *Executor) Settle(settled protocol.Stamp) error {
 	if err := x.usable(); err != nil {
 		return err
 	}
+	x.tables.Lock()
+	defer x.tables.Unlock()
 	if x.busy = true; x.orders != nil {
 		x.orders.settle(settled)
 	}
@@ -266,9 +279,11 @@ func (x *Executor) Close() error {
 		x.fail(errors.New("the venue panicked"))
 	}
 	x.saver.wait()
+	x.tables.Lock()
 	if x.usable() == nil && x.hasChanged() {
 		x.save()
 	}
+	x.tables.Unlock()
 	x.publisher.stop()
 	x.saver.wait()
 	err := x.usable()

@@ -59,7 +59,7 @@ func TestNoFaultLosesOrRepeatsAnything(t *testing.T) {
 			files.Kill()
 		}
 		second, err := runToEnd(dir, files)
-		saved := append(first.saved, second.saved...)
+		saved := slices.Concat(first.saved, second.saved)
 		if err != nil || second.state.Next != want.state.Next || len(saved) > 0 && saved[len(saved)-1].Position == 2400 && saved[len(saved)-1] != want.saved[len(want.saved)-1] {
 			t.Fatalf("step %d: it ended with %v, after the snapshots %v", step, err, saved)
 		}

@@ -121,7 +121,8 @@ func (m *mail) add(batch []byte, executed uint64) error {
 		bucket := &m.Buckets[owner.bucket()]
 		b := binary.LittleEndian.AppendUint32(append(*bucket, owner[:]...), uint32(m.Next-m.First))
 		b = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(b, e.Position), uint16(len(e.Data)))
-		*bucket, m.filled, m.Next = append(b, e.Data...), m.filled+size, m.Next+1
+		b = append(b, e.Data...)
+		*bucket, m.filled, m.Next = b, m.filled+size, m.Next+1
 		if readers := m.readers[*owner]; len(readers) > 0 && !readers[0].due { // if the oldest is due, so are all
 			for _, r := range readers {
 				r.due, m.woken = true, append(m.woken, r)

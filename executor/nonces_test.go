@@ -83,7 +83,8 @@ func TestEarlyCancelsAreBoundedAndLapse(t *testing.T) {
 	if e.names.Len() != maxEarly {
 		t.Errorf("it keeps %d early cancels", e.names.Len())
 	}
-	for i := 0; e.add(Name{Owner: keyOf(i)}); i++ {
+	for i := range maxAllEarly {
+		e.add(Name{Owner: keyOf(i)})
 	}
 	renewed := Name{Owner: desk, Nonce: maxEarly}
 	for _, want := range []int{maxAllEarly, 1, 0} {

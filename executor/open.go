@@ -55,6 +55,9 @@ func (x *Executor) Open(execute func(*Call)) (err error) {
 }
 
 func (x *Executor) openFiles() error {
+	if err := x.config.files.SyncDir(x.config.Dir); err != nil { // a kill may have left the snapshot's name unsynced
+		return err
+	}
 	wanted := x.state.Rules
 	found, err := x.load()
 	if err != nil {

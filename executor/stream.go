@@ -46,7 +46,7 @@ func (x *Executor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return // Accept has answered
 	}
-	defer socket.CloseNow()
+	defer socket.CloseNow() //nolint:errcheck // nothing is left to send
 	ctx, stop := context.WithCancel(socket.CloseRead(request.Context()))
 	defer stop()
 	defer context.AfterFunc(x.mail.running, stop)()

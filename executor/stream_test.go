@@ -23,7 +23,7 @@ func dial(t *testing.T, s *sums, query string) *websocket.Conn {
 	socket, _, err := websocket.Dial(t.Context(), server.URL+"?"+query, nil) //nolint:bodyclose // Dial closes it
 	must(0, err)
 	socket.SetReadLimit(MaxMessage)
-	t.Cleanup(func() { socket.CloseNow() })
+	t.Cleanup(func() { _ = socket.CloseNow() })
 	return socket
 }
 

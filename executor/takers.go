@@ -27,9 +27,10 @@ type waiter struct {
 }
 
 // Hold delays an order that the current call has just placed, and that would take liquidity. Any cancel that
-// every honest operator had received within the delay then goes first. After an error the venue must close the order.
+// every honest operator had received within the delay then goes first. If it fails, it closes the order.
 func (o *Orders[T]) Hold(order *Order[T]) error {
 	if o.waiting.Len() >= maxWaiting {
+		o.Close(order)
 		return ErrTooManyTakers
 	}
 	order.held = true

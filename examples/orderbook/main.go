@@ -90,10 +90,10 @@ func follow(ctx context.Context, b *book.Book, network *client.Client) error {
 }
 
 func unlessStopped(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return nil
+	if ctx.Err() == nil {
+		return err
 	}
-	return err
+	return nil
 }
 
 func open(ctx context.Context, network *client.Client) (*book.Book, error) {

@@ -65,7 +65,7 @@ func (b *Book) open(config executor.Config, begin func() error) error {
 		Limit: maxOrders, Release: b.take, Cancelled: b.cancel, Missed: b.tellMiss, Tripped: b.tellTrip,
 		Ahead: b.readAhead, Near: b.fetchAround,
 	})
-	if err := b.Executor.Open(b.execute); err != nil {
+	if err := b.Open(b.execute); err != nil {
 		return err
 	}
 	b.rebuildSides()
@@ -111,8 +111,9 @@ func (b *Book) place(call *executor.Call, t terms) error {
 	case !b.crosses(o):
 		b.rest(o, direct)
 	default:
+		placed := *o // a failed Hold closes it
 		if err := b.orders.Hold(o); err != nil {
-			b.drop(o, err)
+			b.tellOrder(&placed, &event{kind: dropped, reason: err.Error()})
 		}
 	}
 	return nil

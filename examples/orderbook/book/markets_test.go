@@ -1,10 +1,15 @@
 package book
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 
 	"tidewater/executor"
 	"tidewater/protocol"
@@ -163,4 +168,43 @@ func FuzzEveryPayloadGetsALine(f *testing.F) {
 			t.Errorf("%q gave no line", payload)
 		}
 	})
+}
+
+func TestAnOwnersStreamHasTheManualsEvents(t *testing.T) {
+	t.Parallel()
+	d := newDesks(t)
+	d.post(deskA, 7, "BT sell 10 at 101")
+	d.post(taker.Public(), 1<<63, "BT buy 4 at 105")
+	d.now += protocol.Second
+	d.post(deskA, 7, "BT sell 10 at 101")
+	d.post(deskB, 1, "cancel all after 5000")
+	must(0, d.Settle(d.now+6*protocol.Second))
+	must(0, d.Sync())
+	server := httptest.NewServer(d.Book)
+	defer server.Close()
+	const order = `"placed":0,"market":"BT","side":"sell","price":"101","left":`
+	for owner, want := range map[protocol.PublicKey]string{
+		wallet: `0 0 {"type":"resting","nonce":"7","key":"A",` + order + `"10"}
+2 1 {"type":"fill","nonce":"7","key":"A",` + order + `"6","quantity":"4","role":"maker"}
+3 2 {"type":"rejected","nonce":"7","key":"A","reason":"that nonce is spent"}
+4 3 {"type":"switch_set","nonce":"1","key":"B","wait_ms":5000}
+5 3 {"type":"switch_tripped","nonce":"0"}
+6 3 {"type":"cancelled","nonce":"7","key":"A",` + order + `"6"}
+`,
+		taker.Public(): `1 1 {"type":"fill","nonce":"9223372036854775808","placed":1,"market":"BT","side":"buy","price":"101","left":"0","quantity":"4","role":"taker"}
+`,
+	} {
+		socket, _, err := websocket.Dial(t.Context(), fmt.Sprintf("%s?owner=%v&from=0", server.URL, owner), nil) //nolint:bodyclose // Dial closes it
+		must(0, err)
+		var message executor.Message[json.RawMessage]
+		must(0, wsjson.Read(t.Context(), socket, &message))
+		_ = socket.CloseNow()
+		got := ""
+		for _, e := range message.Events {
+			got += fmt.Sprintln(e.Number, e.Position, string(e.Event))
+		}
+		if got = strings.NewReplacer(deskA.String(), "A", deskB.String(), "B").Replace(got); got != want {
+			t.Errorf("got\n%swant\n%s", got, want)
+		}
+	}
 }

@@ -69,7 +69,7 @@ func printFills(ctx context.Context, url string, limit int) error {
 	if err != nil {
 		return err
 	}
-	defer socket.CloseNow()
+	defer socket.CloseNow() //nolint:errcheck // nothing is left to send
 	socket.SetReadLimit(executor.MaxMessage)
 	for fills := 0; ; {
 		var message executor.Message[book.Report]
