@@ -44,6 +44,8 @@ type runCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"Where blocks and state are kept."`
 	Listen  string `default:"127.0.0.1:8545" help:"Where wallets connect, by HTTP or WebSocket."`
 
+	passFlags
+
 	TrustedProxies string `placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 }
 
@@ -92,6 +94,10 @@ func (c *runCommand) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	payer, err := c.readPayer(genesis)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
@@ -112,6 +118,9 @@ func (c *runCommand) serve(ctx context.Context) error {
 		return err
 	}
 	defer network.Close()
+	if err := payer.carry(network); err != nil {
+		return err
+	}
 	latest, err := network.Certificate(ctx, 0)
 	if err != nil {
 		return err
@@ -129,7 +138,7 @@ func (c *runCommand) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	node := &node{chain: chain, target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
 	node.Gateway, err = gateway.New(ctx, gateway.Config{
-		Chain: chain, Queue: chain.Queue(), Secret: secret, Clock: now, Checked: checked, MaxPayload: genesis.Params.MaxPayload,
+		Chain: chain, Queue: chain.Queue(), Secret: secret, Payer: payer.key, Clock: now, Checked: checked, MaxPayload: genesis.Params.MaxPayload,
 		NewStream: func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) },
 	})
 	if err != nil {
@@ -147,6 +156,7 @@ func (c *runCommand) serve(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastAnswers, hangUp) })
 	group.Go(func() error { return wallets.Serve(answering, listener, server) })
 	group.Go(func() error { own.Run(ctx); return nil })
+	group.Go(func() error { payer.renew(ctx, network); return nil })
 	group.Go(func() error {
 		if latest.Result.Size < config.From {
 			fmt.Printf("Waiting for the feed to reach position %d, the rollup's \"from\". It has %d positions.\n", config.From, latest.Result.Size)

@@ -40,4 +40,5 @@ var (
 
 	tagNever = newTag("never")
 	tagNonce = newTag("nonce")
+	tagPass  = newTag("pass")
 )

@@ -28,9 +28,12 @@ const (
 	CodeTimeout            Code = 15
 	CodeInternal           Code = 16
 	CodeNotEnabled         Code = 17
+	CodeNoPass             Code = 18
+	CodeOverPass           Code = 19
+	CodeOverIssuer         Code = 20
 
 	// LastCode is the highest that this version knows.
-	LastCode = CodeNotEnabled
+	LastCode = CodeOverIssuer
 )
 
 var codes = [...]struct {
@@ -54,6 +57,9 @@ var codes = [...]struct {
 	CodeTimeout:            {"timeout", "the wait ended before the outcome was known", true, false},
 	CodeInternal:           {"internal", "this node failed to answer", true, false},
 	CodeNotEnabled:         {"not_enabled", "the network takes no calls until its operators approve new rules with tidewater rules", true, false},
+	CodeNoPass:             {"no_pass", "the account has shown no valid pass, and the free part is used up; GET /v1/issuers says where to get one", true, false},
+	CodeOverPass:           {"over_pass", "the account is over the calls or bytes of its pass; its issuer can give a larger one: see GET /v1/issuers", true, false},
+	CodeOverIssuer:         {"over_issuer", "the passes of this issuer are over their total; the operators can raise it: see GET /v1/issuers", true, false},
 }
 
 func (c Code) known() bool { return c > 0 && int(c) < len(codes) }
@@ -73,6 +79,12 @@ func (c Code) Retry() bool { return c.known() && codes[c].retry }
 // now and later. A code that depends on one node's load, clock or history is
 // not final: the transaction may still take a position through the others.
 func (c Code) Final() bool { return c.known() && codes[c].final }
+
+// OfPasses reports whether the code names a limit of a network with issuers.
+func (c Code) OfPasses() bool { return c == CodeNoPass || c == CodeOverPass || c == CodeOverIssuer }
+
+// Sheds reports whether the code says that too much was sent, by this sender or by all.
+func (c Code) Sheds() bool { return c == CodeBusy || c == CodeRateLimited || c.OfPasses() }
 
 // Err returns the code as an error with its usual message.
 func (c Code) Err() *Error {

@@ -50,6 +50,7 @@ const (
 	KindFollow       FrameKind = 3
 	kindRelease      FrameKind = 4 // clients of release 0.6.0 send it
 	KindSubmitBundle FrameKind = 5
+	KindShowPass     FrameKind = 6
 
 	KindHello          FrameKind = 128
 	KindCertificate    FrameKind = 129
@@ -69,6 +70,7 @@ const (
 	KindTally          FrameKind = 144
 	KindLate           FrameKind = 145
 	KindAllowance      FrameKind = 146
+	KindIssuers        FrameKind = 147
 )
 
 // Frame is a pointer to the type that a FrameKind names, or an *Unknown.

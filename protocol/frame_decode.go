@@ -21,6 +21,8 @@ func (r *Reader) clientFrame() Frame {
 		return &SubmitBundle{Receipts: flags&flagReceipts != 0, Forward: flags&flagForward != 0, Bundle: r.Bundle()}
 	case KindWatch:
 		return &Watch{IDs: r.ids(MaxFrameItems)}
+	case KindShowPass:
+		return &ShowPass{r.Pass()}
 	case kindRelease:
 		return &Unknown{Kind: kind, Fields: r.Bytes(r.Len())}
 	case KindFollow:
@@ -95,6 +97,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		return &Advice{Rate: r.Rate()}
 	case KindAllowance:
 		return &Allowance{Rate: r.Rate()}
+	case KindIssuers:
+		return r.Issuers()
 	case KindCutback:
 		return new(r.Cutback())
 	case KindError:

@@ -38,6 +38,21 @@ func (s *Sender) reviewAllowance(now time.Time) {
 	}
 }
 
+// whyHeldBack returns the error of a call that is not sent. It names the limit on passes, if that is why most nodes give an allowance.
+func (s *Sender) whyHeldBack() error {
+	var space [protocol.MaxOperators]protocol.Code
+	codes := space[:0]
+	for _, l := range s.links {
+		if l.up && limits(l.allowance) {
+			codes = append(codes, l.limit)
+		}
+	}
+	if code := Commonest(codes); code.OfPasses() {
+		return NotSent(code.Err())
+	}
+	return ErrNotSent
+}
+
 func limits(rate float32) bool { return rate > 0 && rate <= math.MaxFloat32 }
 
 // vouched returns the lowest limit that enough nodes give, where zero is none. It takes f+1 operators, so

@@ -55,9 +55,7 @@ type bundle struct {
 	pruned  set           // the nodes that say that they have pruned its time
 }
 
-func (b *bundle) shed() bool {
-	return b.refusal == protocol.CodeBusy || b.refusal == protocol.CodeRateLimited
-}
+func (b *bundle) shed() bool { return b.refusal.Sheds() }
 
 // Size returns the most that calls add to a bundle, which is if each has an account of its own.
 func Size(calls []protocol.UnsignedCall) (size int) {

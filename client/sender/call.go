@@ -127,7 +127,7 @@ func (s *Sender) holdBack(f *Flight, now time.Time) {
 	blocked := stalled || s.wouldGoStale((f.lastExpiry - f.born).Duration())
 	for i := range f.items {
 		if it := &f.items[i]; !it.ended && (blocked || !s.restraint.allowsItems(f.items[i:i+1], advice.CallBurst, now)) {
-			s.end(it, Outcome{Err: ErrNotSent})
+			s.end(it, Outcome{Err: s.whyHeldBack()})
 		}
 	}
 }

@@ -51,10 +51,14 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	c.asked = now
 	c.leaveBehind(s.view.time)
 	switch life := s.lifetime(c); {
+	case s.holed(c) && c.holes[0].bundle.refusal.OfPasses():
+		return NotSent(c.holes[0].bundle.refusal.Err())
 	case s.holed(c), c.first != nil && s.overdue(c, life, now.Sub(c.first.created)):
 		return errBehind
-	case s.wouldGoStale(life), !s.restraint.allowsCalls(calls, false, now):
+	case s.wouldGoStale(life):
 		return ErrNotSent
+	case !s.restraint.allowsCalls(calls, false, now):
+		return s.whyHeldBack()
 	}
 	return nil
 }

@@ -166,7 +166,7 @@ func (s *Sender) beyondCap(it *item) bool {
 
 // passing reports whether a refusal is for a state of the node that soon passes.
 func passing(code protocol.Code) bool {
-	return code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
+	return code.Sheds() || code == protocol.CodeBehind
 }
 
 // keepRefused replaces the copy that a turn keeps. f may be nil.

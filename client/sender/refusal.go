@@ -21,6 +21,9 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 		if refusal.Code == protocol.CodeBadSignature {
 			from.accused = now
 		}
+		if refusal.Code.Sheds() {
+			from.limit = refusal.Code
+		}
 		if AboutTheClock(refusal.Code) {
 			from.refresh(now)
 		}

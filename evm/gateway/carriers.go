@@ -75,7 +75,7 @@ func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, err e
 	}
 	own, sponsored := 1, 0
 	if isNext && c.credit(c.keyOf(s).Public()) == 0 {
-		most := max(1, min(maxCopiesBytes/len(raw), protocol.MaxBundleCalls/len(payloads)))
+		most := max(1, min(maxCopiesBytes/len(raw), (protocol.MaxBundleCalls-1)/len(payloads))) // one is the payer's
 		own, sponsored = c.share(s, len(raw)/sponsorUnit+len(payloads)+1, most)
 	}
 	for i, payload := range slices.Repeat(payloads, own+sponsored) {

@@ -49,6 +49,8 @@ type Config struct {
 	Clock      func() protocol.Stamp
 	MaxPayload int
 	NewStream  func() (Stream, error)
+	// Payer, unless nil, has a pass. It adds an empty call to each bundle, and so covers the rest.
+	Payer *protocol.PrivateKey
 	// Checked, unless nil, reports whether the operators have vouched for Clock. Otherwise the gateway is behind.
 	Checked func() bool
 }
@@ -61,6 +63,7 @@ type Gateway struct {
 	queue     Queue
 	newStream func() (Stream, error)
 	carriers  *carriers
+	payer     *protocol.PrivateKey
 	failures  *lru.Cache[common.Hash, *failure]
 	// checking limits how many transactions are checked at once. Without it,
 	// checks could fill Go's run queue and delay bundles until they expired.
@@ -130,7 +133,7 @@ func (f *failure) durable() (*failure, error) {
 // New returns a gateway that has taken up what is in its queue. Once ctx has ended, it sends nothing again, and tells waiting wallets the cause.
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
-		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream,
+		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream, payer: config.Payer,
 		carriers:   newCarriers(config.Secret, config.MaxPayload, config.Chain.Credit),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
@@ -290,6 +293,9 @@ func (g *Gateway) send(s *submission) error {
 	calls, err := g.carriers.calls(s, s.tx.Nonce() == unused)
 	if err != nil {
 		return err
+	}
+	if g.payer != nil {
+		calls = append(calls, client.Call{Key: g.payer})
 	}
 	if _, err := u.stream.Send(func(outcomes []client.Outcome) {
 		if err := outcomes[0].Err; err != nil { // they share a bundle, and so its fate

@@ -25,6 +25,7 @@ type commands struct {
 	Submit  submitCommand  `cmd:"" group:"Use a network" help:"Sign and send a transaction, and print its verified receipt."`
 	Receipt receiptCommand `cmd:"" group:"Use a network" help:"Look up and verify the receipt of a transaction, or the proof that it has none."`
 	Verify  verifyCommand  `cmd:"" group:"Use a network" help:"Check a receipt, or a proof of never, offline, against the genesis alone."`
+	Pass    passCommand    `cmd:"" group:"Use a network" help:"Issue a pass, with which an account may send at a rate, or check one."`
 	Feed    feedCommand    `cmd:"" group:"Use a network" help:"Print the verified feed, one JSON line for each position."`
 	Status  statusCommand  `cmd:"" group:"Use a network" help:"Show every operator at a glance."`
 	Audit   auditCommand   `cmd:"" group:"Use a network" help:"Recompute the order from the signed reports, or explain a position."`

@@ -84,7 +84,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
 			TrustedProxies: o.TrustedProxies, Bucket: o.Bucket,
 			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
-			ReservedRates: o.ReservedRates, KeyNote: keyNote, Claimed: volume.Note,
+			ReservedRates: o.ReservedRates, Issuers: o.Issuers.Read, KeyNote: keyNote, Claimed: volume.Note,
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})
 		return errors.Join(err, keyNote.Close())

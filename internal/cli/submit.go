@@ -23,6 +23,7 @@ type submitCommand struct {
 	NoWait   bool           `help:"Fail at once if operators refuse the transaction, although it may yet be ordered. The default sends it again each second, and waits for its receipt or for the proof that it never will be."`
 	SignOnly bool           `help:"Print the signed transaction in hex and send nothing."`
 	Key      string         `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
+	Pass     string         `env:"TIDEWATER_PASS" placeholder:"FILE" help:"The account's pass, on a network that has issuers."`
 	Nonce    *uint64        `help:"The nonce (default: one that rises with the time, as in the clients)."`
 	Expiry   *time.Duration `help:"How long operators may admit it (default 10s, or half the network's cap if that is less)."`
 }
@@ -60,6 +61,9 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
+	if err := c.carry(session, g, tx.Account(), out); err != nil {
+		return err
+	}
 	if key != nil { // sign again, by the operators' clocks
 		if tx, err = session.Sign(key, tx.Nonce(), tx.Payload()); err != nil {
 			return err
@@ -80,6 +84,21 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		out.warn(tooFewWarning(g, session.Status()))
 	}
 	return out.printJSON(receipt)
+}
+
+func (c *submitCommand) carry(session *client.Client, g *protocol.Genesis, account protocol.PublicKey, out *console) error {
+	if c.Pass == "" {
+		return nil
+	}
+	pass, err := config.ReadPass(c.Pass, g.Network())
+	if err != nil {
+		return err
+	}
+	if pass.Account != account {
+		return fmt.Errorf("%s is for the account %s, and this transaction is signed by %s", c.Pass, pass.Account, account)
+	}
+	out.warn(passFault(pass, session))
+	return session.Carry(pass)
 }
 
 // send submits tx in format 1, which readers of every release can follow. After

@@ -36,6 +36,7 @@ type Settings struct {
 	TLSKey        string `toml:"tls_key,omitempty" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"PEM private key of that certificate."`
 	Retain        string `toml:"retain,omitempty" env:"TIDEWATER_RETAIN" placeholder:"SIZE" help:"Delete the oldest history beyond this size, such as 2TB (default all: delete nothing)."`
 	ReservedRates string `toml:"reserved_rates,omitempty" env:"TIDEWATER_RESERVED_RATES" placeholder:"FILE" help:"Accounts, each with the transactions a second that it keeps in an overload."`
+	Issuers       string `toml:"issuers,omitempty" env:"TIDEWATER_ISSUERS" placeholder:"FILE" help:"Whose passes calls need, and what may be sent without one (default issuers.toml, if there is one). A change needs no restart."`
 	Memory        string `toml:"memory,omitempty" env:"TIDEWATER_MEMORY" placeholder:"SIZE" help:"The most memory to use (default 4GiB, or 3GiB with door_listen, and never over the container's limit)."`
 	LogLevel      string `toml:"log_level,omitempty" env:"TIDEWATER_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
 	LogFormat     string `toml:"log_format,omitempty" env:"TIDEWATER_LOG_FORMAT" placeholder:"FORMAT" help:"json or text (default json)."`
@@ -74,6 +75,7 @@ func Load(path string, overrides Settings) (Settings, error) {
 		TLSKey:        cmp.Or(overrides.TLSKey, beside(file.TLSKey)),
 		Retain:        cmp.Or(overrides.Retain, file.Retain, "all"),
 		ReservedRates: cmp.Or(overrides.ReservedRates, beside(file.ReservedRates)),
+		Issuers:       cmp.Or(overrides.Issuers, beside(file.Issuers), beside(usualIssuers)),
 		LogLevel:      cmp.Or(overrides.LogLevel, file.LogLevel, "info"),
 		LogFormat:     cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
 

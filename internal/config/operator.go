@@ -39,6 +39,7 @@ type Operator struct {
 	AdminListen   string
 	TLS           *Certificate // nil for plain HTTP
 	ReservedRates map[protocol.PublicKey]float32
+	Issuers       *IssuersFile
 	RetainBytes   int64        // zero keeps everything
 	Bucket        bucket.Place // nil if it has none
 	Memory        int64
@@ -60,6 +61,8 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o.TLS, tlsErr = ReadCertificate(s.TLSCert, s.TLSKey)
 	o.TrustedProxies, proxiesErr = ParseProxies(s.TrustedProxies)
 	o.ReservedRates, ratesErr = readRates(s.ReservedRates)
+	o.Issuers = &IssuersFile{path: s.Issuers}
+	_, issuersErr := o.Issuers.Read()
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
 	o.Bucket, bucketErr = s.Place()
 	o.Logger, logErr = NewLogger(logs, s.LogLevel, s.LogFormat)
@@ -68,7 +71,7 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 		usual = coreMemory
 	}
 	o.Memory, memoryErr = parseMemory(s.Memory, usual, minOperatorMemory)
-	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, bucketErr, ratesErr, memoryErr, logErr, proxiesErr, s.checkDoors()); err != nil {
+	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, bucketErr, ratesErr, issuersErr, memoryErr, logErr, proxiesErr, s.checkDoors()); err != nil {
 		return nil, err
 	}
 

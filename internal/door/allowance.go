@@ -11,9 +11,10 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// allowance is what one stream may send in an overload.
+// allowance is what one stream may send while it is limited.
 type allowance struct {
 	rate  atomic.Uint32 // the bits of a float32, which is zero for no limit
+	limit atomic.Uint32 // deskapi.Grant.Limit
 	meter *admit.Meter  // belongs to the stream's loop, and is nil while there is no limit
 }
 
@@ -48,6 +49,7 @@ func (s *session) grant(grants []deskapi.Grant) {
 // queueGrant tells a stream of its allowance as that begins to hold.
 func (o *outlet) queueGrant(s *Stream, grant *deskapi.Grant) {
 	s.allowance.rate.Store(math.Float32bits(grant.Rate))
+	s.allowance.limit.Store(uint32(grant.Limit))
 	o.queue(s, (&protocol.Allowance{Rate: grant.Rate}).AppendFrame(nil))
 	s.told.granted = protocol.Cutback{Usual: grant.Cutback, Rest: grant.Cutback}
 	o.queueAdvised(s, s.session.state.Load())
@@ -72,7 +74,7 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 
 // holdsExcess reports whether a frame that is past the allowance is checked all the same, and if so marks it.
 func (s *Stream) holdsExcess(f *frame, submit protocol.PackedSubmit) bool {
-	if !f.bundled || !s.allowance.meter.Holds(submit.Bundle.Header()) {
+	if !f.bundled || s.allowance.limit.Load() != 0 || !s.allowance.meter.Holds(submit.Bundle.Header()) {
 		return false
 	}
 	f.flags |= deskapi.Excess
@@ -109,6 +111,10 @@ func (s *Stream) refuseExcess(f *frame, submit protocol.PackedSubmit) {
 	}
 	if rate := math.Float32frombits(s.allowance.rate.Load()); rate > 0 {
 		s.session.door.meters.chargeExcess(s, f.read, excessCost+siftCost*f.checks, float64(f.calls)/float64(rate))
+	}
+	if limit := protocol.Code(s.allowance.limit.Load()); limit.OfPasses() {
+		s.refuseUncovered(f, submit, limit)
+		return
 	}
 	s.decline(f, submit, &s.tray.sifted)
 }

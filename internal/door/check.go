@@ -113,6 +113,7 @@ func (d *Door) check(b *Batch) {
 			b.name(f, deskapi.Item{Body: protocol.Unit(tx), ID: id, Ref: ref}, ref, d.config.Genesis.ValidateTx(tx))
 		}
 	}
+	d.checkPasses(b)
 	d.chargeRepeats(b)
 	d.verify(b)
 	d.sightings.noteGood(b.prints, b.codes)
@@ -206,7 +207,7 @@ func (d *Door) settle(b *Batch) {
 
 func (b *Batch) reset() {
 	*b = Batch{bodies: b.bodies, bundles: empty(b.bundles), frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
-		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies), dismissals: empty(b.dismissals)}
+		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0], Passes: b.out.Passes[:0]}, replies: empty(b.replies), dismissals: empty(b.dismissals)}
 }
 
 func empty[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }

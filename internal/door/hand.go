@@ -113,6 +113,8 @@ func (d *Door) hand(b *Batch) {
 				b.out.Events = append(b.out.Events, event)
 			}
 		case s.dropped.Load() && f.kind != deskapi.Closed:
+		case f.pass != nil:
+			b.handPass(f)
 		case f.failure != nil:
 			d.refusals.Count([]protocol.Refusal{{Code: f.failure.Code}})
 			b.replies = append(b.replies, letter{to: s.id, frame: f.failure.AppendFrame(nil)})

@@ -39,7 +39,7 @@ func (d *Door) routes() http.Handler {
 		switch badQuery := checkQuery(r); {
 		case isPreflight(r):
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
-			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+protocol.PassHeader)
 			w.Header().Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
 		case isRead(r) && !d.meters.call(d.meters.key(budget.AddressOf(r)), d.config.Now(), frameCost):

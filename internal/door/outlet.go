@@ -22,7 +22,7 @@ type letter struct {
 	frame, certificate []byte
 	// A beat other than zero asks for that heartbeat, and with all it goes to
 	// every stream that expects one while idle. all without a beat tells every
-	// stream that operators have moved.
+	// stream that operators have moved, or that the issuers have changed.
 	beat int64
 	// submitted is the number of the last frame before a probe.
 	submitted                uint64
@@ -41,9 +41,10 @@ type told struct {
 	advice      float32
 	cutback     protocol.Cutback
 	granted     protocol.Cutback // that of its grant, which stands in for the desk's
-	changes     uint32           // of the list of doors
-	certificate uint64           // a hash of the commit
-	beat, due   int64            // the last heartbeat, and the next if it is idle
+	issuers     *protocol.Issuers
+	changes     uint32 // of the list of doors
+	certificate uint64 // a hash of the commit
+	beat, due   int64  // the last heartbeat, and the next if it is idle
 	quiet       bool
 	ready       bool
 	probing     bool // it awaits the answer to a probe
@@ -183,19 +184,21 @@ func (o *outlet) greet(s *Stream, quiet bool) {
 	}
 	o.queue(s, (&protocol.Hello{Version: protocol.Version, Network: d.network}).AppendFrame(nil))
 	o.queueTally(s)
+	o.queueIssuers(s)
 	o.queueHead(s, false)
 	o.queueMoved(s)
 	o.write(s)
 	o.setIdler(s)
 }
 
-// tellMoved is all that an idle quiet stream is sent unasked. Its client would find nobody later, if all operators move.
-func (o *outlet) tellMoved() {
+// tellNews is all that an idle quiet stream is sent unasked. Its client would find nobody later, if all operators move.
+func (o *outlet) tellNews() {
 	o.mu.Lock()
 	streams := slices.Collect(maps.Values(o.streams))
 	o.mu.Unlock()
 	for _, s := range oldestFirst(streams) {
 		o.queueMoved(s)
+		o.queueIssuers(s)
 		o.write(s)
 	}
 }
@@ -258,7 +261,7 @@ func (o *outlet) flush() {
 			o.write(s)
 			o.yield()
 			if s = nil; l.all && l.beat == 0 {
-				o.tellMoved()
+				o.tellNews()
 				continue
 			} else if l.all {
 				o.slow = l.slow
@@ -331,7 +334,7 @@ const worthAWrite = 4 << 10
 // others, or for the heartbeat: a write costs more than all else in a refusal, and with one for each frame an overload would feed itself.
 func (o *outlet) refuse(s *Stream, frame []byte) {
 	code := protocol.Code(frame[len(frame)-1]) // of the last item
-	load := code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
+	load := code.Sheds() || code == protocol.CodeBehind
 	state := s.session.state.Load()
 	if load && !s.lacksReadiness(state) && o.hold(s, frame) {
 		return

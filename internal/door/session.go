@@ -42,6 +42,7 @@ type state struct {
 	sheds   bool
 	cutback protocol.Cutback
 	moved   uint64
+	issuers *protocol.Issuers // nil if there are none, and the same until they change
 	doors   []string
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
@@ -137,7 +138,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 	}
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sheds: news.Advice > 0, cutback: news.Cutback, moved: news.Moved, several: len(news.Doors) > 1,
-			came: d.config.Now(), unheard: news.Unheard, needlessUntil: news.NeedlessUntil}
+			came: d.config.Now(), unheard: news.Unheard, needlessUntil: news.NeedlessUntil, issuers: news.Issuers}
 		if s.crowdWaits(news) && next.advice == 0 {
 			next.advice = admit.AccountLimit
 		}
@@ -145,6 +146,9 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes, next.floor = last.doors, last.changes, last.headAt(next.came).Clock
+			if last.issuers != nil && next.issuers != nil && last.issuers.Equal(next.issuers) {
+				next.issuers = last.issuers
+			}
 		}
 		var doors []string
 		for _, url := range news.Doors {
@@ -155,7 +159,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		if !slices.Equal(next.doors, doors) {
 			next.doors, next.changes = doors, next.changes+1
 		}
-		if last := s.state.Swap(next); last != nil && last.moved != next.moved {
+		if last := s.state.Swap(next); last != nil && (last.moved != next.moved || last.issuers != next.issuers) {
 			d.post(len(d.outlets), func(i int) letter { return letter{to: deskapi.Stream(i), all: true} })
 		}
 		if news.Granting {

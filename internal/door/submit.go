@@ -17,6 +17,7 @@ import (
 type submission struct {
 	tx      protocol.Tx
 	bundle  protocol.Bundle
+	pass    *protocol.Pass
 	forward bool
 	wait    time.Duration // zero for no wait
 }
@@ -35,6 +36,9 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 	}
 	if wait {
 		sub.wait = time.Duration(min(timeout, uint64(maxWait.Milliseconds()))) * time.Millisecond
+	}
+	if sub.pass, err = passOf(r); err != nil {
+		return sub, err
 	}
 	g := d.config.Genesis
 	if r.URL.Path == bundlesPath {
@@ -96,6 +100,9 @@ func (d *Door) postSubmission(w http.ResponseWriter, r *http.Request) (any, erro
 	defer s.Closed(nil)
 	if inDebt {
 		d.meters.distrust(s, read)
+	}
+	if sub.pass != nil {
+		s.Read((&protocol.ShowPass{Pass: *sub.pass}).AppendFrame(nil), read)
 	}
 	frame, id := sub.frame(d.network)
 	s.Read(frame, read)

@@ -20,7 +20,7 @@ type frame struct {
 	number  uint64 // among its stream's frames of the kinds that submit
 	weight  int64
 	charged class        // which class its weight counts in
-	kind    deskapi.Kind // zero if it has a failure
+	kind    deskapi.Kind // zero if it has a failure or a pass
 	flags   deskapi.Flags
 
 	id          protocol.ID // of a bundle
@@ -33,6 +33,7 @@ type frame struct {
 	from        uint64
 	strand      protocol.Strand
 	failure     *protocol.Error
+	pass        *protocol.Pass // that it shows
 }
 
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.

@@ -24,8 +24,10 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/monitor"
+	"tidewater/internal/door/pass"
 	"tidewater/internal/door/reports"
 	"tidewater/internal/follower/filter"
 	"tidewater/internal/follower/remote"
@@ -99,6 +101,7 @@ type follower struct {
 	log      *wal.Log
 	archive  *archive.Archive
 	client   *client.Client
+	passes   *pass.Book
 	upstream *remote.Nodes
 	accounts *filter.Index
 
@@ -168,6 +171,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer f.client.Close()
+	f.passes = pass.NewBook(pass.Config{Genesis: f.config.Genesis, Memory: config.Memory,
+		Tell: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
 	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
 	f.closed = make([]atomic.Pointer[protocol.Periods], len(f.client.Status()))
 
@@ -182,7 +187,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	c, registry := f.config, monitor.NewRegistry()
 	settings := desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
-		Gather: f.gather, Clocks: f.clockNodes(), Memory: c.Memory,
+		Gather: f.gather, Clocks: f.clockNodes(), Memory: c.Memory, Admission: admit.Config{Passes: f.passes},
 	}
 	if f.bucket != nil {
 		settings.Bucket = f.bucket

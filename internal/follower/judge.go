@@ -129,6 +129,9 @@ func (j *judge) judge() error {
 	v.closed = j.vouchedClosed()
 	v.advice, _ = j.client.Advice()
 	v.allowance = j.client.Allowance()
+	if issuers := j.client.Issuers(); issuers != nil {
+		j.passes.SetIssuers(issuers)
+	}
 	// Just after a start, the upstreams' first answers about expiries are still
 	// on their way.
 	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {

@@ -23,7 +23,7 @@ type Outbox interface {
 func (n *node) openDoor() {
 	others := remote.New(n.Genesis, n.otherDoors)
 	inner := desk.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger, Metrics: n.metrics.registry,
-		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},
+		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Passes: n.passes.book, Agree: n.agree},
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change: answer.Call(n.postChange), Corroborate: others.Statements, Clocks: recency.Nodes{Sources: others.Clocks},
 		LeastPosition: (&oldestWindow{node: n}).leastPosition,

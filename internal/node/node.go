@@ -67,6 +67,8 @@ type Config struct {
 	Bucket bucket.Place
 	// ReservedRates are what named accounts keep in an overload.
 	ReservedRates map[protocol.PublicKey]float32
+	// Issuers, if set, is called every second for those that this operator names. After an error its last list stands.
+	Issuers func() (*protocol.Issuers, error)
 	// Congestion names the TCP congestion controller for peers: see peer.Config.
 	Congestion string
 	Logger     *slog.Logger
@@ -84,6 +86,8 @@ type Config struct {
 	Author  replica.Author
 	WrapEnv func(replica.Env) replica.Env
 	Outbox  func() Outbox
+	// AdmitsAll makes it ignore the issuers, as a liar may.
+	AdmitsAll bool
 }
 
 type node struct {
@@ -100,6 +104,7 @@ type node struct {
 	replica  *replica.Replica
 	metrics  *metrics
 	poll     *admit.Poll
+	passes   *passes
 	began    time.Time
 
 	scrubber *scrub.Scrubber
@@ -149,6 +154,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n := &node{Config: config, self: self, stop: stop, events: make(chan replica.Event, maxEvents), laneEvents: make(chan replica.Event, maxEvents), syncs: newQueue[durable](),
 		clock:      clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}),
 		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N(), self), began: time.Now()}
+	n.passes = newPasses(n)
 	n.links = newLinkBacklogs(config.Genesis.N())
 	n.metrics, n.lobby = newMetrics(n), newLobby(config.Genesis.N())
 	for stage := range n.stages {
@@ -222,6 +228,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() { n.mesh.Run(ctx) })
 	group.Go(func() { n.mesh.AskHandovers(ctx) })
 	group.Go(func() { n.runClock(ctx) })
+	group.Go(func() { n.passes.run(ctx) })
 	if err := n.open(ctx); err != nil {
 		return err
 	}
@@ -258,7 +265,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	}
 	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, KeyNote: n.KeyNote, Self: n.self, Log: n.log, Archive: n.archive,
 		Env: world, Units: n.units(), LingerBytes: n.lingerBytes(), HeldBytes: n.heldBytes(), UnsyncedBytes: n.unsyncedBytes(), RetainTxs: n.retainTxs(), UnprovenCalls: n.unprovenCalls(),
-		Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
+		Author: n.Author, Passes: n.passes.book, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
 		MarkFolder: func(version int) error { return n.owner().Mark(n.FS, n.DataDir, version) },
 		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Current: n.current})
 	if err != nil {

@@ -17,6 +17,8 @@ import (
 func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
 	var err error
 	switch {
+	case len(message) > 0 && class == peer.Lane && (message[0] == replica.TagIssuers || message[0] == replica.TagPass):
+		err = n.passes.hear(from, message)
 	case len(message) > 0 && message[0] >= mutual.FirstOptional && message[0] != replica.TagLease && message[0] != replica.TagWish: // of a later release
 	case len(message) == 0 || replica.ClassOf(message[0]) != class:
 		err = fmt.Errorf("a message does not belong on the %v link", class)
@@ -59,6 +61,8 @@ func (n *node) complain(from int, err error) {
 func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	if class == peer.Urgent {
 		n.probe(operator, n.clock.Ping())
+	} else if class == peer.Lane {
+		env{n}.Send(operator, class, n.passes.ownList())
 	}
 	n.lobby.enter(ctx, operator, class, 0, func() { postTo(ctx, n.eventsOf(class), n.replica.Connected(operator, class)) })
 }

@@ -122,7 +122,7 @@ func (in *intake) admit(a *Arrival) {
 	if run.Listed() || !in.forecast.behind.Load() {
 		return
 	}
-	if !a.admitted(0) {
+	if !a.admitted(0) && (in.Passes == nil || in.Passes.Vouched(run.Txs[0].Ref)) {
 		run.Relay |= kept
 	}
 	if run == a.run && in.forecast.affords(run) {

@@ -216,6 +216,8 @@ func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		return refused
 	case few && unchecked:
 		return underway
+	case few && rl.vetting.declines(run, open): // it must not hold up its line, and comes up again if f+1 list it
+		return done
 	}
 	return prepared
 }
@@ -274,7 +276,7 @@ func (rl *relay) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip 
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.
 func (rl *relay) mayRelay(tx *pool.Tx, few bool) bool {
-	return !rl.Genesis.Params.TooFar(tx.Expiry(), rl.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
+	return !rl.Genesis.Params.TooFar(tx.Expiry(), rl.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid && rl.vetting.vouched(tx))
 }
 
 // seek wants a run's bodies on one lane's word, and reports whether it is worth asking for them.

@@ -77,7 +77,7 @@ func (sw *sweep) moveSweep() {
 				sw.vetting.checks.add(tx)
 				s.checking = true
 			}
-		case !sw.relay.mayRelay(tx, s.lonely):
+		case s.lonely && !sw.vetting.vouches(s.share, tx), !sw.relay.mayRelay(tx, s.lonely):
 			continue
 		case len(kept) == 0 && sw.own.room > 0 && (!s.lonely || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
 			if run := sw.pool.Single(tx); sw.relay.makeWay(run, sw.now.Clock, s.share) {

@@ -41,6 +41,42 @@ func (vt *vetting) pay(run *pool.Run, txs int, unchecked bool) bool {
 	return run.Relay&paid != 0
 }
 
+// Passes decides what the own lane may list on the word of f or fewer: see pass.Book. Once it has, one more liar makes the order need it.
+type Passes interface {
+	Vouch(lane int, body protocol.Unit, ref protocol.Ref) bool
+	Vouched(ref protocol.Ref) bool
+}
+
+// A unit that no pass covers costs its listers so many times its calls, so that little of a liar's spam is even fetched.
+const uncoveredCost = 16
+
+// vouches has passes or the free part pay for a transaction on a lane's word, and reports whether they have.
+// Only a well-signed one can be paid for, or a forger could spend any account's pass.
+func (vt *vetting) vouches(lane int, tx *pool.Tx) bool {
+	return vt.Passes == nil || tx.Body != nil && tx.Check.Verdict() == pool.Valid && vt.Passes.Vouch(lane, protocol.Unit(tx.Body), tx.Ref)
+}
+
+func (vt *vetting) vouched(tx *pool.Tx) bool { return vt.Passes == nil || vt.Passes.Vouched(tx.Ref) }
+
+// declines is for a checked run that few lanes list. It reports whether all that is unlisted of it is well signed, and none of it paid for.
+func (vt *vetting) declines(run *pool.Run, cost int) bool {
+	lister, declined := vt.Self, true
+	for lister = range run.Listers.All() {
+		break
+	}
+	for _, tx := range run.Txs {
+		if unlisted(tx) && (vt.vouches(lister, tx) || tx.Check.Verdict() != pool.Valid) {
+			declined = false
+		}
+	}
+	if declined {
+		for l := range run.Listers.All() {
+			vt.allowed[l].Fine(vt.relayRate(), vt.now.Since, uncoveredCost*cost)
+		}
+	}
+	return declined
+}
+
 // affordable reports whether a run could be relayed if its bodies came. If not, they would only take up memory.
 func (vt *vetting) affordable(run *pool.Run) bool {
 	for l := range run.Listers.All() {

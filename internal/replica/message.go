@@ -28,6 +28,8 @@ const (
 	tagTerm      = 21  // asks for the handover that follows it
 	TagLease     = 129 // of agreement too; the number is that of 0.6.0
 	TagWish      = 130 // of admission; the node's own too
+	TagIssuers   = 140 // these two are the node's own as well
+	TagPass      = 141
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.

@@ -106,6 +106,8 @@ type Config struct {
 	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait
 	// until Pass has taken those that the peer had by frontier, so that Pass need not look them up.
 	AwaitFrames func(peer int, frontier protocol.Stamp)
+	// Passes may be nil, if calls never need any.
+	Passes Passes
 	// Nonce must differ at every start. Zero draws a random one.
 	Nonce uint64
 	// Observe, if set, is told of each block that has been published, on the Store stage.

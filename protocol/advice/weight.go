@@ -8,6 +8,8 @@ const (
 	// UnitBytes is the longest transaction that counts as one. At about that size, a
 	// disk fills its bandwidth as the processors fill theirs.
 	UnitBytes = 256
+	// UsualBytes is what a quota allows for each call, unless it says otherwise. It covers a bundle of one short call.
+	UsualBytes = 2 * UnitBytes
 	// AccountLimit is the least rate that one account may send, averaged over about a second.
 	AccountLimit = 20_000
 	// LightRate is the rate up to which connections count as equally light.

@@ -16,6 +16,7 @@ type claim struct {
 	open  bool // its unit had no code
 	owed  bool // it is no repeat
 	item  int32
+	cover float32 // pass.Verdict.Cover, or infinite if calls need no passes
 	tally *tally
 }
 

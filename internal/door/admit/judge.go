@@ -30,11 +30,13 @@ type Frame struct {
 	Age time.Duration
 	// Backlogged is deskapi.Backlogged.
 	Backlogged bool
-	// Steady is set by Judge, if its connection is light or keeps to its accounts' reserved and usual rates.
+	// Forwarded is pass.Offer's.
+	Forwarded bool
+	// Steady is set by Judge, if its connection is light or keeps to its accounts' own rates.
 	Steady bool
 }
 
-// Judge sets the code of each well-signed item to zero, CodeBusy or CodeRateLimited.
+// Judge sets the code of each well-signed item to zero, or to one that sheds.
 // It skips those that have a code already.
 func (c *Controller) Judge(now time.Duration, items []deskapi.Item, frames []Frame, codes []protocol.Code) {
 	c.mu.Lock()
@@ -47,11 +49,14 @@ func (c *Controller) Judge(now time.Duration, items []deskapi.Item, frames []Fra
 		from := len(claims)
 		claims, refs = c.appendClaims(claims, items[i].Body), append(refs, c.hasher.hash((*[32]byte)(&items[i].Ref)))
 		for at := from; at < len(claims); at++ {
-			claims[at].item, claims[at].open = int32(i), codes[i] == 0
+			claims[at].item, claims[at].open, claims[at].cover = int32(i), codes[i] == 0, float32(unlimited)
 		}
 	}
 	c.claims, c.refs = claims, refs
 	c.noteClaims(items)
+	if c.config.Passes.Enforced() {
+		c.config.Passes.SetSalt(c.salt)
+	}
 	start := 0
 	for i := range frames {
 		f, count := &frames[i], 0
@@ -59,6 +64,7 @@ func (c *Controller) Judge(now time.Duration, items []deskapi.Item, frames []Fra
 			count++
 		}
 		if count > 0 {
+			c.charge(items, claims[:count], codes, f)
 			c.judgeFrame(&items[start], claims[:count], codes, f, now)
 		}
 		start, claims = f.End, claims[count:]
@@ -110,6 +116,7 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 		rate, limit := max(claim.tally.offered*sending.perUnit, claim.weight), max(c.accountLimit, claim.reserved)
 		usual := c.accounts.usual(claim.tally)
 		switch {
+		case claim.cover < float32(unlimited): // its pass is its limit
 		case rate > limit && loses(limit/rate) || claim.tally.admitted*sending.perUnit > hardLimit*limit:
 			codes[claim.item], usual = protocol.CodeRateLimited, 0
 			c.overdrawn.refuse(claim, rate/limit, c.accounts)
@@ -133,7 +140,7 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 	c.checked, c.waited = c.checked+float64(offer.within), c.waited+float64(offer.within)*waited.Seconds()
 	urgent := first.Body.Bundle() != nil && advice.Urgent(first.Expiry())
 	busy := loses(c.chance(f.From, offer, urgent)) || c.shut || !c.bulk.take(now, offer.long)
-	f.Steady = f.From.rate <= max(f.From.reserved+f.From.usual, lightRate)
+	f.Steady = f.From.rate <= max(f.From.reserved+f.From.usual+f.From.passed, lightRate)
 	for i := range claims {
 		switch claim := &claims[i]; {
 		case codes[claim.item] != 0:
@@ -151,7 +158,7 @@ type offer struct {
 	// within is the part of weight that keeps to its accounts' limits, and long the part of that in long calls.
 	weight, within, long float32
 	// These are the weights, each times its account's rate of that kind over the rate that the account offers.
-	usual, reserved float32
+	usual, reserved, passed float32
 }
 
 // add gives a repeat no part in its account's rates, or a flood could pad its frames with a maker's calls.
@@ -163,7 +170,12 @@ func (o *offer) add(claim *claim, rate, usual float32, within bool) {
 		o.long += claim.weight
 	}
 	if claim.owed {
-		o.usual, o.reserved = o.usual+claim.weight*max(usual-claim.reserved, 0)/rate, o.reserved+claim.weight*claim.reserved/rate
+		usual = max(usual, claim.reserved)
+		if covered := max(claim.cover*rate, claim.reserved); covered < float32(unlimited) {
+			usual = min(usual, covered)
+			o.passed += claim.weight * (covered - usual) / rate
+		}
+		o.usual, o.reserved = o.usual+claim.weight*(usual-claim.reserved)/rate, o.reserved+claim.weight*claim.reserved/rate
 	}
 }
 
@@ -177,11 +189,13 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	from.rate += o.weight
 	from.usual += o.usual - from.usual*o.weight/from.rate
 	from.reserved += o.reserved - from.reserved*o.weight/from.rate
+	from.passed += o.passed - from.passed*o.weight/from.rate
 	c.demand.note(from)
 
 	rate, weight := float64(from.rate), float64(o.within)
 	reserved := min(float64(from.reserved)/rate, 1)
 	usual := min(float64(from.usual)/rate, 1-reserved)
+	passed := min(float64(from.passed)/rate, 1-reserved-usual)
 	lots, loan, lent := 1/max(rate, lightRate), float64(o.weight), 0.0
 	if urgent {
 		loan += urgentLoan
@@ -202,10 +216,11 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 		from.sent += weight
 	} else { // a favoured lot can win far more than its connection's allowance, so the level must count it as a lot
 		sent := &c.demand.sent
-		sent.reserved, sent.usual, sent.rest = sent.reserved+weight*reserved, sent.usual+weight*usual, sent.rest+weight*(1-reserved-usual)
-		sent.lots += weight * (1 - reserved - c.level.Usual*usual) * lots
+		sent.reserved, sent.usual, sent.rest = sent.reserved+weight*reserved, sent.usual+weight*usual, sent.rest+weight*(1-reserved-usual-passed)
+		sent.passed += weight * passed
+		sent.lots += weight * (1 - reserved - c.level.Usual*usual - c.level.Passed*passed) * lots
 	}
-	return float32(max(lent, reserved+c.level.Usual*usual+c.level.Share*lots))
+	return float32(max(lent, reserved+c.level.Usual*usual+c.level.Passed*passed+c.level.Share*lots))
 }
 
 // draw returns a frame's lot, in [0, 1).

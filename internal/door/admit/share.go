@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/door/pass"
 	"tidewater/protocol/advice"
 )
 
@@ -23,22 +24,25 @@ const (
 	easing = 250 * time.Millisecond
 	// leastRate is the smallest share.
 	leastRate = 0.01
+	// leastPassed is the smallest part of passes' quotas, which may add up to far more than any network carries.
+	leastPassed = 1e-9
 )
 
-// Level divides a budget. A connection is allowed its reserved rates, Usual times its usual rates, and Share.
+// Level divides a budget. A connection is allowed its reserved rates, Usual times its usual rates, Passed times
+// what its passes cover beyond those, and Share.
 type Level struct {
-	Usual, Share float64
+	Usual, Passed, Share float64
 }
 
 // open limits no connection.
-var open = Level{1, unlimited}
+var open = Level{1, 1, unlimited}
 
 // Sheds reports whether any connection is limited.
 func (l Level) Sheds() bool { return l.Share < unlimited }
 
 func (l Level) allows(c *Connection) float64 {
-	owed := float64(c.reserved) + l.Usual*float64(c.usual)
-	return max(owed, min(owed, leeway*float64(c.rate))*c.youth) + l.Share
+	owed := float64(c.reserved) + l.Usual*float64(c.usual) + l.Passed*float64(c.passed)
+	return max(owed, min(owed, leeway*float64(c.rate))*c.youth) + c.uncovered.share(l.Share)
 }
 
 // Connection is what admission knows of one client's stream. It belongs to the Controller once it has been in a Frame.
@@ -46,11 +50,13 @@ type Connection struct {
 	// Door and Stream say where its grants go. It gets none without a Door.
 	Door   any
 	Stream deskapi.Stream
+	Source pass.Source
 
-	began, at       time.Duration // of its first frame, and of its rate
-	rate            float32       // what it offers, over about a second
-	usual, reserved float32       // its part of its accounts' rates
-	*busy                         // nil while it is light
+	began, at               time.Duration // of its first frame, and of its rate
+	rate                    float32       // what it offers, over about a second
+	usual, reserved, passed float32       // its part of its accounts' rates
+	uncovered               uncovered
+	*busy                   // nil while it is light
 }
 
 // busy is the state of a connection that is heavy enough for a grant.
@@ -76,7 +82,7 @@ func (d *demand) uses(c *Connection, allowance float64) float64 {
 
 // light sums what light connections offer.
 type light struct {
-	reserved, usual, rest float64
+	reserved, usual, passed, rest float64
 	// lots is what they get for each call a second of the share, until that is all of rest.
 	lots float64
 }
@@ -101,10 +107,11 @@ func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64
 	follow := func(mean *float64, sum float64) { *mean += (sum/dt - *mean) * quick }
 	follow(&d.light.reserved, d.sent.reserved)
 	follow(&d.light.usual, d.sent.usual)
+	follow(&d.light.passed, d.sent.passed)
 	follow(&d.light.rest, d.sent.rest)
 	follow(&d.light.lots, d.sent.lots)
 	d.sent, protected = light{}, d.light.reserved+d.light.usual
-	offered = protected + d.light.rest
+	offered = protected + d.light.passed + d.light.rest
 	d.busy = slices.DeleteFunc(d.busy, func(c *Connection) bool {
 		follow(&c.using, c.sent)
 		c.sent, c.granted = 0, c.granted+(c.grant-c.granted)*slow
@@ -136,7 +143,8 @@ func stride(elapsed, span time.Duration) float64 {
 
 // at returns what would be admitted at a level.
 func (d *demand) at(l Level) float64 {
-	sum := d.light.reserved + l.Usual*d.light.usual + min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual)
+	sum := d.light.reserved + l.Usual*d.light.usual + l.Passed*d.light.passed +
+		min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual+(1-l.Passed)*d.light.passed)
 	for _, c := range d.busy {
 		sum += d.uses(c, l.allows(c))
 	}
@@ -149,15 +157,16 @@ func (d *demand) divide(budget float64, last Level, elapsed time.Duration) Level
 	if budget < unlimited {
 		most = max(most, last.Share+budget*elapsed.Seconds()/float64(1+len(d.busy)))
 	}
-	if whole := d.at(Level{1, min(most, budget)}); whole <= budget && most > min(budget, whole, advice.AccountLimit) {
+	if whole := d.at(Level{1, 1, min(most, budget)}); whole <= budget && most > min(budget, whole, advice.AccountLimit) {
 		return open
 	}
-	l := Level{1, most}
+	l := Level{1, 1, most}
 	if budget == unlimited {
 		return l
 	}
-	l.Usual = highest(leastRate, 1, func(usual float64) bool { return d.at(Level{usual, 0}) <= usualShare*budget })
-	l.Share = highest(leastRate, min(most, budget), func(share float64) bool { return d.at(Level{l.Usual, share}) <= budget })
+	l.Usual = highest(leastRate, 1, func(usual float64) bool { return d.at(Level{usual, 0, 0}) <= usualShare*budget })
+	l.Passed = highest(leastPassed, 1, func(passed float64) bool { return d.at(Level{l.Usual, passed, 0}) <= usualShare*budget })
+	l.Share = highest(leastRate, min(most, budget), func(share float64) bool { return d.at(Level{l.Usual, l.Passed, share}) <= budget })
 	return l
 }
 
@@ -184,11 +193,11 @@ func (c *Controller) Grants(door any) (grants []deskapi.Grant) {
 	for _, conn := range c.demand.busy {
 		switch {
 		case conn.Door != door:
-		case !c.level.Sheds():
+		case !c.holdsToPasses(conn) && !c.level.Sheds():
 			conn.grant, conn.kept = 0, 1
 		default:
 			conn.renew(c.level.allows(conn))
-			grants = append(grants, deskapi.Grant{Stream: conn.Stream, Rate: float32(conn.grant), Cutback: float32(1 - conn.kept)})
+			grants = append(grants, deskapi.Grant{Stream: conn.Stream, Rate: float32(conn.grant), Cutback: float32(1 - conn.kept), Limit: conn.uncovered.limit})
 		}
 	}
 	return grants

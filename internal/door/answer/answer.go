@@ -105,7 +105,7 @@ func Status(code protocol.Code) int {
 	switch code {
 	case protocol.CodeTooLarge:
 		return http.StatusRequestEntityTooLarge
-	case protocol.CodeRateLimited:
+	case protocol.CodeRateLimited, protocol.CodeNoPass, protocol.CodeOverPass, protocol.CodeOverIssuer:
 		return http.StatusTooManyRequests
 	case protocol.CodeBusy, protocol.CodeBehind, protocol.CodeNotHeld, protocol.CodeLimit, protocol.CodeNotEnabled:
 		return http.StatusServiceUnavailable

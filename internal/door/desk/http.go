@@ -23,6 +23,10 @@ func (d *Desk) Handler() http.Handler {
 	}))
 	mux.Handle("GET "+protocol.CertificatePath, d.Lookup(d.getCertificate))
 	mux.Handle("GET "+protocol.ExpiriesPath, answer.Call(d.getExpiries))
+	mux.Handle("GET "+protocol.IssuersPath, answer.Call(func(*http.Request) (any, error) {
+		issuers := d.passes.Issuers()
+		return protocol.Issuers{Free: issuers.Free, List: append([]protocol.Issuer{}, issuers.List...)}, nil
+	}))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
 	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", d.Lookup(d.getHandover))
 	mux.Handle("GET /v1/status", answer.Call(d.getStatus))

@@ -65,6 +65,7 @@ func (l *Line) Close() {
 // Hand implements deskapi.Desk.
 func (l *Line) Hand(batch *deskapi.Batch) {
 	d, j := l.desk, &l.judge
+	d.passes.Learn(batch.Passes...)
 	if len(batch.Events) == 0 {
 		d.merge.add(&l.queue, l.measure(d.config.Now(), batch), batch, nil, deskapi.Credit{}, &j.out.Delivery)
 		return
@@ -100,7 +101,7 @@ func (l *Line) client(event *deskapi.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, never: event.Flags&deskapi.Never != 0, gone: l.closed}
-		c.source.Address, c.connection.Stream = event.Address, event.Stream
+		c.source.Address, c.connection.Source.Address, c.connection.Stream = event.Address, event.Address, event.Stream
 		if event.Flags&deskapi.Confirm == 0 { // an HTTP call is over before it could be granted anything
 			c.connection.Door = l
 		}

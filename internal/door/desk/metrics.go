@@ -28,6 +28,8 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 	gauge("account_allowance", "Transactions a second that an account with no history can get in now.", d.allowance)
 	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.accountAdvice)
 	gauge("door_wait_seconds", "How long frames have lately waited at the doors for their checks.", func() float64 { return d.admission.Status().DoorWait.Seconds() })
+	gauge("issuers", "Issuers of passes that are in force.", func() float64 { return float64(len(d.passes.Issuers().List)) })
+	gauge("passes", "Passes that are kept, since their accounts have lately used them.", func() float64 { return float64(d.passes.Holders()) })
 	gauge("budget", "Calls a second that the operators have agreed to admit, or 0 for no limit.", func() float64 {
 		if budget := d.admission.Status().Budget; !math.IsInf(budget, 1) {
 			return budget

@@ -73,6 +73,8 @@ type Batch struct {
 	// Items are the transactions of the Submit events, and IDs those of the Watch, Decline and Release events, in turn.
 	Items []Item
 	IDs   []protocol.ID
+	// Passes are verified, and count from the first event on. There are at most MaxEvents.
+	Passes []protocol.Pass
 }
 
 // Kind says what an Event is.
@@ -207,6 +209,8 @@ type State struct {
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.
 	Moved uint64
+	// Issuers are those in force, or nil if there are none. Nobody changes them.
+	Issuers *protocol.Issuers
 	// NeedlessUntil is the time by Head.Clock until which the node has no use for frames: see desk.State.
 	NeedlessUntil protocol.Stamp
 	// Unheard is how long it is since the desk's end of a link has heard from the door. The link sets it.
@@ -220,11 +224,13 @@ type State struct {
 	Grants   []Grant
 }
 
-// Grant is one stream's allowance in an overload.
+// Grant is one stream's allowance in an overload, or while it sends more than its passes cover.
 type Grant struct {
 	Stream Stream
 	// Rate is protocol.Allowance's, and above zero.
 	Rate float32
 	// Cutback is the part of its calls, from 0 to 1, that a client of release 0.6.0 should hold back to keep to that.
 	Cutback float32
+	// Limit is the code of the limit on passes that it has met, or zero.
+	Limit protocol.Code
 }

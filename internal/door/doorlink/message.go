@@ -31,6 +31,10 @@ const (
 	kindGrants = kindUndecided + 2
 	// kindNeedless comes before the delivery whose State.NeedlessUntil it holds.
 	kindNeedless = kindUndecided + 3
+	// kindPasses comes before a batch that has Passes. A long list takes several.
+	kindPasses = kindUndecided + 8
+	// kindIssuers comes before a delivery whose State has Issuers.
+	kindIssuers = kindUndecided + 9
 )
 
 const (
@@ -38,7 +42,7 @@ const (
 	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 1 + 2
 	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
 	sendSize   = 8 + 4 + 4 + 4 + 1 + 1
-	grantSize  = 8 + 4 + 4
+	grantSize  = 8 + 4 + 4 + 1
 	// Each send names a frame and a certificate at most.
 	maxFrames = 2 * deskapi.MaxSends
 	// maxTime keeps sums of times far from overflowing.
@@ -113,7 +117,7 @@ func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 	if batch.Lapsed {
 		b = end(begin(b, kindLapsed))
 	}
-	b, start := begin(b, kindBatch)
+	b, start := begin(appendPasses(b, batch.Passes), kindBatch)
 	b = append(b, make([]byte, flowSize)...)
 	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
 	for i := range batch.Events {
@@ -153,6 +157,10 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		before, start := begin(b, kindNeedless)
 		b = end(appendNumbers(before, uint64(d.State.NeedlessUntil)), start)
 	}
+	if d.State != nil && d.State.Issuers != nil {
+		before, start := begin(b, kindIssuers)
+		b = end(d.State.Issuers.Append(before), start)
+	}
 	b, start := begin(b, kindDelivery)
 	b = appendCount(appendNumbers(b, d.Credit.Items, d.Credit.Bytes), len(d.Frames))
 	for _, frame := range d.Frames {
@@ -184,11 +192,23 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 	return end(b, start), follow
 }
 
+func appendPasses(b []byte, passes []protocol.Pass) []byte {
+	for part := range slices.Chunk(passes, maxOptional/protocol.PassSize) {
+		var start int
+		b, start = begin(b, kindPasses)
+		for i := range part {
+			b = part[i].Append(b)
+		}
+		b = end(b, start)
+	}
+	return b
+}
+
 func appendGrants(b []byte, grants []deskapi.Grant) []byte {
 	count := min(len(grants), maxOptional/grantSize)
 	b, start := begin(b, kindGrants)
 	for _, grant := range grants[:count] {
-		b = appendFloat(appendFloat(appendNumbers(b, grant.Stream), grant.Rate), grant.Cutback)
+		b = append(appendFloat(appendFloat(appendNumbers(b, grant.Stream), grant.Rate), grant.Cutback), byte(grant.Limit))
 	}
 	if b = end(b, start); count == len(grants) {
 		return b
@@ -216,6 +236,8 @@ type decoder struct {
 	needlessUntil    protocol.Stamp
 	lapsed, granting bool
 	grants           []deskapi.Grant
+	passes           []protocol.Pass
+	issuers          *protocol.Issuers
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -272,8 +294,17 @@ func (d *decoder) readOptional(k kind) error {
 	case kindGrants:
 		d.granting = true
 		for range r.Fit(uint64(len(d.fields)/grantSize), grantSize, deskapi.MaxGrants-len(d.grants)) {
-			d.grants = append(d.grants, deskapi.Grant{Stream: deskapi.Stream(r.Uint64()), Rate: readFloat(r, math.MaxFloat32), Cutback: readFloat(r, 1)})
+			d.grants = append(d.grants, deskapi.Grant{Stream: deskapi.Stream(r.Uint64()), Rate: readFloat(r, math.MaxFloat32), Cutback: readFloat(r, 1),
+				Limit: protocol.Code(r.Uint8())})
 		}
+		return r.Finish()
+	case kindPasses:
+		for range r.Fit(uint64(len(d.fields)/protocol.PassSize), protocol.PassSize, deskapi.MaxEvents-len(d.passes)) {
+			d.passes = append(d.passes, r.Pass())
+		}
+		return r.Finish()
+	case kindIssuers:
+		d.issuers = r.Issuers()
 		return r.Finish()
 	default:
 	}
@@ -315,7 +346,7 @@ func (d *decoder) readTimes() (times, error) {
 func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
-	b.Lapsed, d.lapsed = d.lapsed, false
+	b.Lapsed, b.Passes, d.lapsed, d.passes = d.lapsed, d.passes, false, nil
 	r.Bytes(flowSize)
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))
@@ -445,7 +476,7 @@ func (d *decoder) readFrame(size int) ([]byte, error) {
 func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s := &d.state
 	s.Granting, s.Grants, d.granting, d.grants = d.granting, d.grants, false, nil
-	s.NeedlessUntil, d.needlessUntil = d.needlessUntil, 0
+	s.NeedlessUntil, s.Issuers, d.needlessUntil, d.issuers = d.needlessUntil, d.issuers, 0, nil
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}

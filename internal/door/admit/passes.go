@@ -1,0 +1,74 @@
+package admit
+
+import (
+	"time"
+
+	"tidewater/internal/door/deskapi"
+	"tidewater/internal/door/pass"
+	"tidewater/protocol"
+)
+
+// uncovered is the state of a connection that has sent more than its passes and the free part cover.
+// It is then granted just those, overload or not, so that its client slows down and its door checks little of the rest.
+type uncovered struct {
+	limit protocol.Code // that it met, or zero
+	met   time.Duration
+	free  float64 // its rate in the free part
+	// holder says that a pass has paid for some of its calls.
+	holder bool
+}
+
+func (u *uncovered) share(ofBudget float64) float64 {
+	if u.limit == 0 {
+		return ofBudget
+	}
+	return min(max(u.free, leastRate), ofBudget)
+}
+
+// note takes the verdict on a unit of some weight.
+//
+// A follower carries holders and strangers on one connection, and a door's Meter cannot tell them apart.
+// So its strangers bring no grant on it, unless they are more than an honest follower lets through.
+func (u *uncovered) note(v pass.Verdict, weight float32, now time.Duration) {
+	if v.Cover > 0 && !u.holder {
+		*u = uncovered{holder: true}
+	}
+	if v.Code != 0 && (v.Code != protocol.CodeNoPass || !u.holder || v.Floods) {
+		u.limit, u.met = v.Code, now
+	}
+	if v.Share > 0 {
+		u.free = v.Share * float64(weight)
+	}
+}
+
+// charge has the passes or the free part pay for a frame's open units, and refuses the rest.
+func (c *Controller) charge(items []deskapi.Item, claims []claim, codes []protocol.Code, f *Frame) {
+	for c.config.Passes.Enforced() && len(claims) > 0 {
+		first, count, weight := &claims[0], 0, float32(0)
+		for ; count < len(claims) && claims[count].item == first.item; count++ {
+			weight += claims[count].weight
+		}
+		if item := &items[first.item]; first.open {
+			v := c.config.Passes.Take(pass.Offer{Body: item.Body, Ref: item.Ref, From: &f.From.Source, Forwarded: f.Forwarded, Repeat: !first.owed})
+			codes[first.item] = v.Code
+			f.From.uncovered.note(v, weight, c.accounts.last)
+			for i := range count {
+				claims[i].cover = float32(v.Cover)
+			}
+		}
+		claims = claims[count:]
+	}
+}
+
+// holdsToPasses reports whether a connection is still limited. That ends once it has left room in its grant for a while.
+func (c *Controller) holdsToPasses(conn *Connection) bool {
+	const calm = 3 * time.Second
+	u := &conn.uncovered
+	if conn.grant > 0 && conn.using > wanting*conn.grant {
+		u.met = c.accounts.last
+	}
+	if c.accounts.last-u.met > calm || !c.config.Passes.Enforced() {
+		u.limit = 0
+	}
+	return u.limit != 0
+}

@@ -1,0 +1,191 @@
+// Package pass decides what a network with issuers takes: what passes cover, and a small free part. docs/passes.md
+// has the rules, and journal/passes.md says why they bound the feed.
+//
+// An honest lane lists a unit on its own word, when it comes from a client or from f or fewer lanes, only once a Book has
+// taken it. Nothing is ordered that no honest lane lists.
+//
+// The package has no clock or goroutine. Times are those of the network's clock.
+package pass
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/tune"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+const (
+	// When a network names its first issuer, clients have notice to show their passes.
+	notice = time.Second
+	// A pass that forwarded calls use is told on again after retell, for the nodes that have restarted.
+	retell = 10 * time.Second
+	// maxHolders is how many passes are sure to be kept, at about 170 bytes each. Up to twice as many are.
+	maxHolders = 1 << 19
+	takenCells = 1 << 22
+)
+
+// Config is what a Book needs.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Reserved has accounts' reserved rates. Each counts as a pass that never expires.
+	Reserved map[protocol.PublicKey]float32
+	// Tell, if set, is given the passes of forwarded calls, for the nodes that will get those from this one.
+	Tell func(protocol.Pass)
+	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
+	Memory int64
+}
+
+// Book holds the issuers in force, the passes in use and what each has spent. It costs nothing while
+// there is no issuer. It is safe for concurrent use.
+type Book struct {
+	config   Config
+	seed     maphash.Seed
+	issuers  atomic.Pointer[protocol.Issuers]
+	enforced atomic.Bool
+
+	mu       sync.Mutex
+	now      time.Duration
+	named    time.Duration // when the first issuer was
+	books    []*issuer
+	reserved map[uint64]*holder
+	taken    taken
+	free     *free
+	lanes    [protocol.MaxOperators]Source
+	charges  []charge
+	calls    [protocol.MaxBundleCalls]uint16
+}
+
+// issuer has its own table, so that a stolen key displaces no other's passes.
+type issuer struct {
+	protocol.Issuer
+	meter
+	holders recent[holder]
+	due     time.Duration // from the unit at hand
+}
+
+// holder is an account's pass from one issuer.
+type holder struct {
+	quota     protocol.Quota
+	expiry    protocol.Stamp
+	signature protocol.Signature
+	meter
+	offered load
+	told    time.Duration
+}
+
+// NewBook returns one with no issuers.
+func NewBook(config Config) *Book {
+	b := &Book{config: config, seed: maphash.MakeSeed(), reserved: map[uint64]*holder{}}
+	b.issuers.Store(new(protocol.Issuers))
+	for account, rate := range config.Reserved {
+		b.reserved[b.hash(account)] = &holder{quota: protocol.Quota{Calls: uint32(rate), Bytes: uint32(rate) * advice.UsualBytes}}
+	}
+	return b
+}
+
+func (b *Book) hash(name [32]byte) uint64 { return maphash.Comparable(b.seed, name) }
+
+// Issuers returns those in force, which nobody changes.
+func (b *Book) Issuers() *protocol.Issuers { return b.issuers.Load() }
+
+// Enforced reports whether calls need passes. A nil Book enforces nothing.
+func (b *Book) Enforced() bool { return b != nil && b.enforced.Load() }
+
+// SetIssuers puts a valid list in force, and reports whether that is a change. The passes of an issuer that it leaves out stop counting.
+func (b *Book) SetIssuers(issuers *protocol.Issuers) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if issuers.Equal(b.Issuers()) {
+		return false
+	}
+	if len(b.books) == 0 {
+		b.named = b.now
+	}
+	if b.free == nil {
+		b.free, b.taken = new(free), make(taken, tune.TableSize(takenCells, b.config.Memory))
+	}
+	var books []*issuer
+	for _, named := range issuers.List {
+		book := b.bookOf(named.Key)
+		if book == nil {
+			book = new(issuer)
+		}
+		book.Issuer, book.holders.limit = named, tune.TableSize(maxHolders, b.config.Memory)/len(issuers.List)
+		books = append(books, book)
+	}
+	b.books, b.free.quota, b.free.operators = books, issuers.Free, b.config.Genesis.N()
+	b.issuers.Store(issuers)
+	b.advance(b.now)
+	return true
+}
+
+func (b *Book) bookOf(key protocol.PublicKey) *issuer {
+	if i := slices.IndexFunc(b.books, func(book *issuer) bool { return book.Key == key }); i >= 0 {
+		return b.books[i]
+	}
+	return nil
+}
+
+// Advance sets the time. Call it at least every tenth of a second.
+func (b *Book) Advance(clock protocol.Stamp) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advance(clock.Duration())
+}
+
+func (b *Book) advance(now time.Duration) {
+	b.now = now
+	b.enforced.Store(len(b.books) > 0 && (b.named == 0 || b.Enforced() || (now-b.named).Abs() >= notice))
+}
+
+// Wants reports whether Learn would keep a pass, which need not have been verified.
+func (b *Book) Wants(p *protocol.Pass) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	book := b.bookOf(p.Issuer)
+	if book == nil {
+		return false
+	}
+	h := book.holders.get(b.hash(p.Account))
+	return h == nil || h.expiry < p.Expiry
+}
+
+// Learn takes verified passes. Of an account's passes from one issuer, the last to expire counts, so an old one cannot be
+// replayed against it. A new one inherits what was spent.
+func (b *Book) Learn(passes ...protocol.Pass) {
+	if len(passes) == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range passes {
+		p := &passes[i]
+		book := b.bookOf(p.Issuer)
+		if book == nil {
+			continue
+		}
+		account := b.hash(p.Account)
+		h := book.holders.get(account)
+		if h == nil {
+			h = book.holders.put(account, new(holder))
+		}
+		if h.expiry < p.Expiry {
+			h.quota, h.expiry, h.signature, h.told = p.Quota, p.Expiry, p.Signature, 0
+		}
+	}
+}
+
+// Holders returns how many passes it keeps.
+func (b *Book) Holders() (count int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, book := range b.books {
+		count += book.holders.len()
+	}
+	return count
+}

@@ -1,0 +1,128 @@
+package pass
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// A node cannot tell whether the others are sent the same calls as it is. So each takes only its nth of the free part,
+// and no flood can add up to more. Costs and loads here are in seconds of that nth.
+//
+// It is shared equally among the classes that want it, within a class among addresses, and within an address
+// among connections. Frames draw the same lots at every node, so that a call which is sent to all is taken by all.
+
+// class keeps apart what a flood of fresh keys cannot pass for.
+type class int
+
+const (
+	stranger class = iota
+	relay          // on the word of f or fewer lanes
+	hurriedStranger
+	former // an account whose pass has expired, or is spent
+	hurriedFormer
+	classes
+)
+
+const (
+	// urgentCalls is the most calls in an urgent bundle that is hurried.
+	urgentCalls = 16
+	// The lots give out only so much, which leaves room for chance.
+	drawnPart = 0.85
+	// Each class may run further ahead than the one before, so a flood's first moments leave room for cancels.
+	freeBurst, classBurst = time.Second, time.Second / 4
+	// flooding is more than a follower can pass on, even with the burst of its own free part.
+	flooding     = 4
+	addressSlots = 1 << 12
+)
+
+func classOf(relayed, known, hurried bool) class {
+	switch {
+	case known && hurried:
+		return hurriedFormer
+	case known:
+		return former
+	case relayed:
+		return relay
+	case hurried:
+		return hurriedStranger
+	}
+	return stranger
+}
+
+// Source is one connection, or one lane. It belongs to the Book once it has been in an Offer.
+type Source struct {
+	// Address stands for where it comes from.
+	Address uint32
+	offered *[classes]load // nil until it needs the free part
+}
+
+type free struct {
+	quota     protocol.Quota
+	operators int
+	salt      uint64
+	meter     meter
+	// A unit adds its part of its source's load to a count, which so comes to the number of sources.
+	offered, addresses [classes]load
+	sources            [classes][addressSlots]load
+}
+
+// SetSalt keys the lots. Operators agree on it, and clients do not know it.
+func (b *Book) SetSalt(salt uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.free != nil {
+		b.free.salt = salt
+	}
+}
+
+// take reports whether a unit has won and been paid for. It sets the verdict's Share and Floods.
+func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) {
+	cost := time.Duration(f.operators) * f.quota.Cost(float64(o.Body.Calls()), float64(len(o.Body)))
+	if o.From.offered == nil {
+		o.From.offered = new([classes]load)
+	}
+	ahead := freeBurst + time.Duration(c)*classBurst
+	seconds := min(cost, ahead).Seconds()
+	own := o.From.offered[c].add(now, seconds)
+	sources := max(f.sources[c][o.From.Address%addressSlots].add(now, seconds/own), 1)
+	addresses := max(f.addresses[c].add(now, seconds/own/sources), 1)
+	offered := f.offered[c].add(now, seconds)
+	share := f.classShare(now)
+	if offered > share {
+		share /= sources * addresses
+	}
+	// The lot changes with each second before the expiry, so a cancel that is sent again draws again.
+	if won = (own <= share || f.lot(&o.Ref, (o.expiry().Duration()-now)/time.Second) < share/own) && f.meter.affords(now, cost, ahead); won {
+		f.meter.taken += cost
+	}
+	v.Share, v.Floods = share/cost.Seconds(), own > flooding
+	return won
+}
+
+// classShare returns the most that one class may have. What one leaves goes to the others.
+func (f *free) classShare(now time.Duration) float64 {
+	var offered [classes]float64
+	for c := range offered {
+		offered[c] = f.offered[c].add(now, 0)
+	}
+	slices.Sort(offered[:])
+	left := drawnPart
+	for i, wanted := range offered[:classes-1] {
+		if each := left / float64(len(offered)-i); wanted > each {
+			return each
+		}
+		left -= wanted
+	}
+	return left
+}
+
+// lot returns a number in [0, 1).
+func (f *free) lot(ref *protocol.Ref, round time.Duration) float64 {
+	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 48), f.salt), uint64(round))
+	sum := sha256.Sum256(append(input, ref[:]...))
+	return float64(binary.BigEndian.Uint64(sum[:])>>11) / (1 << 53)
+}

@@ -1,0 +1,46 @@
+package pass
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A pass may run burst ahead of its quota, and urgentBurst with a cancel.
+	burst       = 2 * time.Second
+	urgentBurst = 3 * time.Second
+	// lumps is how much the feed may give at once of what was sent evenly, as after a stall.
+	lumps = 5 * time.Second
+)
+
+// meter holds a sender to a quota twice over: in what this node takes, and in what the feed gains by any operator's word.
+// So different calls to different operators add up to no more, once the feed shows them.
+type meter struct {
+	// These are when the quota will have paid for each.
+	taken, fed time.Duration
+}
+
+// affords reports whether a cost leaves the meter at most so far ahead.
+func (m *meter) affords(now, cost, ahead time.Duration) bool {
+	m.taken = min(max(m.taken, now), now+urgentBurst) // the clock may have been set back
+	return m.taken+cost <= now+ahead && m.fed <= now+ahead-burst
+}
+
+func (m *meter) feed(at, cost time.Duration) { m.fed = max(m.fed, at-lumps) + cost }
+
+// load is a sum that fades over a second, and so a rate.
+type load struct {
+	sum float64
+	at  time.Duration
+}
+
+func (l *load) add(now time.Duration, amount float64) float64 {
+	if now > l.at {
+		l.sum *= math.Exp((l.at - now).Seconds())
+	}
+	if now > l.at || l.at-now > time.Second { // callers' times differ a little
+		l.at = now
+	}
+	l.sum += amount
+	return l.sum
+}

@@ -1,0 +1,85 @@
+package door
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"net/http"
+
+	"tidewater/internal/door/answer"
+	"tidewater/protocol"
+)
+
+// A door only verifies the passes that it is shown. Its desk keeps them, and charges them.
+
+// passChecks is the work of verifying a pass, which has no batch to join, in format 1 transactions.
+const passChecks = 4
+
+// passOf returns the pass of a post, or nil.
+func passOf(r *http.Request) (*protocol.Pass, error) {
+	text := r.Header.Get(protocol.PassHeader)
+	if text == "" {
+		return nil, nil
+	}
+	pass, err := protocol.ParsePass(text)
+	return &pass, err
+}
+
+// show makes a frame carry a pass, unless its issuer is not in force. Clients show theirs again when the issuers change.
+func (s *Stream) show(f *frame, pass *protocol.Pass) {
+	if issuers := s.session.state.Load().issuers; issuers != nil && issuers.Names(pass.Issuer) {
+		f.pass, f.checks, f.weight = pass, passChecks, f.weight+passChecks
+		s.session.door.meters.charge(s, f.read, passCost, 0)
+	}
+}
+
+// checkPasses gives a failure to each frame whose pass is false. It spends no more on a stream that has shown one.
+func (d *Door) checkPasses(b *Batch) {
+	var forgers map[*Stream]*protocol.Error
+	for i := range b.frames {
+		f := &b.frames[i]
+		if f.pass == nil || f.stream.dropped.Load() {
+			continue
+		}
+		fingerprint := protocol.Ref(sha256.Sum256(f.pass.Append(make([]byte, 0, protocol.PassSize))))
+		if f.failure = forgers[f.stream]; f.failure != nil || d.sightings.isGood(&fingerprint) {
+			continue
+		}
+		err := f.pass.Verify(d.network)
+		if err == nil {
+			d.sightings.noteGood([]protocol.Ref{fingerprint}, []protocol.Code{0})
+			continue
+		}
+		if forgers == nil {
+			forgers = map[*Stream]*protocol.Error{}
+		}
+		// A final code would say that the client's call can never be ordered.
+		f.failure = protocol.Errorf(protocol.CodeNoPass, "%s", answer.Coded(err).Message)
+		forgers[f.stream] = f.failure
+		d.meters.charge(f.stream, b.claimed, 0, forgeryCost*passChecks)
+	}
+}
+
+// handPass gives the desk a frame's pass, or ends the stream that showed a false one.
+func (b *Batch) handPass(f *frame) {
+	if f.failure == nil {
+		b.out.Passes = append(b.out.Passes, *f.pass)
+	} else if !f.stream.dropped.Swap(true) {
+		b.dismissals = append(b.dismissals, letter{to: f.stream.id, frame: f.failure.AppendFrame(nil), last: true})
+	}
+}
+
+// queueIssuers tells a stream of the issuers, if they have changed.
+func (o *outlet) queueIssuers(s *Stream) {
+	if issuers := s.session.state.Load().issuers; issuers != s.told.issuers {
+		s.told.issuers = issuers
+		o.queue(s, cmp.Or(issuers, new(protocol.Issuers)).AppendFrame(nil))
+	}
+}
+
+// refuseUncovered refuses a frame unchecked, since its stream sends more than its passes and its share of the free part cover.
+func (s *Stream) refuseUncovered(f *frame, submit protocol.PackedSubmit, limit protocol.Code) {
+	d := s.session.door
+	s.tray.sifted.Add(uint64(f.calls))
+	d.meters.charge(s, f.read, siftCost*f.checks, 0)
+	s.refuse(refusalsOf(d.idsOf(submit), limit))
+}

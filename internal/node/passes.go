@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/door/pass"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// passes keeps the node's Book to the issuers on which the operators agree, and shares the passes of forwarded
+// calls. Those go by the lane's link, and so arrive before the segment that lists the call.
+type passes struct {
+	node     *node
+	book     *pass.Book
+	poll     *pass.Poll
+	applying sync.Mutex
+
+	failures, dissent rate.Sometimes
+}
+
+func newPasses(n *node) *passes {
+	p := &passes{node: n, poll: pass.NewPoll(n.Genesis.N(), n.self), failures: rate.Sometimes{Interval: time.Minute}, dissent: rate.Sometimes{Interval: time.Minute}}
+	p.book = pass.NewBook(pass.Config{Genesis: n.Genesis, Reserved: n.ReservedRates, Memory: n.Memory,
+		Tell: func(told protocol.Pass) { n.mesh.Broadcast(peer.Lane, told.Append([]byte{replica.TagPass})) }})
+	p.read()
+	return p
+}
+
+func (p *passes) run(ctx context.Context) {
+	wait.Every(ctx, time.Second, func() {
+		p.read()
+		p.node.mesh.Broadcast(peer.Lane, p.ownList())
+		if !p.poll.Own().Equal(p.book.Issuers()) {
+			p.dissent.Do(func() {
+				p.node.Logger.Warn("the issuers in force are those that most operators name, and differ from this one's", "in_force", p.book.Issuers())
+			})
+		}
+	})
+}
+
+func (p *passes) read() {
+	if p.node.Issuers == nil {
+		return
+	}
+	own, err := p.node.Issuers()
+	if err != nil {
+		p.failures.Do(func() { p.node.Logger.Error("the issuers cannot be read, so the last list stands", "error", err) })
+		return
+	}
+	p.note(p.node.self, own)
+}
+
+func (p *passes) ownList() []byte { return p.poll.Own().Append([]byte{replica.TagIssuers}) }
+
+func (p *passes) note(operator int, list *protocol.Issuers) {
+	p.applying.Lock()
+	defer p.applying.Unlock()
+	if p.poll.Hear(operator, list); p.node.AdmitsAll {
+		return
+	}
+	if agreed := p.poll.Agreed(); p.book.SetIssuers(agreed) {
+		p.node.Logger.Info("the issuers have changed", "in_force", agreed)
+	}
+}
+
+// hear takes a peer's message.
+func (p *passes) hear(from int, message []byte) error {
+	r := protocol.NewReader(message[1:])
+	if message[0] == replica.TagIssuers {
+		list := r.Issuers()
+		if err := r.Finish(); err != nil {
+			return fmt.Errorf("a list of issuers: %w", err)
+		}
+		p.note(from, list)
+		return nil
+	}
+	told := r.Pass()
+	if err := r.Finish(); err != nil || !p.book.Wants(&told) {
+		return err
+	}
+	err := told.Verify(p.node.Genesis.Network())
+	if err == nil {
+		p.book.Learn(told)
+	}
+	return err
+}
