@@ -191,7 +191,8 @@ func (r *record) claim(entries []entry, receipts bool) {
 }
 
 var codeNames = []string{1: "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far",
-	"busy", "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled"}
+	"busy", "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled",
+	"no_pass", "over_pass", "over_issuer"}
 
 func codeName(code byte) string {
 	if int(code) < len(codeNames) {

@@ -4,7 +4,7 @@
 import { Draft } from "./bundle/draft.js";
 import { toHex } from "./bytes.js";
 import { MAX_SKEW_MS } from "./clock.js";
-import { type ErrorCode, messageOf, notSent, type TidewaterError } from "./errors.js";
+import { type ErrorCode, heldBack, messageOf, notSent, type TidewaterError } from "./errors.js";
 import { Key } from "./keys.js";
 import { ADVICE_LIFE_MS, type Nodes } from "./nodes.js";
 import type { Outcome, Parcel } from "./parcel.js";
@@ -46,10 +46,10 @@ export class Chain {
     if (!urgent) {
       this.#askedAt = now;
       if (this.#holed() || (first && this.#overdue(first, now, lagMs))) {
-        throw notSent("busy", "earlier calls of the stream are refused or overdue, and new ones would expire behind them");
+        throw heldBack([...this.#holes][0]?.refusal, "earlier calls of the stream are refused or overdue, and new ones would expire behind them");
       }
     }
-    if (!sender.restraint.admits(shares, urgent)) throw notSent("busy", "the network is overloaded or stalled; try again later");
+    if (!sender.restraint.admits(shares, urgent)) throw heldBack(nodes.limit);
     sender.reserve(shares.length, size);
   }
 

@@ -3,6 +3,7 @@ import type { Route } from "./doors.js";
 import { TidewaterError } from "./errors.js";
 import { type ClientFrame, Decoder, type Head, type NodeFrame, watchFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
+import { Shown } from "./passes.js";
 import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 
 // Silence is counted in beats and not read off a clock, so that a busy or suspended program does not blame the node.
@@ -36,6 +37,7 @@ export class Connection {
   /** The frames written since the node last spoke. */
   unanswered = 0;
   readonly tally = new Tally();
+  readonly shown = new Shown();
   readonly #socket: Socket;
   readonly #decoder: Decoder;
   readonly #unread: Uint8Array[] = [];
@@ -86,7 +88,9 @@ export class Connection {
       if (head) return head;
       if (bytes) {
         this.#unreadBytes -= bytes.length;
-        return this.#decoder.decode(bytes);
+        const frame = this.#decoder.decode(bytes);
+        this.shown.hear(frame);
+        return frame;
       }
       if (this.#failure) throw this.#failure;
       if (limitMs) this.#expect(limitMs);

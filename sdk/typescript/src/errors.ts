@@ -4,6 +4,7 @@ import type { NeverProof } from "./never.js";
 const NODE_CODES = [
   "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
   "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled",
+  "no_pass", "over_pass", "over_issuer",
 ] as const;
 
 export type ErrorCode =
@@ -25,6 +26,24 @@ export type ErrorCode =
   /** Too many transactions are pending. This one was not sent. */
   | "full"
   | "closed";
+
+/** The limits of a network with issuers. */
+const OF_PASSES: Partial<Record<ErrorCode, string>> = {
+  no_pass: "the account has shown no valid pass, and the free part is used up; GET /v1/issuers says where to get one",
+  over_pass: "the account is over the calls or bytes of its pass; its issuer can give a larger one: see GET /v1/issuers",
+  over_issuer: "the passes of this issuer are over their total; the operators can raise it: see GET /v1/issuers",
+};
+
+/** @internal Reports whether a code says that too much was sent, by this sender or by all. */
+export function sheds(code: ErrorCode | undefined): boolean {
+  return code === "busy" || code === "rate_limited" || (code !== undefined && code in OF_PASSES);
+}
+
+/** @internal The error of calls that are held back. It names the limit on passes, if the nodes' refusal is one. */
+export function heldBack(refusal: ErrorCode | undefined, otherwise = "the network is overloaded or stalled; try again later"): TidewaterError {
+  const limit = refusal && OF_PASSES[refusal];
+  return refusal && limit ? notSent(refusal, limit) : notSent("busy", otherwise);
+}
 
 const FINAL: readonly ErrorCode[] = ["malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "never"];
 const NO_RETRY: readonly ErrorCode[] = [...FINAL, "expired", "pruned", "unknown", "bad_proof", "closed"];
@@ -59,7 +78,7 @@ export class NeverError extends TidewaterError {
    * than f gave the same one.
    */
   constructor(readonly proof: NeverProof, readonly refusal?: ErrorCode) {
-    super("never", `it was not ordered, and never will be: ${refusal ? `operators refused it as ${refusal}` : "it expired first"}`);
+    super("never", `it was not ordered, and never will be: ${refusal ? [`operators refused it as ${refusal}`, OF_PASSES[refusal]].filter(Boolean).join(": ") : "it expired first"}`);
   }
 }
 

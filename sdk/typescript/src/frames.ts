@@ -11,9 +11,9 @@ export const MAX_FRAME_ITEMS = 4096;
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
 export const MAX_DOORS = 256;
 
-const SUBMIT = 1, WATCH = 2, FOLLOW = 3, SUBMIT_BUNDLE = 5;
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, SUBMIT_BUNDLE = 5, SHOW_PASS = 6;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, TALLY = 144, LATE = 145, ALLOWANCE = 146;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141, TALLY = 144, LATE = 145, ALLOWANCE = 146, ISSUERS = 147;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -44,6 +44,8 @@ export type NodeFrame =
   | { kind: "allowance"; rate: number }
   | { kind: "doors"; urls: string[] }
   | { kind: "moved"; epoch: number }
+  /** The node takes passes, and has changed whose. */
+  | { kind: "issuers" }
   /** Of a later version. */
   | { kind: "unknown" }
   | { kind: "error"; code: ErrorCode; message: string };
@@ -65,6 +67,10 @@ export function submitFrame(transactions: readonly Uint8Array[], flags: SubmitFl
 
 export function submitBundleFrame(bundle: Uint8Array, flags: SubmitFlags): ClientFrame {
   return concat(Uint8Array.of(SUBMIT_BUNDLE, flagByte(flags)), bundle);
+}
+
+export function showPassFrame(pass: Uint8Array): ClientFrame {
+  return concat(Uint8Array.of(SHOW_PASS), pass);
 }
 
 export function watchFrame(ids: readonly string[]): ClientFrame {
@@ -139,7 +145,7 @@ export class Decoder {
       default:
         if (kind < HELLO) throw new TidewaterError("malformed", `the frame kind ${kind} is a client's`);
         reader.bytes(reader.remaining);
-        return { kind: "unknown" };
+        return { kind: kind === ISSUERS ? "issuers" : "unknown" };
     }
   }
 }

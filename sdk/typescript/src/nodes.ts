@@ -1,10 +1,11 @@
 import { Address } from "./address.js";
 import { BREAK_MS, Clock, Reading } from "./clock.js";
 import { Doors } from "./doors.js";
-import { messageOf, TidewaterError } from "./errors.js";
+import { type ErrorCode, messageOf, TidewaterError } from "./errors.js";
 import { type ClientFrame, type Head, type NodeFrame, watchFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
 import type { Copy } from "./reach.js";
+import { Passes } from "./passes.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
 import { onAbort, sleep } from "./wait.js";
@@ -63,6 +64,8 @@ export class Link {
   readyAt = 0;
   /** When it last said `busy`. */
   shedAt = -Infinity;
+  /** The code of its last refusal that shed. */
+  limit: ErrorCode | undefined;
   avoidedUntil = 0;
   /** Why the last connection ended. */
   problem: string | undefined;
@@ -76,7 +79,7 @@ export class Link {
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
 
-  constructor(readonly doors: Doors, private readonly pace = new Pace()) {}
+  constructor(readonly doors: Doors, private readonly pace = new Pace(), private readonly passes?: Passes) {}
 
   /** It has lately said that it sheds load. */
   get advising(): boolean {
@@ -167,6 +170,7 @@ export class Link {
     const tally = this.connection?.tally;
     if (!tally) return undefined;
     const number = ++tally.written;
+    if (this.passes) for (const show of this.connection?.shown.due(this.passes) ?? []) this.send(show);
     this.send(frame);
     // A busy client gets Tallies unasked. A node that may well refuse is asked only once there is a receipt.
     if (confirm && !this.pace.busy && !this.strained) this.askForTally(number);
@@ -227,6 +231,7 @@ export class Nodes {
   /** The weight a second that the client may send, or zero for no limit. */
   allowance = 0;
   readonly seats: Seats;
+  readonly passes: Passes;
   readonly pace = new Pace();
   readonly clock: Clock = new Clock(this);
   readonly #closing = new AbortController();
@@ -238,7 +243,8 @@ export class Nodes {
       ? relays.map((url, index) => new Address(url, `relays[${index}]`))
       : genesis.latest.operators.map(({ clientUrl }) => Address.ofOperator(clientUrl));
     this.seats = new Seats(this);
-    this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed), this.pace));
+    this.passes = new Passes(genesis);
+    this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed), this.pace, this.passes));
   }
 
   start(listener: Listener): void {
@@ -336,6 +342,12 @@ export class Nodes {
       this.refresh(); // The others do not speak unasked.
     }
     this.allowance = rate < Infinity ? rate : 0;
+  }
+
+  /** The reason that most of the nodes which give an allowance have for it. */
+  get limit(): ErrorCode | undefined {
+    const codes = this.links.filter(({ allowance }) => allowance > 0).map(({ limit }) => limit).sort();
+    return codes[codes.length >> 1];
   }
 
   /** Unix milliseconds by the operators' clocks. */

@@ -1,5 +1,5 @@
 import type { CheckedCall } from "./bundle/draft.js";
-import type { ErrorCode, TidewaterError } from "./errors.js";
+import { type ErrorCode, sheds, type TidewaterError } from "./errors.js";
 import type { Receipt } from "./proof.js";
 import type { Reach } from "./reach.js";
 import type { Share } from "./allowance.js";
@@ -56,7 +56,7 @@ export class Parcel {
 
   /** It is refused for load. */
   get shed(): boolean {
-    return this.refusal === "busy" || this.refusal === "rate_limited";
+    return sheds(this.refusal);
   }
 
   end(outcome: Outcome): void {

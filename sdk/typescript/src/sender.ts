@@ -1,7 +1,7 @@
 // Sees transactions, bundles and awaited IDs through to their outcomes. A retry always carries the same bytes, so it can never take a second position.
 import { expiryOf } from "./bundle/header.js";
 import { BREAK_MS, MAX_SKEW_MS } from "./clock.js";
-import { type ErrorCode, isFinal, NeverError, notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
+import { type ErrorCode, heldBack, isFinal, NeverError, notSent, sheds, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { type Caller, Flight, type Pending, type SignedBundle } from "./flight.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
 import { certifiedPast } from "./lookup.js";
@@ -29,7 +29,7 @@ const FAR_MS = 10_000;
 /** The most that all open and waiting calls may hold. */
 const MAX_RESERVED_BYTES = 256 << 20;
 /** After these refusals, the same bytes may be admitted a moment later. */
-const PASSING: readonly (ErrorCode | undefined)[] = ["busy", "behind", "rate_limited"];
+const passing = (code: ErrorCode | undefined) => code === "behind" || sheds(code);
 
 export interface Limits {
   maxPending: number;
@@ -117,7 +117,7 @@ export class Sender implements Listener, Swept {
 
   /** Refusals that may pass have ended the sending of a transaction. */
   worthResending(id: string): boolean {
-    return !this.#pending.has(id) && PASSING.includes(this.#awaited.get(id)?.refusal);
+    return !this.#pending.has(id) && passing(this.#awaited.get(id)?.refusal);
   }
 
   /** Asks f+1 nodes for the receipt of a refused transaction. Another node may have listed it, and a refusal starts no watch. */
@@ -304,7 +304,7 @@ export class Sender implements Listener, Swept {
     // Reject in a later turn of the event loop. Otherwise a caller that retries at once would starve the loop, and
     // never hear that the overload is over.
     setTimeout(() => {
-      const error = notSent("busy", "the network is overloaded or stalled; try again later");
+      const error = heldBack(this.nodes.limit);
       for (const { callers } of held) for (const caller of callers) caller.reject(error);
     });
   }
@@ -413,6 +413,7 @@ export class Sender implements Listener, Swept {
     [flight.refused, flight.rest] = [true, 0];
     if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;
     else if (code !== "expired" && flight.wrote.has(link)) (pending.refusers ??= new Set()).add(link);
+    if (sheds(code)) link.limit = code;
     if (code === "busy") link.shedAt = performance.now();
     if (code === "behind") {
       // It will take transactions again soon, and is then sent this one again.

@@ -57,6 +57,14 @@ class Client:
                     task.cancel()
                 await asyncio.wait(tasks)
 
+    def carry(self, *passes: str) -> None:
+        """Takes up to 4,096 passes, as `tidewater pass issue` prints them, for a network that has issuers.
+
+        To renew one, carry its successor at any time before it expires. The last that was carried counts for its account.
+        If any is invalid, none is carried.
+        """
+        self._nodes.passes.carry(passes)
+
     def stream(self, *, lifetime_ms: float | None = None, gather_ms: float = 1) -> Stream:
         """Makes a stream for one trader.
 

@@ -21,6 +21,7 @@ from ._clock import stopwatch
 from ._errors import TidewaterError, malformed
 from ._frames import MAX_NODE_FRAME, Counted, Decoder, DoorList, Frame, Head, Hello
 from ._json import Value, parse
+from ._passes import Shown
 
 _CONNECT_S = 5
 _MAX_DOORS, _MAX_FORMER, _MAX_NAMES = 256, 8, 1024
@@ -142,6 +143,7 @@ class Connection:
     def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         self._socket, self._decoder = socket, Decoder()
         self.doors: list[str] = []
+        self.shown = Shown()
         self.tallies = False  # the node sends Tallies, as one of release 0.6.0 does not
 
     @staticmethod
@@ -167,7 +169,9 @@ class Connection:
                 if message.type == aiohttp.WSMsgType.PING:  # aiohttp's autoping would keep reading while a pong is blocked
                     await self._socket.pong(message.data)
             if message.type == aiohttp.WSMsgType.BINARY:
-                return self._decoder.decode(message.data)
+                frame = self._decoder.decode(message.data)
+                self.shown.hear(frame)
+                return frame
         raise TidewaterError("unreachable", "the connection has ended")
 
     async def _receive(self) -> aiohttp.WSMessage:

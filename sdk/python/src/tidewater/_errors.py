@@ -4,7 +4,15 @@ from collections.abc import Sequence
 CODES = (
     "unknown", "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
     "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled",
+    "no_pass", "over_pass", "over_issuer",
 )  # fmt: skip
+# The limits of a network with issuers.
+OF_PASSES = {
+    "no_pass": "the account has shown no valid pass, and the free part is used up; GET /v1/issuers says where to get one",
+    "over_pass": "the account is over the calls or bytes of its pass; its issuer can give a larger one: see GET /v1/issuers",
+    "over_issuer": "the passes of this issuer are over their total; the operators can raise it: see GET /v1/issuers",
+}
+SHEDDING = ("busy", "rate_limited", *OF_PASSES)  # too much was sent, by this sender or by all
 
 
 def code_of(number: int) -> str:
@@ -34,6 +42,11 @@ class UnknownOutcomeError(TidewaterError):
     def __init__(self, code: str, message: str, ids: Sequence[bytes] = ()) -> None:
         super().__init__(code, message)
         self.ids = list(ids)
+
+
+def held_back(refusal: str | None, otherwise: str) -> NotSentError:
+    """Names the limit on passes, if the nodes' refusal is one."""
+    return NotSentError(refusal, OF_PASSES[refusal]) if refusal and refusal in OF_PASSES else NotSentError("busy", otherwise)
 
 
 def malformed(message: str) -> TidewaterError:

@@ -4,7 +4,7 @@ import asyncio
 from collections import OrderedDict
 from math import inf
 
-from ._errors import NotSentError, TidewaterError
+from ._errors import SHEDDING, NotSentError, TidewaterError
 from ._link import Link
 from ._never import NeverError, Statement
 from ._reach import Reach
@@ -49,7 +49,7 @@ class Flight:
 
     @property
     def shed(self) -> bool:
-        return self.refusal in ("busy", "rate_limited")
+        return self.refusal in SHEDDING
 
     @property
     def urgent(self) -> bool:

@@ -33,6 +33,7 @@ class Kind(IntEnum):
     TALLY = 144
     LATE = 145
     ALLOWANCE = 146
+    ISSUERS = 147
 
 
 @dataclass
@@ -95,11 +96,16 @@ class DoorList:
 
 
 @dataclass
+class Issuers:
+    """The node takes passes, and has changed whose."""
+
+
+@dataclass
 class Moved:
     epoch: int
 
 
-Frame = Hello | Head | Proof | Refusals | Counted | Late | Advice | Allowance | DoorList | Moved | Statement | TidewaterError | None
+Frame = Hello | Head | Proof | Refusals | Counted | Late | Advice | Allowance | DoorList | Issuers | Moved | Statement | TidewaterError | None
 
 
 def _read_rate(reader: Reader) -> float:
@@ -111,6 +117,10 @@ def _read_rate(reader: Reader) -> float:
 
 def submit_frame(bundle: bytes, receipts: bool) -> bytes:
     return (b"\5\1" if receipts else b"\5\0") + bundle
+
+
+def show_pass_frame(data: bytes) -> bytes:
+    return b"\6" + data
 
 
 def watch_frame(ids: Collection[bytes]) -> bytes:
@@ -155,6 +165,9 @@ class Decoder:
                 return Allowance(_read_rate(reader))
             case Kind.DOORS:
                 return DoorList(reader.items(lambda: reader.take(reader.number(4)).decode(errors="replace")))
+            case Kind.ISSUERS:
+                reader.rest()
+                return Issuers()
             case Kind.MOVED:
                 return Moved(reader.number(8))
             case Kind.TALLY:

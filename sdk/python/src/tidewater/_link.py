@@ -10,8 +10,9 @@ from typing import Protocol
 
 from ._clock import BREAK_MS, Reading, stopwatch
 from ._doors import Connection, Doors
-from ._errors import TidewaterError
-from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, watch_frame
+from ._errors import SHEDDING, TidewaterError
+from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, Refusals, watch_frame
+from ._passes import Passes
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -82,8 +83,9 @@ class Copy:
 
 
 class Link:
-    def __init__(self, doors: Doors, pace: Pace) -> None:
-        self.doors, self._pace = doors, pace
+    def __init__(self, doors: Doors, pace: Pace, passes: Passes) -> None:
+        self.doors, self._pace, self._passes = doors, pace, passes
+        self.limit = "busy"  # the code of its last refusal that shed
         self.shed_at = -inf  # when it last said busy
         self.head: Head | None = None  # set while it is connected
         self.tally = Tally()  # each connection has its own
@@ -257,6 +259,8 @@ class Link:
                 self._advice, self._heard_at = rate, now
             case Allowance(rate):
                 self.allowance = rate
+            case Refusals(items) if items and items[-1][1] in SHEDDING:
+                self.limit = items[-1][1]
             case DoorList(urls):
                 self.doors.learn(urls)
 
@@ -275,6 +279,8 @@ class Link:
                 self._unanswered += 1
                 if self._unanswered >= _PROBE_FRAMES or stopwatch() - self._heard_at > _PROBE_AFTER_MS:
                     self.refresh()
+                for show in connection.shown.due(self._passes):
+                    await connection.send(show)
                 await connection.send(frame)
             else:
                 self.wake.clear()

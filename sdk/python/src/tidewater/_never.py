@@ -7,7 +7,7 @@ from dataclasses import asdict, dataclass
 from ._bundle import check_id, expiry_of
 from ._bytes import STAMPS_PER_MS, Reader, digest, tag
 from ._certificate import MAX_OPERATORS
-from ._errors import TidewaterError, bad_proof, malformed
+from ._errors import OF_PASSES, TidewaterError, bad_proof, malformed
 from ._genesis import Genesis
 from ._json import Value, parse
 from ._tree import fold_path
@@ -55,7 +55,8 @@ class NeverError(TidewaterError):
     """The calls have no position, and can get none. `refusal` is the operators' reason, if f+1 gave one."""
 
     def __init__(self, proof: NeverProof, refusal: str | None) -> None:
-        super().__init__("never", "it has expired, and will never be ordered" + (f"; operators refused it as {refusal}" if refusal else ""))
+        reason = f"; operators refused it as {refusal}" if refusal else ""
+        super().__init__("never", "it has expired, and will never be ordered" + reason + (f": {OF_PASSES[refusal]}" if refusal in OF_PASSES else ""))
         self.proof, self.refusal = proof, refusal
 
 

@@ -17,6 +17,7 @@ from ._errors import TidewaterError, bad_proof
 from ._frames import Head
 from ._genesis import Genesis
 from ._link import Link, Pace
+from ._passes import Passes
 
 _REGROUP_MS = 1500  # time for every node that is up to be dialled again and answer
 _JUMP_MS, _JUMP_PATIENCE_MS = 100, 1000  # the least jump of the wall clock, and how long the nodes then have to give their time
@@ -29,8 +30,8 @@ class Nodes:
         self.faulty = 0 if via else genesis.faulty  # nothing is known of named nodes, so each one's word counts
         self._urls = via or genesis.committees[-1].urls
         homes = [parse_url(url, f"via[{index}]") if via else operator_url(url) for index, url in enumerate(self._urls)]
-        self.pace = Pace()
-        self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace) for home in homes]
+        self.pace, self.passes = Pace(), Passes(genesis.network)
+        self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace, self.passes) for home in homes]
         self.closed = False
         self._wall_lead_ms, self._jumped_at = time() * 1000 - stopwatch(), -inf
         self._old_heads: dict[Link, Head | None] = {}  # from before that jump
@@ -72,6 +73,11 @@ class Nodes:
         """Reports whether more nodes than can lie say that they shed load."""
         now = stopwatch()
         return self._advised(lambda link: link.advice(now)) < inf
+
+    def limit(self) -> str | None:
+        """Returns the reason that most of the nodes which give an allowance have for it."""
+        codes = sorted(link.limit for link in self.links if link.allowance)
+        return codes[len(codes) // 2] if codes else None
 
     def allowance(self) -> float:
         """Returns the weight a second that the client may send, or zero for no limit."""

@@ -5,7 +5,7 @@ from math import inf
 from ._bucket import CALL_BURST_MS, RESEND_BURST_MS, Bucket
 from ._budget import Budget
 from ._clock import stopwatch
-from ._errors import NotSentError
+from ._errors import NotSentError, held_back
 from ._flight import Chain, Flight
 from ._link import ADVICE_LIFE_MS
 from ._nodes import Nodes
@@ -40,9 +40,10 @@ class Restraint:
             chain.asked_at = now
             chain.leave_behind(self._agreed_ms)
             if chain.holed(self._nodes.faulty) or (chain.first and self._overdue(chain, chain.first, now)):
-                raise NotSentError("busy", "earlier calls of the stream are refused or overdue, and new ones would expire behind them")
+                refusal = next((hole.refusal for hole in chain.holes), None)
+                raise held_back(refusal, "earlier calls of the stream are refused or overdue, and new ones would expire behind them")
         if not self._allows(weight, urgent, CALL_BURST_MS):
-            raise NotSentError("busy", "the network is overloaded or stalled; try again later")
+            raise held_back(self._nodes.limit(), "the network is overloaded or stalled; try again later")
         self.calls += calls
         self.size += size
 
