@@ -42,7 +42,7 @@ type connection struct {
 	heard  time.Time
 	counts bool // it sent a Tally
 
-	shown    shown
+	shown    sender.Shown
 	decoder  protocol.StreamDecoder
 	amid     atomic.Bool   // set while a frame is partly read
 	received atomic.Uint64 // bytes
@@ -174,7 +174,7 @@ func (s *connection) readUnverified(ctx context.Context) (protocol.Frame, error)
 	if err != nil {
 		return nil, forgeryError{err}
 	}
-	s.shown.hear(frame)
+	s.shown.Hear(frame)
 	return frame, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidewater/protocol"
@@ -112,6 +113,12 @@ func TestImpossibleSettingsAreRefusedByName(t *testing.T) {
 	}
 }
 
+const foreignGroup = 54321
+
+type foreignFile struct{ os.FileInfo }
+
+func (foreignFile) Sys() any { return &syscall.Stat_t{Gid: foreignGroup} }
+
 func TestKeyFileIsPrivate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	must(t, WriteKey(path, testKey(1)))
@@ -121,8 +128,18 @@ func TestKeyFileIsPrivate(t *testing.T) {
 	if key.Public() != testKey(1).Public() {
 		t.Error("another key came back")
 	}
-	for _, mode := range []os.FileMode{0o640, 0o604, 0o620} {
+	for _, mode := range []os.FileMode{0o644, 0o604, 0o620, 0o660, 0o610} {
 		must(t, os.Chmod(path, mode))
+		_, err = ReadKey(path)
+		wantError(t, err, "chmod 600")
+	}
+	must(t, os.Chmod(path, 0o440))
+	_, err = ReadKey(path)
+	must(t, err)
+	if info, _ := os.Stat(path); !ownGroup(info) || ownGroup(foreignFile{info}) {
+		t.Error("a group is misjudged")
+	}
+	if os.Chown(path, -1, foreignGroup) == nil { // only root can
 		_, err = ReadKey(path)
 		wantError(t, err, "chmod 600")
 	}

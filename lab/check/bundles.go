@@ -28,6 +28,7 @@ func (c *checker) judgeCall(entry *protocol.Entry, call protocol.BundledCall) {
 	if c.genesis.ValidateBundle(call.Bundle) != nil {
 		c.violate(promiseSequence, 1, "position %d holds an invalid bundle", position)
 	}
+	c.noteSpam(entry, call.Bundle)
 	// No client owns to it, so it may hold calls that they said they had not sent.
 	for index, held := range call.Bundle.Calls() {
 		if number := c.byRef.find(new(record.Mark(held))); number != noRow && c.rows[number].marked() && !c.run.Solo {

@@ -82,6 +82,7 @@ type checker struct {
 	blocks       []blockNote
 	crossover    ledger.Crossover
 	honesty      honesty
+	spam         spam
 
 	mu     sync.Mutex // guards report within a step
 	report *report.Report
@@ -123,7 +124,7 @@ func (c *checker) judgeAll(ctx context.Context) error {
 	var group errgroup.Group
 	for _, step := range []func(){
 		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeAnswers, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches,
-		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes, c.judgeSettled, c.judgeCuts,
+		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes, c.judgeSettled, c.judgeCuts, c.judgeSpam,
 	} {
 		group.Go(func() error { step(); return nil })
 	}

@@ -35,6 +35,7 @@ type conn struct {
 	tls    *tls.Conn // nil without TLS
 	opened time.Duration
 	closed bool
+	shown  sender.Shown
 	// lastOut and lastIn are when the latest bytes each way arrive. None may overtake them.
 	lastOut, lastIn time.Duration
 
@@ -234,6 +235,7 @@ func (c *conn) handle(message []byte) error {
 		return c.certify(message)
 	}
 	frame, err := c.decoder.Decode(message)
+	c.shown.Hear(frame)
 	switch heard := frame.(type) {
 	case *protocol.Receipts:
 		err = heard.VerifyProof(l.Scene.Genesis.Network())

@@ -165,7 +165,7 @@ func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, s
 	if roundTrip > 0 {
 		bare.beforeRead = wait
 	}
-	rest, err := c.greet(stream, door, &greeting)
+	rest, err := c.greet(stream, door, &greeting, &opened.shown)
 	if err != nil {
 		if _, refused := errors.AsType[ws.StatusError](err); refused || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			err = fmt.Errorf("%w: %w", ErrTurnedAway, err)
@@ -179,7 +179,7 @@ func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, s
 }
 
 // greet fills in what the node says up to its first Head, and returns the bytes that it read past that.
-func (c *Crowd) greet(stream io.ReadWriter, door string, greeting *sender.Greeting) (rest []byte, err error) {
+func (c *Crowd) greet(stream io.ReadWriter, door string, greeting *sender.Greeting, shown *sender.Shown) (rest []byte, err error) {
 	address := &url.URL{Scheme: "ws", Host: door, Path: protocol.StreamPath, RawQuery: sender.StreamQuery}
 	reader, _, err := ws.Dialer{}.Upgrade(stream, address)
 	if err != nil {
@@ -200,6 +200,7 @@ func (c *Crowd) greet(stream io.ReadWriter, door string, greeting *sender.Greeti
 		if err != nil {
 			return nil, err
 		}
+		shown.Hear(frame)
 		switch frame := frame.(type) {
 		case *protocol.Tally:
 			greeting.Counts = true

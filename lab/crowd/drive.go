@@ -33,6 +33,10 @@ func (c *conn) pump() {
 	if c.backlogBytes < fullBytes {
 		w := &l.load
 		k.client.sender.Take(k.operator, w, l.wall())
+		frames := c.shown.Precede(w.Frames, l.Scene.PassOf)
+		for _, show := range frames[:len(frames)-len(w.Frames)] {
+			c.send(l.wrap(ws.OpBinary, show), nil)
+		}
 		if k.client.shared && len(w.Frames) > 1 {
 			together := l.joinOnce(w)
 			c.send(together.bytes, together.handed)

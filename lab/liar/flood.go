@@ -10,12 +10,14 @@ import (
 	"tidewater/internal/core/pool"
 	"tidewater/internal/replica"
 	"tidewater/lab/workload"
+	"tidewater/protocol"
 )
 
 const nonceOffset = 42 // in a transaction
 
 // flood fills the lane with transactions that no client sent, all badly signed: forgeries, whose bodies go with the
 // segment, and references, whose bodies are never given. forged_bundles and headers are the same of bundles.
+// spam is well signed, with fresh keys and the largest payloads, and the allies list the same.
 func flood(l *Liar, fault workload.Fault) *lie {
 	var template pool.Item
 	count := uint64(0)
@@ -47,6 +49,9 @@ func flood(l *Liar, fault workload.Fault) *lie {
 		if what == headers || what == forgedBundles {
 			next = badBundle
 		}
+		if what == spam {
+			next = spammer(l, fault, each)
+		}
 		if what == headers || what == references {
 			form = pool.Stubs
 		}
@@ -60,6 +65,17 @@ func flood(l *Liar, fault workload.Fault) *lie {
 		}
 	}
 	return told
+}
+
+// spammer makes the same bundles at each ally, since their expiries follow from their numbers.
+func spammer(l *Liar, fault workload.Fault, perSecond float64) func() pool.Item {
+	noise, made := l.Scene.Noise("liars' spam"), 0.0
+	return func() pool.Item {
+		made++
+		expiry := protocol.StampOf(l.Scene.Clock.Wall(fault.Start() + time.Duration(made/perSecond*float64(time.Second)) + lifetime))
+		bundle, _ := l.Scene.SpamBundle(1, l.g.Params.MaxPayload, expiry, noise) // it is within every limit
+		return pool.VerifiedBundle(bundle)
+	}
 }
 
 // inventor returns a lie's invent, which lists perSecond of what next makes.

@@ -79,7 +79,7 @@ var kinds = map[string]struct {
 	workload.Censor:          {tell: censor},
 	workload.Equivocate:      {equivocate, []string{reports, proposals, votes, receipts}},
 	workload.Withhold:        {withhold, []string{reports, proposals, votes, receipts, receiptShares, bodies, signatures}},
-	workload.Flood:           {flood, []string{references, forgeries, headers, forgedBundles}},
+	workload.Flood:           {flood, []string{references, forgeries, headers, forgedBundles, spam}},
 }
 
 // The values of a fault's "what".
@@ -95,6 +95,7 @@ const (
 	signatures      = "signatures"
 	headers         = "headers"
 	forgedBundles   = "forged_bundles"
+	spam            = workload.Spam
 	successorsFirst = "successors_first"
 	forwardEarly    = "forward_early"
 )

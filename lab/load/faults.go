@@ -28,6 +28,8 @@ func (g *Generator) faultJobs(d *dispatcher) (jobs []job) {
 			jobs = append(jobs, func(ctx context.Context) error { return d.connectStorm(ctx, i, fault) })
 		case workload.ReceiptLookup:
 			jobs = append(jobs, func(ctx context.Context) error { return g.lookUp(ctx, i, fault) })
+		case workload.Spam:
+			jobs = append(jobs, g.spammers(i, fault)...)
 		case workload.SlowReader:
 			jobs = append(jobs, d.slowReaders(i, fault)...)
 		}

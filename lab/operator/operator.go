@@ -62,6 +62,8 @@ func Run(ctx context.Context, config Config) error {
 		keys := []protocol.PublicKey{s.DoorKey(config.Self).Public()}
 		settings.DoorListen, settings.DoorKeys = config.Listen.Link(), func() ([]protocol.PublicKey, error) { return keys, nil }
 	}
+	settings.Issuers = func() (*protocol.Issuers, error) { return s.Issuers(), nil }
+	settings.AdmitsAll = slices.ContainsFunc(config.faults(workload.Flood), func(f workload.Fault) bool { return slices.Contains(f.What, workload.Spam) })
 	if skews := config.faults(workload.ClockSkew); len(skews) > 0 {
 		settings.Wall = skewed(&s.Clock, skews)
 	}

@@ -90,6 +90,7 @@ const (
 	Take Trade = iota + 1
 	Quote
 	Cancel
+	Spam
 )
 
 // TradeOf reads the kind of a payload, or gives 0.

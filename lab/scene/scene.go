@@ -20,6 +20,7 @@ import (
 
 // Scene is one run as a single process knows it. It is safe for concurrent use.
 type Scene struct {
+	passes    passes
 	Workload  *workload.Workload
 	Addresses []Address // by operator
 	// Doors gives each operator's addresses for clients. New gives each the one in Addresses.

@@ -56,6 +56,7 @@ const (
 	Malformed       = "malformed"
 	OneAccountFlood = "one_account_flood"
 	FreshKeyFlood   = "fresh_key_flood"
+	Spam            = "spam"
 )
 
 // Fault is something that befalls operators. Each kind uses only the fields that faultKeys gives it.
@@ -199,6 +200,7 @@ type ClientFault struct {
 	ResignFraction     float64        `json:"resign_fraction,omitempty"`
 	ClaimMakerIdentity float64        `json:"claim_maker_identity,omitempty"` // the share that copy a maker's next call, 20 ms ahead of it
 	Payload            uint16         `json:"payload,omitempty"`
+	Apart              bool           `json:"apart,omitempty"` // each operator is sent other calls
 	Forms              []string       `json:"forms,omitempty"` // truncated, wrong_network, expired, expiry_too_far, one_byte_over_limit, wrong_version, wrong_scheme or garbage
 }
 
@@ -218,6 +220,7 @@ var clientFaultKeys = map[string]string{
 	Malformed:       "tx_per_s forms",
 	OneAccountFlood: "tx_per_s payload",
 	FreshKeyFlood:   "tx_per_s payload",
+	Spam:            "tx_per_s payload count apart",
 }
 
 // UnmarshalJSON refuses keys that belong to no kind or to another kind.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/doorlink"
+	"tidewater/protocol"
 )
 
 // Limits on what a file may ask for.
@@ -88,6 +89,9 @@ func (w *Workload) validate() error {
 	p.checkMap()
 	p.checkTraffic()
 	p.within("doors", float64(w.Doors), 0, doorlink.MaxDoors)
+	if w.Passes != nil {
+		p.within("passes.free_calls", float64(w.Passes.FreeCalls), float64(protocol.LeastFree.Calls), 1e6)
+	}
 	if w.Crowd != nil {
 		p.within("crowd.retail_clients", float64(w.Crowd.RetailClients), 0, maxClients)
 		p.within("crowd.maker_gather_ms", float64(w.Crowd.MakerGather), 0, 1000)
@@ -269,6 +273,9 @@ func (p *problems) checkClientFault(name string, f ClientFault) {
 	case ReceiptLookup:
 		p.within(name+".per_s", f.PerS, 0, maxRate)
 		p.need(f.SubmittedBetween[0] < f.SubmittedBetween[1], "%s needs submitted_between_s", name)
+	case Spam:
+		p.within(name+".count", float64(f.Count), 1, maxSessions)
+		p.need(f.TxPerS > 0 && f.Payload > 0, "%s needs tx_per_s and payload", name)
 	case SlowReader:
 		p.within(name+".count", float64(f.Count), 1, maxSessions)
 		p.within(name+".read_bytes_per_s", f.ReadBytesPerS, 0, 1e12)

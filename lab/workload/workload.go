@@ -54,6 +54,7 @@ type Workload struct {
 	FeedReaders       int                `json:"feed_readers,omitempty"`
 	Probes            Probes             `json:"probes,omitzero"`
 	Crowd             *Crowd             `json:"crowd,omitempty"`
+	Passes            *Passes            `json:"passes,omitempty"`
 	Doors             int                `json:"doors,omitempty"` // processes for each operator
 	Machines          []Machine          `json:"machines,omitempty"`
 	Faults            []Fault            `json:"faults,omitempty"`
@@ -85,6 +86,12 @@ type Crowd struct {
 	RetailClients int    `json:"retail_clients"`
 	MakerGather   Millis `json:"maker_gather_ms"`
 	TLS           bool   `json:"tls"`
+}
+
+// Passes gives the network an issuer, and every account a pass but for those of spam and of liars.
+type Passes struct {
+	// FreeCalls is the free part, with the usual bytes for each call. Scale leaves it alone.
+	FreeCalls uint32 `json:"free_calls"`
 }
 
 // UsesTLS tells whether clients reach the operators over TLS.

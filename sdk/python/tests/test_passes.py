@@ -25,8 +25,8 @@ class PassesTest(IsolatedAsyncioTestCase):
         network, key = self.enterContext(localnet()), Key.generate()
         client = await self.enterAsyncContext(Client.connect(Genesis(network.genesis.read_text())))
         issuer = network.run("keygen", "issuer.key").strip()
-        for operator in range(5):
-            (network.folder / f"net/operator-{operator}/issuers.toml").write_text(f'free_calls = 200\n[[issuer]]\nkey = "{issuer}"\ncalls = 10000\n')
+        for operator in json.loads(network.genesis.read_text())["operators"]:
+            (network.folder / "net" / operator["name"] / "issuers.toml").write_text(f'free_calls = 200\n[[issuer]]\nkey = "{issuer}"\ncalls = 10000\n')
 
         async def outcome(lifetime_ms: int) -> str | None:
             try:  # so many calls are more than an operator's whole burst of the free part
@@ -37,7 +37,9 @@ class PassesTest(IsolatedAsyncioTestCase):
 
         async def until(wanted: str, lifetime_ms: int) -> None:
             async with asyncio.timeout(HANG_S):
-                while await outcome(lifetime_ms) != wanted:
+                while True:
+                    if await outcome(lifetime_ms) == wanted:
+                        return
                     await asyncio.sleep(0.05)
 
         await until("no_pass", 500)

@@ -25,13 +25,13 @@ test("a pass covers what the free part cannot, and a new one replaces it", { tim
   const client = await Client.connect(Genesis.parse(network.file));
   t.after(() => client.close());
   const issuer = (await network.command("keygen", "issuer.key")).trim(), key = Key.generate();
-  for (let operator = 0; operator < 5; operator++) {
-    await writeFile(join(network.dir, "net", `operator-${operator}`, "issuers.toml"), `free_calls = 200\n[[issuer]]\nkey = "${issuer}"\ncalls = 10000\n`);
+  for (const { name } of network.file.operators) {
+    await writeFile(join(network.dir, "net", name, "issuers.toml"), `free_calls = 200\n[[issuer]]\nkey = "${issuer}"\ncalls = 10000\n`);
   }
   // So many calls are more than an operator's whole burst of the free part.
   const outcome = async (lifetimeMs) => {
     try {
-      await client.stream({ lifetimeMs }).send(Array.from({ length: 200 }, () => ({ signer: key, payload: "x" }))).receipts;
+      await client.stream({ lifetimeMs }).submit(Array.from({ length: 200 }, () => ({ signer: key, payload: "x" })));
       return "ordered";
     } catch (error) {
       return error.refusal ?? error.code;
