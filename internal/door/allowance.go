@@ -69,7 +69,14 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 	if a.meter.SetBacklog(s.conn.Behind() + s.session.door.batches.wait(s, f.read)); f.bundled {
 		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), &f.id)
 	}
-	return a.meter.Take(f.read, rate, max(float32(submit.Count), float32(len(submit.Txs))/advice.UnitBytes), func() float64 { return s.lot(f, submit) })
+	return a.meter.Take(f.read, rate, weightOf(f, submit), func() float64 { return s.lot(f, submit) })
+}
+
+func weightOf(f *frame, submit protocol.PackedSubmit) float32 {
+	if f.bundled {
+		return advice.WeighBundle(submit.Bundle.Header())
+	}
+	return max(float32(submit.Count), float32(len(submit.Txs))/advice.UnitBytes)
 }
 
 // holdsExcess reports whether a frame that is past the allowance is checked all the same, and if so marks it.
@@ -109,10 +116,14 @@ func (s *Stream) refuseExcess(f *frame, submit protocol.PackedSubmit) {
 	if bulk := deskapi.Bulk(f.calls, len(submit.Txs)); bulk > 0 {
 		s.session.door.meters.charge(s, f.read, bulk/wastedBytes, 0)
 	}
-	if rate := math.Float32frombits(s.allowance.rate.Load()); rate > 0 {
-		s.session.door.meters.chargeExcess(s, f.read, excessCost+siftCost*f.checks, float64(f.calls)/float64(rate))
+	limit, amount := protocol.Code(s.allowance.limit.Load()), float32(f.calls)
+	if limit.OfPasses() {
+		amount = weightOf(f, submit)
 	}
-	if limit := protocol.Code(s.allowance.limit.Load()); limit.OfPasses() {
+	if rate := math.Float32frombits(s.allowance.rate.Load()); rate > 0 {
+		s.session.door.meters.chargeExcess(s, f.read, excessCost+siftCost*f.checks, float64(amount/rate))
+	}
+	if limit.OfPasses() {
 		s.refuseUncovered(f, submit, limit)
 		return
 	}

@@ -80,6 +80,7 @@ func (m *meters) charge(s *Stream, now time.Duration, own, shared int) {
 //
 // A cancel can come only after all that was sent before it. So the door reads and refuses for as long
 // as it can afford to, and then stops reading only those that send over excessTimes more than they may.
+// It never affords those that no pass covers, since they may go on for ever.
 func (m *meters) chargeExcess(s *Stream, now time.Duration, cost int, seconds float64) {
 	m.mu.Lock()
 	now = m.advance(now)
@@ -115,7 +116,7 @@ func (m *meters) addressOwes(address uint32, now time.Duration) bool {
 }
 
 func (m *meters) owes(s *Stream, now time.Duration) bool {
-	return !s.own.Left(now) || !s.trickle.Left(now) && m.addressOwes(s.address, now) || s.excessPaid > now+excessBurst && !m.excess.Left(now)
+	return !s.own.Left(now) || !s.trickle.Left(now) && m.addressOwes(s.address, now) || s.excessPaid > now+excessBurst && (s.allowance.limit.Load() != 0 || !m.excess.Left(now))
 }
 
 // call charges an address for an HTTP call, and reports whether it may be made.

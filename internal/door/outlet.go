@@ -290,7 +290,7 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	if l.wasted > 0 {
 		o.door.meters.charge(s, o.door.config.Now(), int(l.wasted/wastedBytes), 0)
 	}
-	if l.grant != nil {
+	if o.door.chargeUncovered(s, l); l.grant != nil {
 		o.queueGrant(s, l.grant)
 	}
 	if l.beat > s.told.beat {

@@ -25,11 +25,20 @@ func passOf(r *http.Request) (*protocol.Pass, error) {
 }
 
 // show makes a frame carry a pass, unless its issuer is not in force. Clients show theirs again when the issuers change.
-func (s *Stream) show(f *frame, pass *protocol.Pass) {
-	if issuers := s.session.state.Load().issuers; issuers != nil && issuers.Names(pass.Issuer) {
-		f.pass, f.checks, f.weight = pass, passChecks, f.weight+passChecks
-		s.session.door.meters.charge(s, f.read, passCost, 0)
+//
+// It reports whether the pass is new to the stream's address, which then pays nothing. So a flood there holds up no holder.
+func (s *Stream) show(f *frame, pass *protocol.Pass) bool {
+	d, issuers := s.session.door, s.session.state.Load().issuers
+	if issuers == nil || !issuers.Names(pass.Issuer) {
+		return false
 	}
+	f.pass, f.checks, f.weight = pass, passChecks, f.weight+passChecks
+	d.meters.charge(s, f.read, passCost, 0)
+	return !d.sightings.note(new(fingerprintOf(pass)), uint64(s.address)+1)
+}
+
+func fingerprintOf(pass *protocol.Pass) protocol.Ref {
+	return sha256.Sum256(pass.Append(make([]byte, 0, protocol.PassSize)))
 }
 
 // checkPasses gives a failure to each frame whose pass is false. It spends no more on a stream that has shown one.
@@ -40,7 +49,7 @@ func (d *Door) checkPasses(b *Batch) {
 		if f.pass == nil || f.stream.dropped.Load() {
 			continue
 		}
-		fingerprint := protocol.Ref(sha256.Sum256(f.pass.Append(make([]byte, 0, protocol.PassSize))))
+		fingerprint := fingerprintOf(f.pass)
 		if f.failure = forgers[f.stream]; f.failure != nil || d.sightings.isGood(&fingerprint) {
 			continue
 		}
@@ -73,6 +82,15 @@ func (o *outlet) queueIssuers(s *Stream) {
 	if issuers := s.session.state.Load().issuers; issuers != s.told.issuers {
 		s.told.issuers = issuers
 		o.queue(s, cmp.Or(issuers, new(protocol.Issuers)).AppendFrame(nil))
+	}
+}
+
+// chargeUncovered takes each frame that the desk has for a stream. Calls that were checked and had no pass are charged
+// to their address, or to connect again for each would escape every allowance.
+func (d *Door) chargeUncovered(s *Stream, l *letter) {
+	const refusalSize = len(protocol.ID{}) + 1
+	if last := len(l.frame) - 1; last > 0 && protocol.FrameKind(l.frame[0]) == protocol.KindRefusals && protocol.Code(l.frame[last]) == protocol.CodeNoPass && s.allowance.limit.Load() == 0 {
+		d.meters.charge(s, d.config.Now(), 0, frameCost*(last/refusalSize)+itemCost*int(l.wasted/weightBytes))
 	}
 }
 

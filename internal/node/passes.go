@@ -38,7 +38,7 @@ func (p *passes) run(ctx context.Context) {
 	wait.Every(ctx, time.Second, func() {
 		p.read()
 		p.node.mesh.Broadcast(peer.Lane, p.ownList())
-		if !p.poll.Own().Equal(p.book.Issuers()) {
+		if own := p.poll.Own(); len(own.List) > 0 && !own.Equal(p.book.Issuers()) {
 			p.dissent.Do(func() {
 				p.node.Logger.Warn("the issuers in force are those that most operators name, and differ from this one's", "in_force", p.book.Issuers())
 			})

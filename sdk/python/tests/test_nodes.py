@@ -34,7 +34,7 @@ class NodesTest(IsolatedAsyncioTestCase):
 
     async def test_a_node_is_reachable_while_the_client_moves_to_another_door_and_not_once_that_has_failed(self) -> None:
         doors, seen = Mock(several=True), []
-        link = Link(doors, Mock())
+        link = Link(doors, Mock(), Mock())
 
         async def connect() -> None:
             seen.append(link.reachable)

@@ -26,7 +26,9 @@ class PassesTest(IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(Client.connect(Genesis(network.genesis.read_text())))
         issuer = network.run("keygen", "issuer.key").strip()
         for operator in json.loads(network.genesis.read_text())["operators"]:
-            (network.folder / "net" / operator["name"] / "issuers.toml").write_text(f'free_calls = 200\n[[issuer]]\nkey = "{issuer}"\ncalls = 10000\n')
+            (network.folder / "net" / operator["name"] / "issuers.toml").write_text(
+                f'free_calls = 200\n[[issuer]]\nkey = "{issuer}"\ncalls = 10000\n'
+            )
 
         async def outcome(lifetime_ms: int) -> str | None:
             try:  # so many calls are more than an operator's whole burst of the free part
