@@ -171,7 +171,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer f.client.Close()
-	f.passes = pass.NewBook(pass.Config{Genesis: f.config.Genesis, Memory: config.Memory,
+	f.passes = pass.NewBook(pass.Config{Network: f.config.Genesis.Network(), Operators: f.config.Genesis.N(), Memory: config.Memory,
 		Tell: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
 	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
 	f.closed = make([]atomic.Pointer[protocol.Periods], len(f.client.Status()))

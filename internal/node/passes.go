@@ -28,7 +28,7 @@ type passes struct {
 
 func newPasses(n *node) *passes {
 	p := &passes{node: n, poll: pass.NewPoll(n.Genesis.N(), n.self), failures: rate.Sometimes{Interval: time.Minute}, dissent: rate.Sometimes{Interval: time.Minute}}
-	p.book = pass.NewBook(pass.Config{Genesis: n.Genesis, Reserved: n.ReservedRates, Memory: n.Memory,
+	p.book = pass.NewBook(pass.Config{Network: n.Genesis.Network(), Operators: n.Genesis.N(), Reserved: n.ReservedRates, Memory: n.Memory,
 		Tell: func(told protocol.Pass) { n.mesh.Broadcast(peer.Lane, told.Append([]byte{replica.TagPass})) }})
 	p.read()
 	return p

@@ -276,7 +276,12 @@ func (rl *relay) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip 
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.
 func (rl *relay) mayRelay(tx *pool.Tx, few bool) bool {
-	return !rl.Genesis.Params.TooFar(tx.Expiry(), rl.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid && rl.vetting.vouched(tx))
+	return rl.sound(tx, few) && (!few || rl.vetting.vouched(tx))
+}
+
+// sound is mayRelay, whoever pays.
+func (rl *relay) sound(tx *pool.Tx, few bool) bool {
+	return !rl.Genesis.Params.TooFar(tx.Expiry(), rl.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
 }
 
 // seek wants a run's bodies on one lane's word, and reports whether it is worth asking for them.

@@ -77,7 +77,7 @@ func (sw *sweep) moveSweep() {
 				sw.vetting.checks.add(tx)
 				s.checking = true
 			}
-		case s.lonely && !sw.vetting.vouches(s.share, tx), !sw.relay.mayRelay(tx, s.lonely):
+		case !sw.relay.sound(tx, s.lonely), s.share != sw.Self && !sw.vetting.vouches(s.share, tx): // an ID that f+1 list is paid for, whatever its signatures
 			continue
 		case len(kept) == 0 && sw.own.room > 0 && (!s.lonely || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
 			if run := sw.pool.Single(tx); sw.relay.makeWay(run, sw.now.Clock, s.share) {

@@ -31,7 +31,8 @@ const (
 
 // Config is what a Book needs.
 type Config struct {
-	Genesis *protocol.Genesis
+	Network   protocol.Hash
+	Operators int
 	// Reserved has accounts' reserved rates. Each counts as a pass that never expires.
 	Reserved map[protocol.PublicKey]float32
 	// Tell, if set, is given the passes of forwarded calls, for the nodes that will get those from this one.
@@ -118,7 +119,7 @@ func (b *Book) SetIssuers(issuers *protocol.Issuers) bool {
 		book.Issuer, book.holders.limit = named, tune.TableSize(maxHolders, b.config.Memory)/len(issuers.List)
 		books = append(books, book)
 	}
-	b.books, b.free.quota, b.free.operators = books, issuers.Free, b.config.Genesis.N()
+	b.books, b.free.quota, b.free.operators = books, issuers.Free, b.config.Operators
 	b.issuers.Store(issuers)
 	b.advance(b.now)
 	return true

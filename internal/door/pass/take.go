@@ -98,8 +98,7 @@ func (b *Book) take(o Offer, relayed bool) (v Verdict, untold []protocol.Pass) {
 	b.taken.add(name)
 	for _, c := range b.charges {
 		if h := c.holder; o.Forwarded && b.config.Tell != nil && c.issuer != nil && (b.now-h.told).Abs() > retell {
-			network := b.config.Genesis.Network()
-			h.told, untold = b.now, append(untold, protocol.Pass{Network: [8]byte(network[:]), Issuer: c.issuer.Key, Account: c.account,
+			h.told, untold = b.now, append(untold, protocol.Pass{Network: [8]byte(b.config.Network[:]), Issuer: c.issuer.Key, Account: c.account,
 				Quota: h.quota, Expiry: h.expiry, Signature: h.signature})
 		}
 	}

@@ -1,0 +1,61 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater/protocol"
+)
+
+var sampleIssuer = "[[issuer]]\nkey = \"" + testKey(1).Public().String() + "\"\ncalls = 1000\n"
+
+func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
+	file := &IssuersFile{path: filepath.Join(t.TempDir(), usualIssuers)}
+	read := func(text string) (*protocol.Issuers, error) {
+		must(t, os.WriteFile(file.path, []byte(text), 0o600))
+		return file.Read()
+	}
+	if none, err := file.Read(); err != nil || len(none.List) > 0 {
+		t.Fatalf("with no file it gives %v: %v", none, err)
+	}
+	got, err := read("\ufeff" + strings.ReplaceAll(sampleIssuer, "\n", "\r\n"))
+	want := &protocol.Issuers{Free: protocol.Quota{Calls: 2000, Bytes: 1_024_000}, List: []protocol.Issuer{{Key: testKey(1).Public(), Total: protocol.Quota{Calls: 1000, Bytes: 512_000}}}}
+	if err != nil || !got.Equal(want) {
+		t.Fatalf("it gives %v: %v", got, err)
+	}
+	for text, cause := range map[string]string{
+		"":                                      "issuer = []",
+		"free_calls = 0\n" + sampleIssuer:       "at least 200 calls",
+		"free_calls = -1\n" + sampleIssuer:      "line 1",
+		sampleIssuer + "free_calls = 500\n":     `line 4: unknown key "issuer.free_calls"`,
+		sampleIssuer + sampleIssuer:             "named twice",
+		sampleIssuer + "bytes = 0\n":            "some bytes",
+		sampleIssuer + "url = \"a b\"\n":        "no spaces",
+		"[[issuer]]\ncalls = 5\n":               "needs a key",
+		"[[issuer]]\nkey = \"ab\"\ncalls = 5\n": "64 hex digits",
+	} {
+		_, err := read(text)
+		wantError(t, err, cause)
+	}
+	if none, err := read("issuer = []"); err != nil || !none.Equal(new(protocol.Issuers)) {
+		t.Errorf("with no issuer it gives %v: %v", none, err)
+	}
+	must(t, os.Remove(file.path))
+	_, err = file.Read()
+	wantError(t, err, "no such file")
+	_, err = (&IssuersFile{path: filepath.Join(t.TempDir(), "typo.toml")}).Read()
+	wantError(t, err, "no such file")
+}
+
+func FuzzIssuersFile(f *testing.F) {
+	f.Add([]byte("free_calls = 300\n" + sampleIssuer + "url = \"https://a\"\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if issuers, err := parseIssuers(text); err == nil {
+			if r := protocol.NewReader(issuers.Append(nil)); !r.Issuers().Equal(issuers) || r.Finish() != nil {
+				t.Fatalf("peers cannot read %v", issuers)
+			}
+		}
+	})
+}
