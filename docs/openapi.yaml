@@ -35,6 +35,10 @@ paths:
           in: query
           description: Set it to false only if you send the transaction to every operator yourself. A follower forwards it all the same, and says so in the header.
           schema: {type: boolean, default: true}
+        - name: Tidewater-Pass
+          in: header
+          description: The account's pass, in hex, on a network that has issuers.
+          schema: {type: string}
       requestBody:
         required: true
         content:
@@ -66,6 +70,7 @@ paths:
         - {name: wait, in: query, schema: {type: boolean, default: true}}
         - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, default: 30000}}
         - {name: forward, in: query, schema: {type: boolean, default: true}}
+        - {name: Tidewater-Pass, in: header, schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -319,6 +324,31 @@ paths:
                       properties:
                         from: {$ref: "#/components/schemas/Stamp"}
                         to: {$ref: "#/components/schemas/Stamp"}
+  /v1/issuers:
+    get:
+      operationId: getIssuers
+      summary: Get the issuers whose passes this node takes
+      description: With none, calls need no passes. The answer is not signed.
+      responses:
+        "200":
+          description: The issuers in force, and the free part.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [free, issuers]
+                properties:
+                  free: {$ref: "#/components/schemas/Quota"}
+                  issuers:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, total, url]
+                      properties:
+                        key: {$ref: "#/components/schemas/Bytes32"}
+                        total: {$ref: "#/components/schemas/Quota"}
+                        url: {type: string, description: Where to get a pass. It may be empty.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/genesis:
     get:
       operationId: getGenesis
@@ -449,6 +479,13 @@ components:
             properties:
               error: {$ref: "#/components/schemas/Error"}
   schemas:
+    Quota:
+      type: object
+      description: What may be sent in a second.
+      required: [calls, bytes]
+      properties:
+        calls: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
     Bytes32: {type: string, pattern: "^[0-9a-f]{64}$"}
     Count: {type: integer, format: int64, minimum: 0}
     Stamp: {type: string, pattern: "^[0-9]+$", description: Units of 100 ns; since 1970 if it is a time.}
@@ -623,7 +660,7 @@ components:
           type: string
           description: The list is open. Handle a code that you do not know by retry and final.
           examples: [malformed, unsupported_version, too_large, wrong_network, bad_signature, expired, expiry_too_far, busy,
-            rate_limited, behind, not_found, pruned, not_held, limit, timeout, internal, not_enabled]
+            rate_limited, behind, not_found, pruned, not_held, limit, timeout, internal, not_enabled, no_pass, over_pass, over_issuer]
         message: {type: string}
         retry: {type: boolean, description: The same request to the same node may succeed later.}
         final: {type: boolean, description: Every honest node gives this answer to the same bytes.}
