@@ -61,7 +61,8 @@ func (n *node) complain(from int, err error) {
 func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	if class == peer.Urgent {
 		n.probe(operator, n.clock.Ping())
-	} else if class == peer.Lane {
+	}
+	if class == peer.Lane {
 		env{n}.Send(operator, class, n.passes.ownList())
 	}
 	n.lobby.enter(ctx, operator, class, 0, func() { postTo(ctx, n.eventsOf(class), n.replica.Connected(operator, class)) })

@@ -53,7 +53,7 @@ const uncoveredCost = 16
 // vouches has passes or the free part pay for a transaction on a lane's word, and reports whether they have.
 // Only a well-signed one can be paid for, or a forger could spend any account's pass.
 func (vt *vetting) vouches(lane int, tx *pool.Tx) bool {
-	return vt.Passes == nil || tx.Body != nil && tx.Check.Verdict() == pool.Valid && vt.Passes.Vouch(lane, protocol.Unit(tx.Body), tx.Ref)
+	return vt.Passes == nil || tx.Body != nil && tx.Check.Verdict() == pool.Valid && vt.Passes.Vouch(lane, tx.Body, tx.Ref)
 }
 
 func (vt *vetting) vouched(tx *pool.Tx) bool { return vt.Passes == nil || vt.Passes.Vouched(tx.Ref) }
