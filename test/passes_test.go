@@ -59,6 +59,12 @@ func sendMany(t *testing.T, c *client.Client, key *protocol.PrivateKey, calls in
 	return err
 }
 
+func signMany(t *testing.T, c *client.Client, g *protocol.Genesis, key *protocol.PrivateKey) protocol.Bundle {
+	bundle, err := protocol.SignBundle(g.Network(), c.Now()+25*protocol.Second, protocol.ID{}, slices.Repeat([]protocol.UnsignedCall{{Key: key}}, pastFree))
+	must(t, err)
+	return bundle
+}
+
 func TestPassesCoverTheirAccountsByEveryWayIn(t *testing.T) {
 	t.Parallel()
 	n := startNetworkWith(t, localnet.Options{Operators: 5, Doors: 1}, func(*localnet.Network) {})
@@ -99,9 +105,13 @@ func TestPassesCoverTheirAccountsByEveryWayIn(t *testing.T) {
 		must(t, relayed.Carry(issue(key, "--calls", "10000")))
 		must(t, sendMany(t, relayed, key, pastFree, 20*time.Second))
 	}
+	lonely, few := protocol.GenerateKey(), dial(t, n.Genesis)
+	must(t, few.Carry(issue(lonely, "--calls", "10000")))
+	ended := make(chan error, 1)
+	must(t, few.Send(client.Batch{Bundle: signMany(t, few, n.Genesis, lonely), To: []int{2}, Done: func(outcomes []client.Outcome) { ended <- outcomes[0].Err }}))
+	must(t, <-ended)
 	poster := protocol.GenerateKey()
-	bundle, err := protocol.SignBundle(n.Genesis.Network(), direct.Now()+25*protocol.Second, protocol.ID{}, slices.Repeat([]protocol.UnsignedCall{{Key: poster}}, pastFree))
-	must(t, err)
+	bundle := signMany(t, direct, n.Genesis, poster)
 	forged := issue(poster, "--calls", "10000")
 	good := forged.String()
 	forged.Quota.Calls++

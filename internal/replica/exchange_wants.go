@@ -83,6 +83,10 @@ func (xc *exchange) wantOutput(names []pool.Name) (again time.Duration) {
 	return now + waitAgain
 }
 
+func (xc *exchange) noteWaste(from, bodies int) {
+	xc.wants.suppliers[from].waste.Fine(wasteRate, xc.now.Since, bodies)
+}
+
 func (xc *exchange) askedForBodies(name pool.Name, before time.Duration) set.Set {
 	return xc.wants.AskedBefore(lack{name, true}, before)
 }

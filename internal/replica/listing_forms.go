@@ -67,6 +67,7 @@ func (fm *forms) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Fo
 		partial && fm.mayPush(run) && fm.push.Take(pushRate, now, run.BodyBytes()):
 		fm.pushes.Push(push{fm.own.writer.Height(), run.BodyBytes()})
 		fm.pushed += run.BodyBytes()
+		fm.sharePasses(run)
 		return pool.Bodies
 	case a.forward, partial, now < source.TrustedFrom:
 		return fm.refsWithin(&fm.refs, run)
@@ -74,6 +75,15 @@ func (fm *forms) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Fo
 		return fm.refsWithin(&fm.probation, run)
 	}
 	return pool.Short
+}
+
+// sharePasses is for a run that peers get from this operator, and not from its client. They relay it only if they have its passes.
+func (fm *forms) sharePasses(run *pool.Run) {
+	for _, tx := range run.Txs {
+		if fm.Passes != nil && tx.Body != nil {
+			fm.Passes.Share(tx.Body)
+		}
+	}
 }
 
 // credit notes that the own lane has listed so many of a connection's transactions.
@@ -119,6 +129,7 @@ func (fm *forms) asked(run *pool.Run, by int) {
 	if fm.askers[run.Number()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != fm.Genesis.F() {
 		return
 	}
+	fm.sharePasses(run)
 	if source.Credit -= letDown * len(run.Txs); source.Credit < 0 {
 		source.Credit, source.PartialUntil, source.TrustedFrom = 0, fm.now.Since+suspicion, fm.now.Since+suspicion+trial
 		if run.Form == pool.Short {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/budget"
 	"tidewater/protocol"
@@ -15,6 +17,7 @@ type vetting struct {
 	checked func()
 
 	allowed [protocol.MaxOperators]budget.Meter // see relayRate
+	spam    [protocol.MaxOperators]spam
 	checks  checks
 	junk    junk
 }
@@ -45,10 +48,23 @@ func (vt *vetting) pay(run *pool.Run, txs int, unchecked bool) bool {
 type Passes interface {
 	Vouch(lane int, body protocol.Unit, ref protocol.Ref) bool
 	Vouched(ref protocol.Ref) bool
+	// Share tells the peers of a unit's passes.
+	Share(body protocol.Unit)
 }
 
-// A unit that no pass covers costs its listers so many times its calls, so that little of a liar's spam is even fetched.
-const uncoveredCost = 16
+// For spamMemory after a lane has listed what nothing covers, bodies are fetched on its word only at spamFetches, so
+// that a liar's spam costs little. Clients can make an honest lane do that. What it forwards needs no fetch, and goes on.
+const spamMemory = 5 * time.Second
+
+var spamFetches = budget.Rate{PerSecond: 200, Burst: 200}
+
+// Each such call counts as spamWaste bodies of no use.
+const spamWaste = 4
+
+type spam struct {
+	until   time.Duration
+	fetches budget.Meter
+}
 
 // vouches has passes or the free part pay for a transaction on a lane's word, and reports whether they have.
 // Only a well-signed one can be paid for, or a forger could spend any account's pass.
@@ -71,7 +87,8 @@ func (vt *vetting) declines(run *pool.Run, cost int) bool {
 	}
 	if declined {
 		for l := range run.Listers.All() {
-			vt.allowed[l].Fine(vt.relayRate(), vt.now.Since, uncoveredCost*cost)
+			vt.spam[l].until = vt.now.Since + spamMemory
+			vt.exchange.noteWaste(l, spamWaste*cost)
 		}
 	}
 	return declined
@@ -79,10 +96,13 @@ func (vt *vetting) declines(run *pool.Run, cost int) bool {
 
 // affordable reports whether a run could be relayed if its bodies came. If not, they would only take up memory.
 func (vt *vetting) affordable(run *pool.Run) bool {
+	if run.Listers.Len() > vt.Genesis.F() {
+		return true
+	}
 	for l := range run.Listers.All() {
-		if vt.allowed[l].Left(vt.now.Since) {
+		if s, now := &vt.spam[l], vt.now.Since; vt.allowed[l].Left(now) && (now >= s.until || s.fetches.Take(spamFetches, now, run.Calls())) {
 			return true
 		}
 	}
-	return run.Listers.Len() > vt.Genesis.F()
+	return false
 }

@@ -18,6 +18,8 @@ func (c *covering) Vouch(_ int, _ protocol.Unit, ref protocol.Ref) bool {
 	return c.Vouched(ref)
 }
 
+func (*covering) Share(protocol.Unit) {}
+
 func (c *covering) Vouched(ref protocol.Ref) bool {
 	return slices.Contains(c.refs, ref) && slices.Contains(c.asked, ref)
 }
@@ -58,5 +60,24 @@ func TestASweepTakesWhatNoPassCoversOnlyIfFPlusOneListItsID(t *testing.T) {
 	b.sweepUp(pending(lonely, 1, 1), pending(held, 2, 1), pending(resigned, 3, 1, 2, 3))
 	if b.pass(2 * relayRetry); !slices.Equal(b.listed(), []protocol.Ref{held.Ref, resigned.Ref}) {
 		t.Error("it lists the wrong ones")
+	}
+}
+
+func TestLittleIsFetchedOnTheWordOfALaneThatListsSpam(t *testing.T) {
+	b := newBench(t).ready()
+	b.Passes = &covering{refs: []protocol.Ref{b.frame.Ref}}
+	b.hear(1, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, 2)))
+	fetched := func(lister int) (calls int) {
+		run := madeUp(lister)
+		for run.Listers.Add(lister); calls < 10_000 && b.listing.vetting.affordable(run); {
+			calls += run.Calls()
+		}
+		return calls
+	}
+	if spammer, other := fetched(1), fetched(2); spammer > spamFetches.Burst+pool.MaxRun || other < 10_000 {
+		t.Errorf("%d calls are fetched for it, and %d for another", spammer, other)
+	}
+	if b.hear(1, pool.Bodies, pool.Draft(b.frame)); !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
+		t.Error("what it forwards for a holder is not relayed")
 	}
 }

@@ -60,14 +60,22 @@ func (c *Controller) charge(items []deskapi.Item, claims []claim, codes []protoc
 	}
 }
 
+// lasts reports whether the limit was met lately. A stranger's lasts longer, since its door may have stopped reading it.
+func (u *uncovered) lasts(now time.Duration) bool {
+	calm := 10 * time.Second
+	if u.holder {
+		calm = 3 * time.Second
+	}
+	return u.limit != 0 && now-u.met <= calm
+}
+
 // holdsToPasses reports whether a connection is still limited. That ends once it has left room in its grant for a while.
 func (c *Controller) holdsToPasses(conn *Connection) bool {
-	const calm = 3 * time.Second
 	u := &conn.uncovered
 	if conn.grant > 0 && conn.using > wanting*conn.grant {
 		u.met = c.accounts.last
 	}
-	if c.accounts.last-u.met > calm || !c.config.Passes.Enforced() {
+	if !u.lasts(c.accounts.last) || !c.config.Passes.Enforced() {
 		u.limit = 0
 	}
 	return u.limit != 0

@@ -35,7 +35,7 @@ type Config struct {
 	Operators int
 	// Reserved has accounts' reserved rates. Each counts as a pass that never expires.
 	Reserved map[protocol.PublicKey]float32
-	// Tell, if set, is given the passes of forwarded calls, for the nodes that will get those from this one.
+	// Tell is given the passes of calls that other nodes get only from this one.
 	Tell func(protocol.Pass)
 	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
 	Memory int64

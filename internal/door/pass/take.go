@@ -46,10 +46,10 @@ type charge struct {
 // Take decides on a client's unit, and charges for it if it is taken.
 func (b *Book) Take(o Offer) Verdict {
 	b.mu.Lock()
-	verdict, untold := b.take(o, false)
+	verdict := b.take(o, false)
 	b.mu.Unlock()
-	for _, p := range untold {
-		b.config.Tell(p)
+	if o.Forwarded && verdict.Code == 0 {
+		b.Share(o.Body)
 	}
 	return verdict
 }
@@ -62,8 +62,7 @@ func (b *Book) Vouch(lane int, body protocol.Unit, ref protocol.Ref) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.lanes[lane].Address = uint32(lane)
-	verdict, _ := b.take(Offer{Body: body, Ref: ref, From: &b.lanes[lane]}, true)
-	return verdict.Code == 0
+	return b.take(Offer{Body: body, Ref: ref, From: &b.lanes[lane]}, true).Code == 0
 }
 
 // Vouched reports whether a unit has been taken, or calls need no passes.
@@ -76,10 +75,10 @@ func (b *Book) Vouched(ref protocol.Ref) bool {
 	return b.taken.has(b.hash(ref))
 }
 
-func (b *Book) take(o Offer, relayed bool) (v Verdict, untold []protocol.Pass) {
+func (b *Book) take(o Offer, relayed bool) (v Verdict) {
 	name := b.hash(o.Ref)
 	if len(b.books) == 0 || b.taken.has(name) {
-		return v, nil
+		return v
 	}
 	urgent, ahead := o.Body.Bundle() != nil && advice.Urgent(o.expiry()), burst
 	if urgent {
@@ -91,18 +90,32 @@ func (b *Book) take(o Offer, relayed bool) (v Verdict, untold []protocol.Pass) {
 	}
 	if v.Code != 0 {
 		if !b.free.take(b.now, o, classOf(relayed, known, urgent && o.Body.Calls() <= urgentCalls), &v) {
-			return v, nil
+			return v
 		}
 	}
 	v.Code = 0
 	b.taken.add(name)
+	return v
+}
+
+// Share gives Config.Tell the passes that pay for a unit, unless it has lately had them.
+func (b *Book) Share(body protocol.Unit) {
+	if len(b.Issuers().List) == 0 {
+		return
+	}
+	var untold []protocol.Pass
+	b.mu.Lock()
+	b.findCharges(body, b.now)
 	for _, c := range b.charges {
-		if h := c.holder; o.Forwarded && b.config.Tell != nil && c.issuer != nil && (b.now-h.told).Abs() > retell {
+		if h := c.holder; c.issuer != nil && (b.now-h.told).Abs() > retell {
 			h.told, untold = b.now, append(untold, protocol.Pass{Network: [8]byte(b.config.Network[:]), Issuer: c.issuer.Key, Account: c.account,
 				Quota: h.quota, Expiry: h.expiry, Signature: h.signature})
 		}
 	}
-	return v, untold
+	b.mu.Unlock()
+	for _, p := range untold {
+		b.config.Tell(p)
+	}
 }
 
 // findCharges sets b.charges, and reports whether any of the unit's accounts has ever had a pass. Each account pays for its own calls.
