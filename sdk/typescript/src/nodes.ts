@@ -170,7 +170,7 @@ export class Link {
     const tally = this.connection?.tally;
     if (!tally) return undefined;
     const number = ++tally.written;
-    if (this.passes) for (const show of this.connection?.shown.due(this.passes) ?? []) this.send(show);
+    if (this.passes?.version) for (const show of this.connection?.shown.due(this.passes) ?? []) this.send(show);
     this.send(frame);
     // A busy client gets Tallies unasked. A node that may well refuse is asked only once there is a receipt.
     if (confirm && !this.pace.busy && !this.strained) this.askForTally(number);
