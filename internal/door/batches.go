@@ -49,7 +49,8 @@ type batches struct {
 	rate      float64 // transactions a second, lately
 	lastCut   time.Duration
 	cuts      uint64
-	loads     loads // of the cut in hand
+	loads     loads    // of the cut in hand
+	filling   []*Batch // likewise
 	busy      []*Stream
 	verifiers []*verifier
 }
@@ -238,39 +239,52 @@ func (b *batches) linger(now, maxLinger time.Duration) time.Duration {
 		return 0
 	}
 	// Equal parts of the half tick make fuller batches than a full one and its remainder would.
-	parts := math.Ceil(rate * maxLinger.Seconds() / (fullShare * float64(b.limits.Batch)))
+	parts := math.Ceil(b.batchesFor(rate*maxLinger.Seconds()) / float64(b.mostAbreast()))
 	return time.Duration(min(rate/lingerRate, 1/parts) * float64(maxLinger))
 }
 
-// cut sorts all that is on the trays into batches.
+func (b *batches) batchesFor(checks float64) float64 {
+	return checks / (fullShare * float64(b.limits.Batch))
+}
+
+// mostAbreast is how many batches one cut fills side by side. It leaves checkers for the cut before, and for the unproven.
+func (b *batches) mostAbreast() int { return max(b.limits.Checkers/3, 1) }
+
+// cut sorts all that is on the trays into batches. It deals out the proven streams, and not stretches
+// of time, since a key costs a batch the same however often it signs.
 func (b *batches) cut(trays []*tray, now time.Duration) {
 	for b.proof.Load() > 1 && now-b.proofSet >= proofLife {
 		b.proof.Store(b.proof.Load() / 2)
 		b.proofSet += proofLife
 	}
-	var filling [2]*Batch
-	var classOf class
-	count := 0
 	for _, t := range trays {
 		b.loads = append(b.loads, t.take())
 	}
+	count := b.loads.checks()
+	abreast := min(int(b.batchesFor(float64(count)))+1, b.mostAbreast())
+	b.filling = append(b.filling, make([]*Batch, abreast+1)...) // the last is for the unproven
 	for f := b.loads.next(); f != nil; f = b.loads.next() {
 		s := f.stream
-		count += f.checks
 		// A stream may be proven during the cut, and must stay in one class throughout.
-		if classOf = s.class; s.cut != b.cuts {
+		classOf, filling := s.class, &b.filling[abreast]
+		if s.cut != b.cuts {
 			classOf, s.cut = b.classify(s), b.cuts
 		}
-		if filling[classOf] == nil || filling[classOf].full(b.classes[classOf].size) {
-			filling[classOf].seal()
-			filling[classOf] = b.begin(classOf)
+		if classOf == proven {
+			filling = &b.filling[uint64(s.id)%uint64(abreast)]
 		}
-		filling[classOf].add(f)
+		if *filling == nil || (*filling).full(b.classes[classOf].size) {
+			(*filling).seal()
+			*filling = b.begin(classOf)
+		}
+		(*filling).add(f)
 		b.countFrame(s, now)
 	}
-	b.loads = empty(b.loads)
-	for c := range filling {
-		filling[c].seal()
+	for _, batch := range b.filling {
+		batch.seal()
+	}
+	b.loads, b.filling = empty(b.loads), empty(b.filling)
+	for c := range b.classes {
 		b.classes[c].noteOldest()
 	}
 	for _, t := range trays {

@@ -117,6 +117,14 @@ func (d *Door) check(b *Batch) {
 	d.chargeRepeats(b)
 	d.verify(b)
 	d.sightings.noteGood(b.prints, b.codes)
+	// The desk takes one batch at a time, so its copies are made here.
+	if b.out.Owned = !d.config.Separate; b.out.Owned {
+		for i, code := range b.codes {
+			if code == 0 {
+				b.items[i].Body = slices.Clone(b.items[i].Body)
+			}
+		}
+	}
 }
 
 func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, failure error) {

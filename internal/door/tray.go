@@ -54,6 +54,15 @@ type load struct {
 // loads is what a cut has taken from the trays.
 type loads []load
 
+func (all loads) checks() (sum int) {
+	for _, l := range all {
+		for i := range l.frames {
+			sum += l.frames[i].checks
+		}
+	}
+	return sum
+}
+
 // next takes the frame that was read first, or returns nil. So the desk seldom has to sort a batch.
 func (all loads) next() *frame {
 	var first *load

@@ -17,7 +17,7 @@ import (
 // Desk is a desk as one door sees it.
 type Desk interface {
 	// Hand passes on a batch. Calls do not overlap, and may block briefly. The
-	// batch is only lent, and so are its bodies.
+	// batch is only lent, and so are its bodies unless it is Owned.
 	Hand(*Batch)
 }
 
@@ -69,6 +69,8 @@ type Batch struct {
 	Pending time.Duration
 	// Lapsed says that the door refuses every frame, since it has no lease. It may be only the door that cannot hear.
 	Lapsed bool
+	// Owned says that each item's body is an allocation of its own, which the desk may keep. It does not cross a link.
+	Owned  bool
 	Events []Event
 	// Items are the transactions of the Submit events, and IDs those of the Watch, Decline and Release events, in turn.
 	Items []Item
