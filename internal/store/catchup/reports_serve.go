@@ -104,7 +104,11 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	if err := to.stint.Work(u.ctx); err != nil {
 		return err
 	}
-	out, next, began := history.NewCopier(to), u.blocks.From, time.Time{}
+	newCopier := history.NewCopier
+	if x.Backfill.config.Current(peer) {
+		newCopier = history.NewNumberingCopier
+	}
+	out, next, began := newCopier(to), u.blocks.From, time.Time{}
 	inTurns := reading{yield: func() error { return to.stint.Yield(u.ctx) }}
 	err := x.Reports.walk(span{From: next, To: math.MaxUint64}, inTurns, func(b history.Block) error {
 		if b.Block.Height != next {

@@ -21,6 +21,8 @@ const (
 	bundleHeaderBytes = 1 + 8 + 8
 	// bundleBytes is the size at which a bundle ends, at the next certificate.
 	bundleBytes = 1 << 20
+	// An Importer's bundles are stored condensed, in about a twelfth. Each must name again the runs that straddle its start.
+	importedBytes = 8 * bundleBytes
 	// MaxCopyBytes bounds what is read of one copy, and so any one block.
 	MaxCopyBytes = 192 << 20
 	// An Importer keeps the blocks of at most decodedBytes of a copy, which take several times that.
@@ -126,7 +128,9 @@ type Importer struct {
 
 // Import stores all that the copy proves, even if the rest is false or cut short.
 func (m *Importer) Import(source io.Reader) error {
-	return m.ImportBlocks(func(take func(Block) error) error { return Read(io.LimitReader(source, MaxCopyBytes), m.Genesis, take) })
+	return m.ImportBlocks(func(take func(Block) error) error {
+		return readAll(io.LimitReader(source, MaxCopyBytes), m.Genesis, noFeed(), take)
+	})
 }
 
 // ImportBlocks is Import for a copy that walk decodes.
@@ -188,7 +192,7 @@ func (m *Importer) take(b Block) error {
 	}
 	if m.prove(); m.proven == m.To {
 		return errDone
-	} else if m.provenBytes >= bundleBytes {
+	} else if m.provenBytes >= importedBytes {
 		return m.store()
 	}
 	return nil

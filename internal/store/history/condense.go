@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math"
 
 	"tidewater/internal/core/lane"
@@ -24,10 +25,28 @@ const maxReach = 2 * protocol.Second
 const spelled = 1
 
 type condenser struct {
-	stubs    *Stubs
+	stubs    *Stubs // or nil, to name no position
 	numbers  map[*pool.Run]int64
-	position uint64 // the last one named
+	recent   pool.Memo[int64] // in front of numbers
+	position uint64           // the last one named
 	lowest   uint64
+}
+
+func newCondenser(stubs *Stubs) *condenser {
+	return &condenser{stubs: stubs, numbers: map[*pool.Run]int64{}, lowest: math.MaxUint64}
+}
+
+// NewNumberingCopier is NewCopier in the condensed form, but it spells out every run. An entry then takes
+// about 4 bytes in place of 38. Only an Importer reads that, and none of release 0.6.0.
+func NewNumberingCopier(w io.Writer) *Writer {
+	e := NewCopier(w)
+	e.condenser = newCondenser(nil)
+	return e
+}
+
+// noFeed is the stubs of such a copy.
+func noFeed() *Stubs {
+	return &Stubs{Read: func(uint64, uint64) (*protocol.Proven, error) { return nil, errCondensed }, streams: true}
 }
 
 // Condensed is a bundle in the form that needs a feed to be read.
@@ -48,7 +67,7 @@ func Condense(bundle []byte, blocks []Block, g *protocol.Genesis, stubs *Stubs) 
 	var frames bytes.Buffer
 	named := stubs.namedBytes
 	out := NewCopier(&frames)
-	out.condenser = &condenser{stubs: stubs, numbers: map[*pool.Run]int64{}, lowest: math.MaxUint64}
+	out.condenser = newCondenser(stubs)
 	if len(blocks) == 0 {
 		if err := ReadBundle(bundle, g, nil, out.Write); err != nil {
 			return Condensed{}, err
@@ -68,11 +87,15 @@ func (e *Writer) condense(s *lane.Segment, watermark protocol.Stamp) {
 	var stamp protocol.Stamp
 	var last int64
 	b := binary.AppendUvarint(s.Append(e.buffer[:0]), uint64(s.Entries.Len()))
-	for _, entry := range s.Entries.All() {
-		number, known := c.numbers[entry.Run]
+	for i, entry := range s.Entries.All() {
+		s.Entries.WarmAhead(i)
+		number, known := c.recent.Get(entry.Run.Number())
 		if !known {
-			number = int64(len(c.numbers))
-			c.numbers[entry.Run], runs = number, c.appendRun(runs, entry.Run, watermark-maxReach)
+			if number, known = c.numbers[entry.Run]; !known {
+				number, e.sentTxs = int64(len(c.numbers)), e.sentTxs+entry.Run.Len()
+				c.numbers[entry.Run], runs = number, c.appendRun(runs, entry.Run, watermark-maxReach)
+			}
+			c.recent.Put(entry.Run.Number(), number)
 		}
 		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(entry.Stamp-stamp)), number-last)
 		stamp, last = entry.Stamp, number
@@ -88,8 +111,7 @@ func (c *condenser) appendRun(b []byte, run *pool.Run, since protocol.Stamp) []b
 	misses := 0
 	for _, tx := range run.Txs {
 		// A search reads the disk, and a run that was never ordered may be long.
-		position, placed := c.stubs.place(tx, since, misses < 2)
-		switch {
+		switch position, placed := c.stubs.place(tx, since, misses < 2); {
 		case placed:
 			b = binary.AppendVarint(b, int64(position-c.position)<<1)
 			c.position, c.lowest = position, min(c.lowest, position)
@@ -156,7 +178,7 @@ func (d *reader) condensedSegment(r *protocol.Reader) {
 	d.expand(r, len(entries)*len(protocol.Hash{}))
 	for i := range entries {
 		stamp += protocol.Stamp(r.Uvarint())
-		if number += r.Varint(); number < 0 || number >= int64(len(d.numbered)) {
+		if number += r.Varint(); number < 0 || number >= int64(len(d.numbered)) || h.Usable(d.numbered[number]) == nil {
 			r.Fail(errCondensed)
 			return
 		}

@@ -26,7 +26,7 @@ const (
 	frameForget     = 5 // no later segment names a run that came before
 	frameEnd        = 6
 	frameParent     = 7 // only in a copy
-	// These two are only in a condensed bundle, in place of frameSegment.
+	// These two are only in a condensed bundle or a numbering copy, in place of frameSegment.
 	frameRuns      = 8
 	frameCondensed = 9
 
@@ -75,12 +75,8 @@ func (e *Writer) Write(b Block) error {
 			_ = e.frame(frameParent, b.Parent.Append(nil))
 		}
 	}
-	if e.next = b.Block.Height + 1; e.sentTxs > maxRememberedTxs || len(e.sent) > maxRememberedRuns {
-		e.recent.Clear()
-		clear(e.sent)
-		e.sentTxs = 0
-		_ = e.frame(frameForget, nil)
-	}
+	e.next = b.Block.Height + 1
+	e.forgetIfFull()
 	for _, segments := range b.Segments {
 		for _, s := range segments {
 			if e.condenser != nil {
@@ -108,6 +104,24 @@ func (e *Writer) Write(b Block) error {
 		}
 	}
 	return e.frame(frameBlock, appendFinal(e.buffer[:0], b.Block, b.Certificate))
+}
+
+// forgetIfFull leaves a condensed bundle alone, which is short, and which release 0.6.0 must be able to read.
+func (e *Writer) forgetIfFull() {
+	runs, c := len(e.sent), e.condenser
+	if c != nil {
+		runs = len(c.numbers)
+	}
+	if c != nil && c.stubs != nil || e.sentTxs <= maxRememberedTxs && runs <= maxRememberedRuns {
+		return
+	}
+	if c != nil {
+		e.condenser = newCondenser(nil)
+	}
+	e.recent.Clear()
+	clear(e.sent)
+	e.sentTxs = 0
+	_ = e.frame(frameForget, nil)
 }
 
 // Close marks the export as complete. Read refuses one that was never closed.

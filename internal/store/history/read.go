@@ -53,9 +53,13 @@ type reader struct {
 // checks that entries match their headers. Signatures, and that segments and
 // blocks chain, are for the caller to check.
 func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error {
+	return readAll(source, g, nil, visit)
+}
+
+func readAll(source io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) error) error {
 	in := bufio.NewReaderSize(source, 1<<16)
 	for {
-		if err := readOne(in, g, nil, visit); err != nil {
+		if err := readOne(in, g, stubs, visit); err != nil {
 			return err
 		}
 		if _, err := in.Peek(1); err != nil {
@@ -89,6 +93,9 @@ func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) 
 				return err
 			}
 			d.next = Block{Parent: d.next.Block, Segments: make([][]*lane.Segment, g.N())}
+			if stubs != nil && stubs.streams {
+				d.expanded = 0
+			}
 		}
 	}
 }
@@ -139,7 +146,7 @@ func (d *reader) frame(kind byte, r *protocol.Reader) {
 	case frameFork:
 		d.next.Forks = append(d.next.Forks, lane.ReadFork(r, d.g))
 	case frameForget:
-		d.runs = pool.NewIndex()
+		d.runs, d.numbered = pool.NewIndex(), nil
 	default:
 		r.Fail(fmt.Errorf("unknown frame %d", kind))
 	}

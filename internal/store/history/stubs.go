@@ -17,6 +17,8 @@ type Stubs struct {
 	Find     func(protocol.ID) (uint64, bool)
 	From, To uint64
 
+	streams bool // its reader keeps no block, so only one counts against MaxCopyBytes
+
 	pages      [cachedPages]*stubPage
 	positions  map[protocol.Ref]uint64
 	namedBytes int // of the bodies that place has found
@@ -92,6 +94,9 @@ func (s *Stubs) load(page *stubPage, from uint64) error {
 // place returns a position that has a transaction's very stub, and a time from since on.
 // Unless it is to search, it looks only at what it has read already.
 func (s *Stubs) place(tx *pool.Tx, since protocol.Stamp, search bool) (uint64, bool) {
+	if s == nil {
+		return 0, false
+	}
 	if s.positions == nil {
 		s.pages, s.positions = [cachedPages]*stubPage{}, map[protocol.Ref]uint64{}
 	}
