@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/protocol"
+)
+
+// This file decides when the own lane is postdated: see lane.Writer.Postdate.
+
+const (
+	// A machine is late while it holds its lane back by over lateBy.
+	lateBy = 100 * time.Millisecond
+	// It is short once it has been late for shortAfter more than a part in mending of the rest of the time.
+	shortAfter = 3 * lateBy
+	mending    = 4
+	// No distance parts two lanes in a cut by farApart.
+	farApart = 200 * protocol.Millisecond
+)
+
+// arrears adds up the time for which something is late.
+type arrears time.Duration
+
+// note takes how late it is, some time after the last look. One stall counts for no more than lateBy, since it is over.
+func (a *arrears) note(late, elapsed time.Duration) {
+	if late > lateBy {
+		*a = min(*a+arrears(min(elapsed, lateBy)), arrears(2*shortAfter))
+	} else {
+		*a = max(*a-arrears(elapsed/mending), 0)
+	}
+}
+
+func (a *arrears) lasting() bool { return *a >= arrears(shortAfter) }
+
+// lateness follows how late this machine is.
+type lateness struct {
+	// intake is that of the doors and this goroutine, and lane adds the disk, for which a leader's blocks do not wait.
+	intake, lane arrears
+
+	passed time.Duration // the time of the last pass
+	// unsynced is the height of a segment that was signed by signedAt, until it is durable.
+	unsynced uint64
+	signedAt time.Duration
+}
+
+// noteLateness is called in each pass.
+func (sg *signer) noteLateness() {
+	l, now := &sg.lateness, sg.now.Since
+	if sg.synced.Load() >= l.unsynced {
+		l.unsynced, l.signedAt = sg.published, now
+	}
+	elapsed, doors := now-l.passed, sg.now.Trail.Duration()
+	stall := max(elapsed-sg.period().Duration()/2, 0)
+	l.intake.note(doors+stall, elapsed)
+	l.lane.note(doors+max(stall, now-l.signedAt), elapsed)
+	l.passed = now
+}
+
+// short reports whether this machine takes in calls late, or cannot follow the others.
+func (sg *signer) short() bool { return sg.lateness.intake.lasting() || sg.state.leftBehind() }
+
+// noteCut takes each cut that the leader proposes. A short machine postdates its lane if blocks wait for that, and not
+// for most others. Up to f may, so the others make every key. A short leader does too, which has it replaced.
+func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
+	n, f, w := sg.Genesis.N(), sg.Genesis.F(), sg.own.writer
+	if !sg.short() && !sg.lateness.lane.lasting() || !sg.finalRules.Postdates || len(cut) != n {
+		return
+	}
+	var others []protocol.Stamp
+	for l, tip := range cut {
+		if l != sg.Self {
+			others = append(others, tip.Frontier)
+		}
+	}
+	slices.Sort(others)
+	nth := func(rank int) protocol.Stamp { return others[len(others)-rank] }
+	middle := nth(2*f + 1)
+	needed := nth(n-f) < middle-farApart
+	last := sg.state.leftBehind() || cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
+	if (needed && last || leading && sg.short()) && nth(f) < middle+farApart {
+		w.Postdate(sg.now.Clock)
+	}
+}
+
+// postdating reports whether a lane is well ahead of the clock.
+func (c *common) postdating(operator int) bool {
+	return c.lanes.Frontier(operator) > c.now.trueClock()+lane.MaxPostdate/4
+}

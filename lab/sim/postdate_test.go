@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// thirteen is the smallest network whose quorum can do without an operator that every cut needs. The script begins
+// once the last of the leaders have died.
+func thirteen(t *testing.T, dead int, script func(w *world, leaders []int)) {
+	t.Helper()
+	s := story(time.Hour)
+	s.Operators, s.Tick = 13, 20*ms
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		w.afflict(Fault{Kind: Kill, Who: w.genesis.Leaders[13-dead:], For: time.Hour})
+		w.waits(500 * ms)
+		script(w, w.genesis.Leaders)
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}
+
+// jerk freezes some operators for 250 ms in every 300, for a while.
+func (w *world) jerk(length time.Duration, operators ...int) {
+	for at := time.Duration(0); at < length; at += 300 * ms {
+		w.after(at, func() { w.afflict(Fault{Kind: Pause, Who: operators, For: 250 * ms}) })
+	}
+}
+
+// postdating returns the operators whose lanes are ahead of the true time.
+func (w *world) postdating() (operators []int) {
+	for _, m := range w.machines {
+		if m.process != nil && w.status(m.operator).Frontiers[m.operator] > w.trueTime()+50*protocol.Millisecond {
+			operators = append(operators, m.operator)
+		}
+	}
+	return operators
+}
+
+func TestAShortMachineKeepsNobodyWaitingWhileFAreDead(t *testing.T) {
+	t.Parallel()
+	jerks := func(w *world, operator int) { w.jerk(4*second, operator) }
+	for name, c := range map[string]struct {
+		place int
+		slow  func(*world, int)
+	}{
+		"a voter freezes":    {4, jerks},
+		"the leader freezes": {0, jerks},
+		"a disk is slow":     {4, func(w *world, operator int) { w.machines[operator].slowDisk = spell{w.now + 4*second, 400 * ms} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			thirteen(t, 3, func(w *world, leaders []int) {
+				before := slices.Max(w.waits(500 * ms))
+				c.slow(w, leaders[c.place])
+				w.waits(2 * second)
+				if after := slices.Max(w.waits(second)); after > before+100*ms {
+					t.Errorf("the longest wait rose from %v to %v", before, after)
+				}
+				w.runUntil(w.now + 8*second)
+				if left := w.postdating(); left != nil {
+					t.Errorf("%v still postdate, long after the trouble", left)
+				}
+			})
+		})
+	}
+}
+
+func TestNoSpareLaneIsPostdatedAndNeverOverF(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ dead, from, to, most int }{"one is spare": {2, 4, 5, 0}, "most are late": {3, 1, 10, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			thirteen(t, c.dead, func(w *world, leaders []int) {
+				w.jerk(3*second, leaders[c.from:c.to]...)
+				for range 4 {
+					if w.waits(200 * ms); len(w.postdating()) > c.most {
+						t.Fatalf("%v postdate", w.postdating())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTakersAreReleasedBesideAPostdatedLane(t *testing.T) {
+	t.Parallel()
+	thirteen(t, 3, func(w *world, leaders []int) {
+		w.jerk(8*second, leaders[4])
+		if w.waits(2 * second); !slices.Equal(w.postdating(), leaders[4:5]) {
+			t.Fatalf("%v postdate", w.postdating())
+		}
+		taker, sent := w.fresh(4*second), w.now
+		for w.admit(taker, leaders[:10]...); !w.judge.released(taker.ID); w.waits(20 * ms) {
+			if w.now > sent+3*second {
+				t.Fatal("the taker is still held")
+			}
+		}
+	})
+}
