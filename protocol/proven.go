@@ -156,19 +156,21 @@ func (p *Proven) Span() (*Span, error) {
 	if p.Certificate == nil || !p.Contiguous() {
 		return nil, errors.New("only a certified run of positions has a span")
 	}
-	before, err := p.Before()
-	if err != nil {
-		return nil, err
-	}
-	result, after := &p.Certificate.Result, p.Proof[len(before.peaks):]
-	if result.Size > maxTreeSize || p.Start() >= result.Size || p.End() > result.Size || len(after) != subtreesAfter(p.End(), result.Size) {
-		return nil, errProof
-	}
-	span := newSpan(before, Leaves(p.Entries), result.Size, after)
-	if span.Root() != result.Root {
+	result := &p.Certificate.Result
+	span, fits := spanOfRun(p.Start(), Leaves(p.Entries), result.Size, p.Proof)
+	if !fits || span.Root() != result.Root {
 		return nil, errProof
 	}
 	return span, nil
+}
+
+// spanOfRun returns the Span of the leaves from start on in a tree of the given size, if their proof has the right length.
+func spanOfRun(start uint64, leaves []Hash, size uint64, proof []Hash) (_ *Span, fits bool) {
+	end, peaks := start+uint64(len(leaves)), bits.OnesCount64(start)
+	if size > maxTreeSize || start >= size || end > size || len(proof) != peaks+subtreesAfter(end, size) {
+		return nil, false
+	}
+	return newSpan(Edge{size: start, peaks: proof[:peaks]}, leaves, size, proof[peaks:]), true
 }
 
 // subtreesAfter counts the largest subtrees that cover positions [end, size).

@@ -149,6 +149,7 @@ func TestFormatsMatchTheVectors(t *testing.T) {
 	matchFile(t, bundleVectorsPath, makeBundleVectors())
 	matchFile(t, neverVectorsPath, makeNeverVectors())
 	matchFile(t, clockVectorsPath, makeClockVectors())
+	matchFile(t, selectionVectorsPath, makeSelectionVectors())
 	matchFile(t, settledVectorsPath, makeSettledVectors())
 }
 

@@ -24,6 +24,7 @@ const (
 	PurposeEdition Purpose = 7
 	PurposeNever   Purpose = 8
 	PurposeClock   Purpose = 9
+	PurposeSection Purpose = 10
 )
 
 // Vote is one operator's signature.

@@ -1,0 +1,62 @@
+package desk
+
+import (
+	"context"
+	"net/http"
+
+	"tidewater/internal/door/answer"
+	"tidewater/internal/section"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/tune"
+	"tidewater/protocol"
+)
+
+// maxSelections bounds the long selections that are being sent. Each has up to 600 KiB.
+const maxSelections = 1024
+
+// openSections makes what answers at protocol.SectionsPath and protocol.SelectionPath.
+func (d *Desk) openSections() {
+	c := &d.config
+	config := section.Config{Genesis: c.Genesis, Archive: c.Archive, ReadPast: d.readPast, Others: c.Sections, Unready: d.Unready, Memory: c.Memory, Logger: c.Logger}
+	if c.Gather == nil {
+		config.Sign = d.signSection
+	}
+	d.sections = section.New(config)
+	d.selections = &answer.Places{Limit: tune.TableSize(maxSelections, c.Memory), What: "long selections"}
+}
+
+func (d *Desk) routeSections(mux *http.ServeMux) {
+	mux.Handle("GET "+protocol.SectionsPath, d.Lookup(d.sections.Signed))
+	mux.Handle("GET "+protocol.SelectionPath, d.selections.GuardLong(d.Lookup(d.sections.Select)))
+}
+
+// signSection signs even while the operator is behind, since what it holds is final.
+func (d *Desk) signSection(s *protocol.Section) (protocol.SectionVote, error) {
+	if notary := d.state().Notary; notary != nil {
+		if vote, seated := notary.SignSection(s); seated {
+			return vote, nil
+		}
+	}
+	return protocol.SectionVote{}, errKeyless
+}
+
+// readPast takes the turns of the feed's replays, so that sections of the past add nothing to what those may cost.
+func (d *Desk) readPast(ctx context.Context, address uint32, r archive.Range, take func(*protocol.Proven)) error {
+	err := d.replays.Do(ctx, address, func() error {
+		page, err := d.config.Archive.Read(r, archive.FeedBytes, true)
+		if err == nil {
+			take(page)
+		}
+		return err
+	})
+	if !d.inBucket(protocol.CodeOf(err)) {
+		return err
+	}
+	page, err := d.readBucket(ctx, address, func(ctx context.Context) (*protocol.Proven, error) {
+		return d.config.Bucket.Read(ctx, r, archive.FeedBytes, false)
+	})
+	if err != nil {
+		return err
+	}
+	return d.replays.Do(ctx, address, func() error { take(page); return nil })
+}
