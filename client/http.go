@@ -107,6 +107,8 @@ func httpClient(transport http.RoundTripper) *http.Client {
 // maxQuoted is how much of a stranger's answer an error repeats.
 const maxQuoted = 200
 
+var errNoSuchCall = errors.New("the answer is 404 Not Found")
+
 // explain turns an answer that is not the one hoped for into its cause.
 func explain(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
@@ -114,6 +116,9 @@ func explain(response *http.Response) error {
 	// A final code would pass for a verdict on the caller's transaction.
 	if json.Unmarshal(body, &failure) == nil && failure.Error != nil && !failure.Error.Final() {
 		return failure.Error
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%w: %.*q", errNoSuchCall, maxQuoted, bytes.TrimSpace(body))
 	}
 	if place := response.Header.Get("Location"); place != "" {
 		return fmt.Errorf("the answer is %s to %.*q; redirects are not followed, so use the new URL", response.Status, maxQuoted, place)

@@ -188,6 +188,9 @@ func (c *Client) maySpread(nodes int) bool {
 	return c.lookups.Take(time.Since(c.began), lookupCost*nodes, advice.BudgetRate)
 }
 
+// rawAnswer is a value that takes an answer as it is.
+type rawAnswer []byte
+
 // get decodes the JSON answer to a GET into value.
 func (l *link) get(ctx context.Context, path string, value any) error {
 	return l.call(ctx, http.MethodGet, path, nil, value)
@@ -221,7 +224,11 @@ func (l *link) callBy(ctx context.Context, w *way, method, path string, body []b
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {
 		return fmt.Errorf("%s: %w", door, explain(response))
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(value); err != nil {
+	if raw, wanted := value.(*rawAnswer); wanted {
+		if *raw, err = io.ReadAll(io.LimitReader(response.Body, maxAnswer)); err != nil {
+			return fmt.Errorf("%s: %w", door, bare(err))
+		}
+	} else if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(value); err != nil {
 		return fmt.Errorf("%s: %w", door, forgeryError{err})
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"time"
 )
@@ -30,6 +31,17 @@ type Selection struct {
 type Selected struct {
 	Entry Entry
 	Call
+}
+
+// All yields each call with its entry, as Proven.All does.
+func (s *Selection) All() iter.Seq2[Entry, Call] {
+	return func(yield func(Entry, Call) bool) {
+		for i := range s.Calls {
+			if !yield(s.Calls[i].Entry, s.Calls[i].Call) {
+				return
+			}
+		}
+	}
 }
 
 // ownID stands in place of a call's index in format 1. The ID then follows.

@@ -60,6 +60,10 @@ func (n *notary) SignNevers(lists [][]protocol.ID) []protocol.Never {
 	return n.sequencer.SignNevers(0, lists)
 }
 
+func (n *notary) SignSection(section *protocol.Section) (protocol.SectionVote, bool) {
+	return n.sequencer.SignSection(0, section), !n.keyless
+}
+
 func (n *notary) SignClock(nonce protocol.Hash, time protocol.Stamp) (protocol.SignedClock, bool) {
 	return n.sequencer.SignClock(0, nonce, time), !n.keyless
 }

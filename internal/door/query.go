@@ -17,13 +17,15 @@ const orderedParameter = "ordered"
 
 // parameters lists, by path, the query parameters of every call that has any.
 var parameters = map[string][]string{
-	protocol.ClockPath:  {"nonce", "hops"},
-	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter, orderedParameter},
-	transactionsPath:    {"wait", "timeout_ms", "forward"},
-	bundlesPath:         {"wait", "timeout_ms", "forward"},
-	"/v1/feed":          {"from", "limit"},
-	protocol.CallsPath:  {"account", "from", "before", "wait"},
-	"/v1/reports":       {"from", "to", "partial", "copy"},
+	protocol.ClockPath:     {"nonce", "hops"},
+	protocol.StreamPath:    {protocol.QuietParameter, protocol.BlocksParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter, orderedParameter},
+	transactionsPath:       {"wait", "timeout_ms", "forward"},
+	bundlesPath:            {"wait", "timeout_ms", "forward"},
+	"/v1/feed":             {"from", "limit"},
+	protocol.CallsPath:     {"account", "from", "before", "wait"},
+	protocol.SectionsPath:  {"from", "to", "hops"},
+	protocol.SelectionPath: {"account", "topic", "from", "wait"},
+	"/v1/reports":          {"from", "to", "partial", "copy"},
 }
 
 // checkQuery refuses a query of which the call would ignore a part.

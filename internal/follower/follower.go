@@ -188,6 +188,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	settings := desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
 		Gather: f.gather, Clocks: f.clockNodes(), Memory: c.Memory, Admission: admit.Config{Passes: f.passes},
+		Sections: f.upstream.Sections(len(c.Upstreams) > 0),
 	}
 	if f.bucket != nil {
 		settings.Bucket = f.bucket

@@ -26,6 +26,7 @@ func (n *node) openDoor() {
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Passes: n.passes.book, Agree: n.agree},
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change: answer.Call(n.postChange), Corroborate: others.Statements, Clocks: recency.Nodes{Sources: others.Clocks},
+		Sections:      others.Sections(false),
 		LeastPosition: (&oldestWindow{node: n}).leastPosition,
 		Exports:       (&reports.Handler{Reports: n.reports, Archive: n.archive, Bucket: n.bucket, Logger: n.Logger}).Exports()}
 	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry,

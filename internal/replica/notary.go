@@ -5,7 +5,7 @@ import (
 	"tidewater/protocol"
 )
 
-// Notary lets the desk say that IDs will never be ordered, and sign its clock: see desk.Notary. Any goroutine may use it.
+// Notary lets the desk say that IDs will never be ordered, and sign its clock and sections: see desk.Notary. Any goroutine may use it.
 type Notary struct {
 	sealer *ledger.Sealer
 	seat   seat
@@ -33,6 +33,14 @@ func (n *Notary) SignClock(nonce protocol.Hash, time protocol.Stamp) (protocol.S
 		return protocol.SignedClock{}, false
 	}
 	return n.seat.committee.SignClock(n.self, n.seat.key, nonce, time), true
+}
+
+// SignSection reports false where SignNevers returns nil.
+func (n *Notary) SignSection(section *protocol.Section) (protocol.SectionVote, bool) {
+	if !n.seated() {
+		return protocol.SectionVote{}, false
+	}
+	return n.seat.committee.SignSection(n.self, n.seat.key, section), true
 }
 
 func (n *Notary) seated() bool {

@@ -69,7 +69,7 @@ func (k *Keeper) gatherFor(party uint32, r archive.Range, hops int) *job[*protoc
 func (k *Keeper) gatherOwn(r archive.Range) {
 	q := k.question(r, protocol.MaxSectionHops)
 	k.gathered.get(q, func() *job[*protocol.SignedSection] {
-		return start(&k.jobs, func(ctx context.Context) (*protocol.SignedSection, error) { return k.gather(ctx, 0, q) })
+		return startFor(&k.jobs, ownParty, func(ctx context.Context) (*protocol.SignedSection, error) { return k.gather(ctx, ownParty, q) })
 	})
 }
 

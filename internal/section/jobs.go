@@ -2,6 +2,7 @@ package section
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"tidewater/internal/spare"
@@ -10,6 +11,9 @@ import (
 
 // maxJobs bounds the unfinished work that callers have asked for, and maxPartyJobs that of one address.
 const maxJobs, maxPartyJobs = 1024, 64
+
+// ownParty stands for the node itself, whose work no crowd of callers keeps out.
+const ownParty = math.MaxUint32
 
 var (
 	errManyJobs = protocol.Errorf(protocol.CodeLimit, "this node works on at most %d sections at once, and %d for one address", maxJobs, maxPartyJobs)
@@ -93,7 +97,7 @@ func startFor[V any](js *jobs, party uint32, work func(context.Context) (V, erro
 func (js *jobs) count(party uint32, change int) bool {
 	js.mu.Lock()
 	defer js.mu.Unlock()
-	if js.open+change > maxJobs || js.byParty[party]+change > maxPartyJobs {
+	if change > 0 && js.open >= maxJobs && party != ownParty || js.byParty[party]+change > maxPartyJobs {
 		return false
 	}
 	if js.byParty == nil {

@@ -59,6 +59,7 @@ type Keeper struct {
 	spare    sync.Pool    // of *protocol.SectionBuilder
 	roots    memo[archive.Range, protocol.Section]
 	shelves  shelves
+	ahead    int          // how many sections of the past are made before a reader needs them
 	answers  *spare.Turns // bounds the selections that are being put together
 
 	gathered   memo[question, *protocol.SignedSection]

@@ -91,7 +91,7 @@ func (k *Keeper) Select(r *http.Request) (any, error) {
 	}
 	defer end()
 	body, count := make([]byte, 4), 0
-	for next := q.from; count < len(found) && len(body) < AnswerBytes && next >= found[count].From; count++ {
+	for next := q.from; count < len(found) && len(body) < AnswerBytes; count++ {
 		body, next = found[count].AppendExcerpt(body, q.selector, next, found[count].votes, AnswerBytes)
 	}
 	binary.BigEndian.PutUint32(body, uint32(count))

@@ -25,6 +25,9 @@ type WithStatus struct {
 	Body   any
 }
 
+// Binary is an answer that Places.GuardLong sends as it is.
+type Binary []byte
+
 func (c Call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := c(r)
 	if err != nil {
@@ -70,9 +73,18 @@ func LongJSON(w http.ResponseWriter, write func(io.Writer) error) {
 	_ = write(w) // it fails only if the client has gone
 }
 
+func sendBinary(w http.ResponseWriter, body Binary) {
+	begin(w, http.StatusOK, "application/octet-stream", int64(len(body)))
+	_, _ = w.Write(body) // it fails only if the client has gone
+}
+
 func beginJSON(w http.ResponseWriter, status int, length int64) {
+	begin(w, status, "application/json", length)
+}
+
+func begin(w http.ResponseWriter, status int, contentType string, length int64) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(Timeout))
-	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Type", contentType)
 	// A cache may keep a 404 or a 410 unless told not to, and what is missing now may be there in a moment.
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Length", strconv.FormatInt(length, 10))

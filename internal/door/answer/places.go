@@ -69,16 +69,22 @@ func (p *Places) Guard(handler http.Handler) http.Handler {
 // GuardLong is for a call that may wait, or have little to say. It takes a place only to send over shortBytes.
 func (p *Places) GuardLong(call Call) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var text []byte
 		body, err := call(r)
-		if err == nil {
+		text, binary := body.(Binary)
+		if err == nil && !binary {
 			text, err = json.Marshal(body)
 		}
 		if err != nil {
 			Error(w, err)
 			return
 		}
-		var send http.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { sendJSON(w, http.StatusOK, text) })
+		var send http.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if binary {
+				sendBinary(w, text)
+			} else {
+				sendJSON(w, http.StatusOK, text)
+			}
+		})
 		if len(text) > shortBytes {
 			send = p.Guard(send)
 		}

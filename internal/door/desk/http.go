@@ -21,6 +21,7 @@ func (d *Desk) Handler() http.Handler {
 	mux.Handle("GET "+protocol.CallsPath, answer.Call(func(*http.Request) (any, error) { // a follower answers it before its desk
 		return nil, protocol.Errorf(protocol.CodeNotFound, "this is an operator, and only followers filter the feed")
 	}))
+	d.routeSections(mux)
 	mux.Handle("GET "+protocol.CertificatePath, d.Lookup(d.getCertificate))
 	mux.Handle("GET "+protocol.ExpiriesPath, answer.Call(d.getExpiries))
 	mux.Handle("GET "+protocol.IssuersPath, answer.Call(func(*http.Request) (any, error) {

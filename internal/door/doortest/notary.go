@@ -49,6 +49,17 @@ func (s *Sequencer) SignClock(seat int, nonce protocol.Hash, time protocol.Stamp
 	return s.Genesis.Latest().SignClock(seat, s.keys[seat], nonce, time)
 }
 
+func (s *seated) SignSection(section *protocol.Section) (protocol.SectionVote, bool) {
+	return s.sequencer.SignSection(s.seat, section), true
+}
+
+// SignSection signs as one of the operators, whatever the feed holds.
+func (s *Sequencer) SignSection(seat int, section *protocol.Section) protocol.SectionVote {
+	s.seating.Lock()
+	defer s.seating.Unlock()
+	return s.Genesis.Latest().SignSection(seat, s.keys[seat], section)
+}
+
 // clocksBeside stands in for the doors of all seats but one.
 func (s *Sequencer) clocksBeside(seat int) func() []recency.Source {
 	return func() (sources []recency.Source) {

@@ -37,7 +37,7 @@ type Nodes struct {
 func New(genesis *protocol.Genesis, urls func() []string) *Nodes {
 	return &Nodes{genesis: genesis, urls: urls,
 		web:   newWeb(&http.Transport{DisableKeepAlives: true}),
-		brief: newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 4})}
+		brief: newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16})}
 }
 
 func newWeb(transport *http.Transport) http.Client {
@@ -92,18 +92,22 @@ func (n *Nodes) inTurn() []string {
 	return append(prompt, hung...)
 }
 
-func download(ctx context.Context, web *http.Client, url string, take func(io.Reader) (bool, error)) (stored bool, err error) {
+func get(ctx context.Context, web *http.Client, url string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil { // err may quote part of a password
-		return false, errors.New("a node's URL is not valid")
+		return nil, errors.New("a node's URL is not valid")
 	}
-	response, err := web.Do(request)
+	return web.Do(request)
+}
+
+func download(ctx context.Context, web *http.Client, url string, take func(io.Reader) (bool, error)) (stored bool, err error) {
+	response, err := get(ctx, web, url)
 	if err != nil {
 		return false, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return false, fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
+		return false, fmt.Errorf("%s answers %s", response.Request.URL.Host, response.Status)
 	}
 	return take(response.Body)
 }

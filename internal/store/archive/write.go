@@ -84,13 +84,15 @@ func (a *Archive) ImportVerified(p *protocol.Proven) error {
 
 func (a *Archive) keep(p *protocol.Proven, span *protocol.Span) {
 	page := unloggedPage(p, span)
-	if later := (Range{p.End() - 1, math.MaxUint64}); a.Holes(later)[0] == later {
+	later := Range{p.End() - 1, math.MaxUint64}
+	extends := a.Holes(later)[0] == later
+	if extends {
 		a.extend(&page)
 	} else {
 		a.fill(&page)
 	}
 	var kept Page
-	if p.End() >= a.Size() {
+	if extends || p.End() >= a.Size() {
 		kept = page.withoutBodies()
 	}
 	a.mu.Lock()

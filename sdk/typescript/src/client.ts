@@ -1,4 +1,4 @@
-import { followAccount } from "./account.js";
+import { withReceipts } from "./account.js";
 import { toHex, utf8 } from "./bytes.js";
 import { Chain } from "./chain.js";
 import { messageOf, NeverError, TidewaterError, UnknownOutcomeError } from "./errors.js";
@@ -14,6 +14,8 @@ import { type Link, Nodes } from "./nodes.js";
 import { nextNonce } from "./nonce.js";
 import { UNEXPLAINED } from "./platform/socket.js";
 import { type Page, type Receipt, verifyReceipt } from "./proof.js";
+import { select } from "./select.js";
+import { Choice, type Selection, type Selector } from "./selection.js";
 import { Sender } from "./sender.js";
 import { Stream, type StreamOptions } from "./stream.js";
 import { Transaction } from "./transaction.js";
@@ -214,15 +216,19 @@ export class Client {
   }
 
   /**
-   * Yields one account's calls from a position on, in order and once each. The client's `relays` must be followers.
-   * Every call is verified, but nothing proves that a follower left none out: only `follow` proves that.
-   * A page may have no calls, and only move `next`. It waits out outages, and throws once every node in turn
-   * has pruned the position, is no follower or gave a false proof.
+   * Yields the calls of one account or topic from a position on, in order and once each. It proves that none is missing,
+   * on the word of f+1 operators. The client's `relays` must be followers, which need not be trusted. A selection may have
+   * no calls, and only move `next`. Where too few operators can sign, it reads the whole feed. It waits out outages, and
+   * throws once every node in turn has pruned the position, is no follower or gave a false proof.
    */
-  followAccount(account: Uint8Array | string, from = 0, options: CallOptions = {}): AsyncGenerator<AccountPage, never, undefined> {
+  select(selector: Selector, from = 0, options: CallOptions = {}): AsyncGenerator<Selection, never, undefined> {
     if (!this.#nodes.relayed) throw new TidewaterError("malformed", "only followers filter the feed, so name some in relays");
-    const name = json.hex(account instanceof Uint8Array ? toHex(account) : account, "the account", 32);
-    return followAccount(this.#nodes, name, json.whole(from, "the position"), options.signal);
+    return select(this.#nodes, new Choice(selector), json.whole(from, "the position"), options.signal);
+  }
+
+  /** Is `select` for one account, with each call's receipt and signature. Those take a request and several kilobytes for each call. */
+  followAccount(account: Uint8Array | string, from = 0, options: CallOptions = {}): AsyncGenerator<AccountPage, never, undefined> {
+    return withReceipts(this.#nodes, this.select({ account }, from, options), options.signal);
   }
 
   /**

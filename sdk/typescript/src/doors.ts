@@ -3,7 +3,7 @@ import type { Address } from "./address.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import { MAX_DOORS } from "./frames.js";
 import type { Genesis } from "./genesis.js";
-import { get } from "./http.js";
+import { get, getBytes } from "./http.js";
 import * as json from "./json.js";
 import { UNEXPLAINED } from "./platform/socket.js";
 import { Connection } from "./connection.js";
@@ -76,11 +76,20 @@ export class Doors {
    * Makes a GET where the stream is. If the stream moves meanwhile, so does the request. The runtime alone would stay
    * with a name's first address, even if that hangs.
    */
-  async get(path: string, signal: AbortSignal): Promise<unknown> {
+  get(path: string, signal: AbortSignal): Promise<unknown> {
+    return this.#ask(get, path, signal);
+  }
+
+  /** Is `get` for an answer that is not JSON. */
+  getBytes(path: string, signal: AbortSignal): Promise<Uint8Array> {
+    return this.#ask(getBytes, path, signal);
+  }
+
+  async #ask<T>(read: (...asked: Parameters<typeof get>) => Promise<T>, path: string, signal: AbortSignal): Promise<T> {
     for (;;) {
       const way = this.#way.signal, attempt = new AbortController(), releases = [signal, way].map((outer) => onAbort(outer, () => { attempt.abort(); }));
       try {
-        return await get(this.current, path, attempt.signal, this.#ip);
+        return await read(this.current, path, attempt.signal, this.#ip);
       } catch (error) {
         if (signal.aborted || !way.aborted) throw error;
       } finally {

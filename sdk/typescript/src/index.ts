@@ -9,6 +9,7 @@ export { createPasskey, type GrantTerms, type Owner, type Passkey, passkeyOwner,
 export { Key, type Signer } from "./keys.js";
 export { type NeverProof, type NeverStatement, verifyNever } from "./never.js";
 export { type Entry, type FeedEntry, type Page, type Receipt, verifyReceipt } from "./proof.js";
+export type { Selected, Selection, Selector } from "./selection.js";
 export { Delay, type Delayed, settledAfter, settledBefore } from "./settled.js";
 export type { SendOptions, Stream, StreamCall, StreamOptions, Ticket } from "./stream.js";
 export { type BundledCall, Transaction, type TransactionFields } from "./transaction.js";

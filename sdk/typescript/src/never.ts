@@ -55,7 +55,8 @@ function parseStatement(value: unknown): NeverStatement {
   };
 }
 
-function committeeOf(genesis: Genesis, epoch: number): Committee {
+/** @internal */
+export function committeeOf(genesis: Genesis, epoch: number): Committee {
   const committee = genesis.committees[epoch - genesis.epoch];
   if (committee) return committee;
   throw new TidewaterError(epoch < genesis.epoch ? "bad_proof" : "unknown_committee", `a statement is of epoch ${epoch}, whose committee the genesis does not have`);
@@ -75,7 +76,7 @@ export async function verifyStatement(genesis: Genesis, { epoch, operator, signa
  * @internal Reports whether the key of a verified statement has left the latest committee. Nobody need guard such a key,
  * so its statement counts in a saved proof, but not if a node gives it now.
  */
-export function retired(genesis: Genesis, { epoch, operator }: NeverStatement): boolean {
+export function retired(genesis: Genesis, { epoch, operator }: Pick<NeverStatement, "epoch" | "operator">): boolean {
   return epoch < genesis.latest.epoch && committeeOf(genesis, epoch).operators[operator]?.key !== genesis.latest.operators[operator]?.key;
 }
 

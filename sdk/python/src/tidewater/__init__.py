@@ -11,6 +11,7 @@ from ._keys import Key
 from ._never import NeverError, NeverProof, verify_never
 from ._page import Delay, Page
 from ._receipt import Entry, Receipt, verify_receipt
+from ._selection import Selection
 from ._stream import Stream, Ticket
 from ._unit import Transaction
 
@@ -28,6 +29,7 @@ __all__ = [
     "NotSentError",
     "Page",
     "Receipt",
+    "Selection",
     "Stream",
     "Ticket",
     "TidewaterError",

@@ -3,7 +3,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from ssl import SSLContext
 
-from ._account import AccountPage, follow_account
+from ._account import AccountPage, with_receipts
 from ._bundle import check_id, expiry_of
 from ._clock import stopwatch
 from ._doors import new_session
@@ -15,6 +15,8 @@ from ._nodes import Nodes
 from ._page import Page
 from ._receipt import Receipt
 from ._restraint import MAX_OPEN_CALLS
+from ._select import select
+from ._selection import Selection, Selector
 from ._sender import Sender
 from ._stream import Stream
 
@@ -112,18 +114,21 @@ class Client:
         """
         return Feed(self._nodes, _check_position(start), settled, not skip_signatures).pages()
 
-    def follow_account(self, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:
-        """Reads one account's calls from a position, in order and once each. The client's `via` must be followers.
+    def select(self, start: int, *, account: bytes | None = None, topic: int | None = None) -> AsyncGenerator[Selection, None]:
+        """Reads the calls of one account or topic from a position, in order and once each.
 
-        Every call is verified, but nothing proves that a follower left none out: only `follow` proves that. A page may
-        have no calls, and only move `next`. It waits out outages, and raises once every node in turn has pruned the
-        position, is no follower or gave a false proof.
+        It proves that none is missing, on the word of f+1 operators. The client's `via` must be followers, which need
+        not be trusted. A selection may have no calls, and only move `next`. Where too few operators can sign, it reads
+        the whole feed. It waits out outages, and raises once every node in turn has pruned the position, is no follower
+        or gave a false proof.
         """
         if not self._nodes.named:
             raise malformed("only followers filter the feed, so name some in via")
-        if not isinstance(account, bytes) or len(account) != 32:
-            raise malformed("an account must be 32 bytes, such as Key.public")
-        return follow_account(self._nodes, account, _check_position(start))
+        return select(self._nodes, Selector(account, topic), _check_position(start))
+
+    def follow_account(self, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:
+        """Is `select` for one account, with each call's receipt. That takes a request and several kilobytes for each call."""
+        return with_receipts(self._nodes, self.select(start, account=account))
 
 
 def _check_position(position: int) -> int:

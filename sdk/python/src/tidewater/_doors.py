@@ -95,11 +95,16 @@ async def _read(response: aiohttp.ClientResponse) -> bytes:
         return whole.partial
 
 
+def _said(body: bytes, field: str) -> str:
+    """Returns a field of a node's error, or nothing."""
+    with suppress(TidewaterError):
+        return parse(body, "the answer", _MAX_ANSWER)["error"][field].text()[:200]
+    return ""
+
+
 def _cause(body: bytes) -> str:
     """Returns the end of a sentence that quotes a node's error, or nothing."""
-    with suppress(TidewaterError):
-        return f"; it says {parse(body, 'the answer', _MAX_ANSWER)['error']['message'].text()[:200]!r}"
-    return ""
+    return f"; it says {message!r}" if (message := _said(body, "message")) else ""
 
 
 def _reach(url: URL) -> int:
@@ -253,16 +258,22 @@ class Doors:
             self._ranks = {door: self._ranks.get(door, -random()) for door in [*doors, *(self._ranks.keys() & {self.home})]}
 
     async def get(self, path: str, query: dict[str, str] | None = None, limit_s: float = _CONNECT_S, door: URL | None = None) -> Value:
+        return parse(await self.get_bytes(path, query, limit_s, door), "the answer", _MAX_ANSWER)
+
+    async def get_bytes(self, path: str, query: dict[str, str] | None, limit_s: float, door: URL | None = None) -> bytes:
         url = (door or self._current) / path
         headers = {"Accept-Encoding": "identity", **_login(url)}
         async with _reaching(limit_s), self._session.get(url.with_user(None), params=query, headers=headers) as response:
             if response.status == HTTPStatus.GONE:
                 raise TidewaterError("pruned", "the node no longer keeps that part of the feed")
-            if response.status == HTTPStatus.NOT_FOUND:
-                raise TidewaterError("not_found", f"the node does not serve {path}{_cause(await _read(response))}")
-            response.raise_for_status()
             body = await _read(response)
-        return parse(body, "the answer", _MAX_ANSWER)
+            if response.status == HTTPStatus.NOT_FOUND:
+                code = "not_enabled" if _said(body, "code") == "malformed" else "not_found"  # an earlier release knows no such call
+                raise TidewaterError(code, f"the node does not serve {path}{_cause(body)}")
+            if response.status == HTTPStatus.SERVICE_UNAVAILABLE and _said(body, "code") == "not_enabled":
+                raise TidewaterError("not_enabled", f"the node cannot serve {path}{_cause(body)}")
+            response.raise_for_status()
+        return body
 
     def _ranked(self) -> list[URL]:
         return sorted({self.home, *self._ranks}, key=lambda door: self._ranks.get(door, -1))

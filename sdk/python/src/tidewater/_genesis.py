@@ -77,6 +77,10 @@ class Genesis:
         if operator >= len(keys) or not _remembered_verdict(keys[operator], signature, statement):
             raise bad_proof(f"the signature of operator {operator} does not verify")
 
+    def retired(self, epoch: int, operator: int) -> bool:
+        """Reports whether the key that made a verified signature has left the latest committee."""
+        return self.committees[epoch - self.epoch].keys[operator] != self.committees[-1].keys[operator]
+
     def check_certificate(self, certificate: Certificate) -> None:
         epoch, votes, commit = self.epoch + certificate.term, certificate.votes, certificate.commit
         if (end := self.end_of(epoch)) and (certificate.height > end.height or certificate.size > end.size):

@@ -36,7 +36,7 @@ class Statement:
     def retired(self, genesis: Genesis) -> bool:
         """Reports whether its key has left the latest committee. Nobody need guard such a key, so its statement
         counts in a saved proof, but not if a node gives it now."""
-        return genesis.committees[self.epoch - genesis.epoch].keys[self.operator] != genesis.committees[-1].keys[self.operator]
+        return genesis.retired(self.epoch, self.operator)
 
 
 @dataclass(frozen=True)
