@@ -10,7 +10,11 @@ import (
 
 // SectionBuilder makes one section after another in the same memory. The zero value begins at position 0.
 type SectionBuilder struct {
+	// RootOnly keeps no call, which is faster. Index may then not be called.
+	RootOnly bool
+
 	index  SectionIndex
+	bytes  int // of all its calls
 	spare  []sortItem
 	leaves []Hash
 }
@@ -18,6 +22,7 @@ type SectionBuilder struct {
 // Reset begins a section.
 func (b *SectionBuilder) Reset(from uint64) {
 	x := &b.index
+	b.bytes = 0
 	*x = SectionIndex{Section: Section{From: from, To: from},
 		calls: x.calls[:0], ends: x.ends[:0], rows: x.rows[:0], byAccount: x.byAccount[:0], byTopic: x.byTopic[:0]}
 }
@@ -27,7 +32,7 @@ func (b *SectionBuilder) End() uint64 { return b.index.To }
 
 // Full reports whether the section can take no more.
 func (b *SectionBuilder) Full() bool {
-	return len(b.index.rows) == MaxSectionCalls || len(b.index.calls) >= MaxSectionBytes
+	return len(b.index.rows) == MaxSectionCalls || b.bytes >= MaxSectionBytes
 }
 
 // Add takes the positions from End up to to, unless the section fills first.
@@ -35,6 +40,10 @@ func (b *SectionBuilder) Full() bool {
 func (b *SectionBuilder) Add(page *Proven, to uint64) {
 	x, bodies := &b.index, page.Bodies()
 	low, high, first := int(x.To-page.Start()), int(to-page.Start()), len(x.rows)
+	if b.RootOnly {
+		x.calls, x.ends = x.calls[:0], x.ends[:0]
+	}
+	kept := len(x.ends)
 	var packed []byte // the calls that follow the last one
 	for i := low; i < high && !b.Full(); i++ {
 		var call Call
@@ -47,7 +56,9 @@ func (b *SectionBuilder) Add(page *Proven, to uint64) {
 			}
 			call, packed = in.Bundle.cutCall(packed)
 		}
+		before := len(x.calls)
 		x.calls = appendSelected(x.calls, offset, &page.Entries[i], index, &call)
+		b.bytes += len(x.calls) - before
 		x.ends, x.rows = append(x.ends, uint32(len(x.calls))), append(x.rows, row{account: call.Account})
 		x.byAccount = append(x.byAccount, newSortItem(binary.BigEndian.Uint32(call.Account[:]), offset))
 		if topic, has := TopicOf(call.Payload); has {
@@ -56,7 +67,7 @@ func (b *SectionBuilder) Add(page *Proven, to uint64) {
 		x.To, x.Time = x.To+1, page.Entries[i].Time
 	}
 	hashes.Sum(len(x.rows)-first, func(input []byte, i int) []byte {
-		return append(append(input, selectedPrefix), x.call(first+i)...)
+		return append(append(input, selectedPrefix), x.call(kept+i)...)
 	}, func(i int, sum [32]byte) { x.rows[first+i].hash = sum })
 }
 

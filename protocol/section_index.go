@@ -28,7 +28,9 @@ const (
 	// These keep the hashes of a selected call and of a leaf apart from all others: see callLeafPrefix.
 	selectedPrefix, recordsPrefix = 3, 4
 	// offsetSize is the width of a call's place in its section.
-	offsetSize = 2
+	offsetSize        = 2
+	accountRecordSize = 1 + len(PublicKey{}) + offsetSize + len(Hash{})
+	topicRecordSize   = 1 + topicSize + offsetSize + len(Hash{})
 )
 
 // row is what the records need of one call. It fills a cache line.
@@ -80,8 +82,11 @@ func (x *SectionIndex) appendRecords(b []byte, low, high int) []byte {
 		case topic < 0:
 			offset := x.byAccount[i-1].offset()
 			row := &x.rows[offset]
-			b = append(append(b, accountRecord), row.account[:]...)
-			b = append(append(b, byte(offset>>8), byte(offset)), row.hash[:]...)
+			var record *[accountRecordSize]byte
+			b = slices.Grow(b, len(record))[:len(b)+len(record)]
+			record = (*[accountRecordSize]byte)(b[len(b)-len(record):])
+			record[0], record[33], record[34] = accountRecord, byte(offset>>8), byte(offset)
+			*(*PublicKey)(record[1:]), *(*Hash)(record[35:]) = row.account, row.hash
 		case topic < len(x.byTopic):
 			item := x.byTopic[topic]
 			b = append(binary.BigEndian.AppendUint32(append(b, topicRecord), uint32(item)), x.rows[item.offset()].hash[:]...)
@@ -94,7 +99,7 @@ func (x *SectionIndex) appendRecords(b []byte, low, high int) []byte {
 
 // run returns the records of the selected calls from a position of the section on.
 func (x *SectionIndex) run(s Selector, from uint64) (low, high int) {
-	var room [1 + len(row{}.account) + offsetSize + len(Hash{})]byte
+	var room [accountRecordSize]byte
 	start := s.at(from - x.From)
 	low = sort.Search(x.records(), func(i int) bool { return bytes.Compare(x.appendRecords(room[:0], i, i+1), start) >= 0 })
 	return low, low + sort.Search(x.records()-low, func(i int) bool {

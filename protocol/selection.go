@@ -75,8 +75,7 @@ func (r *Reader) selected(from uint64) (s Selected, encoded []byte) {
 
 // neighbours reads the records on one side of an excerpt's calls.
 func (r *Reader) neighbours() (records [][]byte) {
-	const tail = offsetSize + len(Hash{})
-	sizes := [...]int{firstRecord: 1, accountRecord: 1 + len(PublicKey{}) + tail, topicRecord: 1 + topicSize + tail, lastRecord: 1}
+	sizes := [...]int{firstRecord: 1, accountRecord: accountRecordSize, topicRecord: topicRecordSize, lastRecord: 1}
 	for range r.Fit(uint64(r.Uint8()), 1, leafRecords) {
 		if r.Len() == 0 || int(r.data[r.at]) >= len(sizes) {
 			r.Fail(errors.New("a record is missing, or of an unknown kind"))

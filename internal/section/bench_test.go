@@ -2,7 +2,6 @@ package section
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -54,11 +53,11 @@ func BenchmarkSection(b *testing.B) {
 					b.Fatal(err)
 				}
 			}
-			var builder protocol.SectionBuilder
+			builder, peeker := protocol.SectionBuilder{RootOnly: true}, archive.Peeker{Archive: a}
 			b.ReportAllocs()
 			for b.Loop() {
 				for builder.Reset(0); builder.End() < calls; {
-					page := must(a.Read(archive.Range{From: builder.End(), To: math.MaxUint64}, readBytes, true))
+					page := must(peeker.Peek(builder.End()))
 					builder.Add(page, page.End())
 				}
 				builder.Finish()

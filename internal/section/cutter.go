@@ -26,8 +26,9 @@ const (
 // Every node cuts at the same places, so an operator does this work once however many ask.
 // No proof rests on that: a section that is cut elsewhere is made as one of the past.
 type cutter struct {
-	archive *archive.Archive
-	turns   *spare.Turns // or nil
+	archive  *archive.Archive
+	turns    *spare.Turns // or nil
+	rootOnly bool
 	// cut takes each finished section, before the cursor passes it.
 	cut  func(*protocol.SectionBuilder, protocol.Section)
 	wake chan struct{}
@@ -87,7 +88,7 @@ func (c *cutter) run(ctx context.Context) {
 			return
 		case <-c.wake:
 		}
-		open := openSection{cutter: c}
+		open := openSection{cutter: c, builder: protocol.SectionBuilder{RootOnly: c.rootOnly}, peeker: archive.Peeker{Archive: c.archive}}
 		c.mu.Lock()
 		open.begin(c.cursor)
 		c.mu.Unlock()
@@ -100,6 +101,7 @@ func (c *cutter) run(ctx context.Context) {
 type openSection struct {
 	*cutter
 	builder protocol.SectionBuilder
+	peeker  archive.Peeker
 	from    uint64
 	slot    protocol.Stamp   // the number of that of its entries
 	page    *protocol.Proven // the last one read, which may reach into the next section
@@ -110,13 +112,16 @@ func (o *openSection) begin(from uint64) {
 	o.from = from
 }
 
-// step reads a page or waits for one. It reports whether anybody still asks.
+// step takes what has come of the section, or waits for more. It reports whether anybody still asks.
 func (o *openSection) step(ctx context.Context) bool {
 	changed, head, next := o.archive.Changed(), o.archive.Head(), o.builder.End()
 	if o.end() > next {
 		ended := false
 		err := o.turns.Do(ctx, 0, func() (err error) {
-			if ended, err = o.take(); ended {
+			for end := o.end(); err == nil && !ended && o.builder.End() < end; {
+				ended, err = o.take()
+			}
+			if ended {
 				o.finish()
 			}
 			return err
@@ -144,7 +149,7 @@ func (o *openSection) step(ctx context.Context) bool {
 func (o *openSection) take() (ended bool, err error) {
 	next := o.builder.End()
 	if o.page == nil || o.page.End() <= next {
-		if o.page, err = o.archive.Read(archive.Range{From: next, To: math.MaxUint64}, readBytes, true); err != nil {
+		if o.page, err = o.peeker.Peek(next); err != nil {
 			return false, err
 		}
 	}

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// gatherTime bounds the wait for signatures. It is under protocol.SelectionWait, so that a reader learns why they failed.
-	gatherTime = 4 * time.Second
+	// operatorTime bounds the wait for operators, and relayTime that for a node which waits for them. Each
+	// is under the next, and under protocol.SelectionWait, so that a reader learns why the signatures failed.
+	operatorTime, relayTime = 3 * time.Second, 4 * time.Second
 	// Those that answered first last time are asked alone for this long: about the longest
 	// round trip on Earth for the present, and for the past the time to make a queue of sections.
 	presentPatience, pastPatience = 250 * time.Millisecond, 2 * time.Second
@@ -34,6 +35,13 @@ type Nodes struct {
 	Ask func(ctx context.Context, url string, r archive.Range, hops int) (*protocol.SignedSection, error)
 	// Relays says that each gathers f+1 votes. Otherwise they are operators, and each is asked for its own.
 	Relays bool
+}
+
+func (n *Nodes) time() time.Duration {
+	if n.Relays {
+		return relayTime
+	}
+	return operatorTime
 }
 
 // question names a gathering. Its votes are of no use once their keys are retired, so it has the latest epoch.
@@ -104,7 +112,7 @@ func (k *Keeper) gather(ctx context.Context, party uint32, q question) (*protoco
 		}
 	}
 	first, rest := k.favourites.among(urls)
-	patience, deadline := time.After(pastPatience), time.After(gatherTime)
+	patience, deadline := time.After(pastPatience), time.After(k.config.Others.time())
 	if len(first)*t.weight < t.needed() {
 		first, rest = urls, nil
 	} else if k.cutter.near(q.To) {
@@ -139,7 +147,7 @@ func (k *Keeper) gather(ctx context.Context, party uint32, q question) (*protoco
 }
 
 func (k *Keeper) ask(ctx context.Context, party uint32, url string, q question) (r reply) {
-	ctx, cancel := context.WithTimeout(ctx, gatherTime)
+	ctx, cancel := context.WithTimeout(ctx, k.config.Others.time())
 	defer cancel()
 	if r.url = url; url == self {
 		r.signed, r.err = k.sign(ctx, party, q.Range)

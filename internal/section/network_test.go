@@ -71,7 +71,7 @@ func newNetwork(t testing.TB) *network {
 func (n *network) start(config Config, past *int) *Keeper {
 	config.Genesis, config.Logger, config.Unready = n.Genesis, slog.New(slog.DiscardHandler), func() string { return "" }
 	config.ReadPast = func(_ context.Context, _ uint32, r archive.Range, take func(*protocol.Proven)) error {
-		page, err := config.Archive.Read(r, readBytes, true)
+		page, err := config.Archive.Read(r, archive.FeedBytes, true)
 		if err == nil {
 			n.locked(func() { *past += len(page.Entries) })
 			take(page)
@@ -79,7 +79,8 @@ func (n *network) start(config Config, past *int) *Keeper {
 		return err
 	}
 	k := New(config)
-	n.running.Go(func() { k.Run(n.t.Context()) })
+	ctx := n.t.Context() // a fuzz test may not be asked for it once its target runs
+	n.running.Go(func() { k.Run(ctx) })
 	return k
 }
 

@@ -25,8 +25,6 @@ const (
 	nearness = 1 << 19
 	// operatorCores is the most that an operator spends on the present.
 	operatorCores = 0.5
-	// readBytes is how much of the feed is read at a time.
-	readBytes = 1 << 20
 	// A node remembers the last memoSize to twice memoSize roots, and as many sets of signatures.
 	memoSize = 8192
 )
@@ -71,8 +69,8 @@ type Keeper struct {
 func New(config Config) *Keeper {
 	k := &Keeper{config: config, notices: rate.Sometimes{Interval: 10 * time.Second}, gatherings: queue(1)}
 	k.jobs.life, k.jobs.stop = context.WithCancel(context.Background())
-	k.spare.New = func() any { return new(protocol.SectionBuilder) }
-	k.cutter = cutter{archive: config.Archive, wake: make(chan struct{}, 1), moved: make(chan struct{})}
+	k.spare.New = func() any { return &protocol.SectionBuilder{RootOnly: config.Sign != nil} }
+	k.cutter = cutter{archive: config.Archive, rootOnly: config.Sign != nil, wake: make(chan struct{}, 1), moved: make(chan struct{})}
 	if config.Sign == nil {
 		k.serveSelections()
 	} else {

@@ -238,7 +238,7 @@ func TestTrapAnOperatorThatLacksABodySignsNothingAndCanBeAskedAgain(t *testing.T
 		n.seal(30)
 		gapped := newArchive(t, n.Genesis)
 		give := func(from, to uint64) {
-			if err := gapped.ImportVerified(must(n.archive.Read(archive.Range{From: from, To: to}, readBytes, true))); err != nil {
+			if err := gapped.ImportVerified(must(n.archive.Read(archive.Range{From: from, To: to}, archive.FeedBytes, true))); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -269,7 +269,7 @@ func TestTrapOperatorsThatSignLateAreAskedAgain(t *testing.T) {
 		if _, err := n.readAll(follower, protocol.ByTopic(0), from); protocol.CodeOf(err) != protocol.CodeBehind {
 			t.Fatalf("with no signature it gave %v", err)
 		}
-		time.Sleep(gatherTime)
+		time.Sleep(relayTime)
 		n.fail(0, 21, nil)
 		if _, err := n.readAll(follower, protocol.ByTopic(0), from); err != nil {
 			t.Fatal(err)

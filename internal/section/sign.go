@@ -41,7 +41,7 @@ func (k *Keeper) Signed(r *http.Request) (any, error) {
 	case hops > protocol.MaxSectionHops:
 		return nil, protocol.Errorf(protocol.CodeMalformed, "hops must be at most %d", protocol.MaxSectionHops)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), gatherTime)
+	ctx, cancel := context.WithTimeout(r.Context(), relayTime)
 	defer cancel()
 	wanted, party := archive.Range{From: from, To: to}, deskapi.AddressOf(r)
 	if hops > 0 {

@@ -120,10 +120,10 @@ func (a *Archive) readUnits(p *Page, low, high int, room *[]byte, visit func(num
 	return nil
 }
 
-// addBodies adds those of the entries [low, high).
-func (a *Archive) addBodies(bodies *protocol.Bodies, p *Page, low, high int) error {
+// addBodies adds those of the entries [low, high). It puts them in room, which grows to fit them.
+func (a *Archive) addBodies(bodies *protocol.Bodies, p *Page, low, high int, room *[]byte) error {
 	bodies.Txs = slices.Grow(bodies.Txs, high-low)
-	return a.readUnits(p, low, high, new([]byte), func(number int, body protocol.Unit) {
+	return a.readUnits(p, low, high, room, func(number int, body protocol.Unit) {
 		u := &p.units[number]
 		if u.calls == 0 {
 			bodies.AddTx(protocol.Tx(body))

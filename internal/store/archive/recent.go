@@ -82,7 +82,7 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 		if high == low {
 			break
 		}
-		if b.bodies && a.addBodies(&bodies, &page, low, high) != nil {
+		if b.bodies && a.addBodies(&bodies, &page, low, high, new([]byte)) != nil {
 			return nil
 		}
 		if entries := page.Entries[low:high:high]; p == nil {
