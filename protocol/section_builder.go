@@ -17,6 +17,7 @@ type SectionBuilder struct {
 	bytes  int // of all its calls
 	spare  []sortItem
 	leaves []Hash
+	warmed byte // keeps the compiler from dropping warm's reads
 }
 
 // Reset begins a section.
@@ -78,6 +79,10 @@ func (b *SectionBuilder) Finish() Section {
 	b.sortAccounts(x.byAccount, 0)
 	sortItems(x.byTopic, b.spare)
 	b.leaves = appendSums(b.leaves[:0], (x.records()+leafRecords-1)/leafRecords, func(input []byte, i int) []byte {
+		if first := i * leafRecords; first%warmRows == 0 {
+			b.warm(x.byAccount, first)
+			b.warm(x.byTopic, first-len(x.byAccount))
+		}
 		return x.appendRecords(append(input, recordsPrefix), i*leafRecords, min((i+1)*leafRecords, x.records()))
 	})
 	x.tree = NewSpan(Edge{}, b.leaves)
@@ -95,7 +100,11 @@ func (b *SectionBuilder) Index() *SectionIndex {
 // Keys that were chosen to share a prefix cost one more pass for each four bytes of it.
 func (b *SectionBuilder) sortAccounts(items []sortItem, depth int) {
 	sortItems(items, b.spare)
-	for rows := b.index.rows; len(items) > 1; {
+	for rows, warmed := b.index.rows, 0; len(items) > 1; {
+		if warmed <= 0 {
+			b.warm(items, 0)
+			warmed = warmRows
+		}
 		end, same := 1, true
 		for ; end < len(items) && items[end].key() == items[0].key(); end++ {
 			same = same && rows[items[end].offset()].account == rows[items[0].offset()].account
@@ -106,8 +115,20 @@ func (b *SectionBuilder) sortAccounts(items []sortItem, depth int) {
 			}
 			b.sortAccounts(items[:end], depth+4)
 		}
-		items = items[end:]
+		items, warmed = items[end:], warmed-end
 	}
+}
+
+// warmRows is how many rows warm fetches.
+const warmRows = 256
+
+// warm brings the rows of some items into the cache. Those lie anywhere, and a loop that does nothing else waits for many at once.
+func (b *SectionBuilder) warm(items []sortItem, first int) {
+	var sum byte
+	for _, item := range items[min(max(first, 0), len(items)):min(max(first+warmRows, 0), len(items))] {
+		sum += b.index.rows[item.offset()].account[0]
+	}
+	b.warmed = sum
 }
 
 // sortItem is a key of 32 bits, and then an offset of 16.
