@@ -73,6 +73,16 @@ func TestCommandsReadBundlesThatAFollowerForwarded(t *testing.T) {
 		t.Errorf("the feed has %s", line)
 	}
 
+	if lines := succeed(t, n.dir, "feed", "--via", via, "--account", account.Public().String(), "--count", "2", "--from", fmt.Sprint(traded[1].Position)); strings.Count(lines, "\n") != 2 || !strings.Contains(lines, traded[2].ID.String()) {
+		t.Errorf("the account has %s", lines)
+	}
+	if line := succeed(t, n.dir, "feed", "--via", via, "--topic", fmt.Sprint('f'<<8|'r'), "--count", "1"); !strings.Contains(line, own.ID.String()) {
+		t.Errorf("the topic has %s", line)
+	}
+	failWith(t, "--via", n.dir, "feed", "--topic", "0")
+	failWith(t, "--topic", n.dir, "feed", "--via", via, "--topic", "65536")
+	failWith(t, "together", n.dir, "feed", "--via", via, "--topic", "1", "--account", account.Public().String())
+
 	call := traded[5].ID.String()
 	for says, arguments := range map[string][]string{
 		"calls of one bundle": {traded[4].ID.String(), call},

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"tidewater/internal/door/answer"
-	"tidewater/internal/section"
+	"tidewater/internal/door/section"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/tune"
 	"tidewater/protocol"

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"strings"
 
-	"tidewater/internal/section"
+	"tidewater/internal/door/section"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )

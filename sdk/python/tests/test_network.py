@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable
 from contextlib import aclosing, suppress
 from unittest import IsolatedAsyncioTestCase, mock
 
-from aiohttp import web
+from aiohttp import ClientSession, web
 from aiohttp.test_utils import RawTestServer
 from yarl import URL
 
@@ -21,7 +21,7 @@ from tidewater._doors import Doors, new_session, sibling
 from tidewater._frames import Kind
 from tidewater._receipt import verify_receipt
 
-from .support import HANG_S, ROOT, Filter, Localnet, eventually, localnet
+from .support import HANG_S, ROOT, Filter, Localnet, Proxy, eventually, localnet
 
 KEY = Key.generate()
 LONG_MS = 25_000
@@ -117,6 +117,39 @@ class ProxiedTest(NetworkCase):
             with self.assertRaisesRegex(TidewaterError, r"^not_found.*this is an operator, and only followers"):
                 await anext(reader.follow_account(key.public, 0))
         self.assertRaisesRegex(TidewaterError, "only followers", self.client.follow_account, key.public, 0)
+
+    async def test_a_topic_is_selected_with_proof_or_from_the_whole_feed(self) -> None:
+        receipts = await self.stream.submit(*(Call(KEY, payload) for payload in ("z!1", "z", "z?", "z!")))
+        start, want = receipts[0].entry.position, [(receipts[0].entry, b"z!1"), (receipts[3].entry, b"z!")]
+        follower = self.enterContext(self.network.follower())
+        proxy = Proxy(await self.enterAsyncContext(ClientSession()), follower)
+        lie: web.Response | None = None
+
+        async def serve(request: web.BaseRequest) -> web.StreamResponse:
+            if lie is not None and request.path == "/v1/selection":
+                return web.Response(status=lie.status, body=lie.body)
+            return await proxy.serve(request)
+
+        async def read(*via: str) -> list[tuple[object, bytes]]:
+            calls: list[tuple[object, bytes]] = []
+            async with Client.connect(self.genesis, via=via, timeout_ms=HANG_S * 1000) as reader, aclosing(reader.select(start, topic=0x7A21)) as pages:
+                async for selection in pages:
+                    calls += [(entry, call.payload) for entry, call in selection.calls]
+                    if selection.next >= start + len(receipts):
+                        break
+            return calls
+
+        liar = str((await self.enterAsyncContext(RawTestServer(serve))).make_url(""))
+        self.assertEqual((await read(liar), proxy.received), (want, []))
+        lie = web.Response(body=bytes(4))
+        self.assertEqual(await read(liar, follower), want)
+        lie = web.Response(body=b"{}")
+        self.assertEqual(await read(liar, follower), want)
+        with self.assertRaisesRegex(TidewaterError, "^bad_proof"):
+            await read(liar)
+        for status, code in (404, "malformed"), (503, "not_enabled"):
+            lie = web.json_response({"error": {"code": code, "message": "no"}}, status=status)
+            self.assertEqual(await read(liar), want)
 
     async def test_calls_keep_their_order_and_the_feed_and_the_command_agree(self) -> None:
         self.network.run("keygen", "account.key")

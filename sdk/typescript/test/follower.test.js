@@ -35,7 +35,7 @@ test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
     }
   };
 
-  liar.answer = (status, page) => [status, { ...page, next: 0 }];
+  liar.selection = (answer) => answer.fill(0, 12, 20);
   const reading = read([operator, liar.url, follower], 1, 3), live = await stream.submit({ signer: key, payload: "live" });
   assert.deepEqual(await reading, [receipts[1].entry, receipts[2].entry, live.entry]);
   await assert.rejects(read([follower], 0, 1), { code: "pruned" });
@@ -46,14 +46,40 @@ test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
   await stream.submit({ signer: key, payload: "last" });
   await read([follower], entry.position, 1);
   const [one, two, stranger] = await Promise.all([1, 2, entry.position].map(async (at) => (await fetch(`${follower}/v1/positions/${at}`)).json()));
-  for (const calls of [[two, one], [one, one], [stranger], [{ ...two, receipt: one.receipt }]]) {
-    liar.answer = () => [200, { calls, next: 99 }];
+  await assert.rejects(read([liar.url], 1, 1), { code: "bad_proof" });
+  liar.selection = (answer) => answer;
+  for (const found of [two, stranger, { ...two, receipt: one.receipt }]) {
+    liar.answer = (status, body) => [status, body.receipt?.entry.position === 1 ? found : body];
     await assert.rejects(read([liar.url], 1, 1), { code: "bad_proof" });
   }
 
   const idle = await Client.connect(genesis, { relays: [follower] }), waiting = idle.followAccount(key.publicKey, 99).next();
   idle.close();
   await assert.rejects(waiting, { code: "closed" });
+});
+
+test("a topic is selected with proof, or from the whole feed where none can be had", { timeout: HANG_MS }, async (t) => {
+  const follower = await network.follower(t), proxy = await Proxy.start(follower), topic = 0x7a21;
+  t.after(() => proxy.stop());
+  const sent = await stream.send(["z!1", "z", "z?", "z!"].map((payload) => ({ signer: other, payload }))).wait(), from = sent[0].entry.position;
+  const read = async (...relays) => {
+    const client = await Client.connect(genesis, { relays }), got = [];
+    t.after(() => client.close());
+    for (const selector of [{}, { topic: 65_536 }, { topic: 1, account: key.publicKey }, { account: "00" }]) assert.throws(() => client.select(selector), { code: "malformed" });
+    for await (const { calls, next } of client.select({ topic }, from)) {
+      got.push(...calls.map(({ id, transaction }) => [id, new TextDecoder().decode(transaction.payload)]));
+      if (next >= from + sent.length) return got;
+    }
+  };
+  const want = [[sent[0].entry.id, "z!1"], [sent[3].entry.id, "z!"]];
+  assert.deepEqual(await read(proxy.url), want);
+  assert.equal(proxy.received.length, 0);
+  proxy.selection = () => Buffer.alloc(4);
+  assert.deepEqual(await read(proxy.url, follower), want);
+  for (const [status, code] of [[404, "malformed"], [503, "not_enabled"]]) {
+    proxy.selection = () => ({ status, error: { code, message: "no" } });
+    assert.deepEqual(await read(proxy.url), want);
+  }
 });
 
 test("the support page's committed script is current", async () => {

@@ -132,6 +132,8 @@ export class Proxy {
   toClient = (frame) => [frame];
   /** Turns the status and body of an HTTP answer into those to pass on. */
   answer = (status, body) => [status, body];
+  /** Turns a selection into the bytes to pass on, or into a status and an error. */
+  selection = (answer) => answer;
   down = false;
 
   static async start(target) {
@@ -141,6 +143,11 @@ export class Proxy {
         if (proxy.down) throw new Error("down");
         proxy.logins.add(request.headers.authorization);
         const upstream = await fetch(target + request.url, request.method === "POST" ? { method: "POST", body: await buffer(request) } : {});
+        if (upstream.ok && request.url.startsWith("/v1/selection")) {
+          const passed = proxy.selection(Buffer.from(await upstream.arrayBuffer()));
+          response.writeHead(passed.status ?? 200).end(passed.status ? JSON.stringify(passed) : passed);
+          return;
+        }
         const [status, body] = await proxy.answer(upstream.status, await upstream.json());
         response.writeHead(status).end(JSON.stringify(body));
       } catch {
