@@ -184,12 +184,63 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/selection:
+    get:
+      operationId: getSelection
+      summary: Get all calls of one account or topic from a follower, with proof that none is missing
+      description: |
+        Give account or topic. An operator answers not_found. If too few operators can sign, the answer is not_enabled.
+        An answer ends after about 512 KiB or 64 excerpts. One with no call comes after about 1 s, and one with no excerpt after 5 s.
+      parameters:
+        - {name: account, in: query, schema: {$ref: "#/components/schemas/Bytes32"}}
+        - {name: topic, in: query, schema: {type: integer, minimum: 0, maximum: 65535}}
+        - {name: from, in: query, description: The first position. The default is 0., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: wait, in: query, description: Wait for calls that are not ordered yet., schema: {type: boolean, default: true}}
+      responses:
+        "200":
+          description: Excerpts. docs/wire-format.md says how to verify them.
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sections:
+    get:
+      operationId: getSignedSection
+      summary: Get operators' signatures of a section, as a follower does
+      description: The answer has the votes of f+1 operators. With hops=0 an operator gives only its own.
+      parameters:
+        - {name: from, in: query, required: true, description: The first position., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: to, in: query, required: true, description: "The position after the last, at most 65,536 higher.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: hops, in: query, description: How many nodes may pass the request on., schema: {type: integer, minimum: 0, maximum: 8, default: 8}}
+      responses:
+        "200":
+          description: The section's head and root, and the votes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, time, leaves, root, votes]
+                properties:
+                  from: {$ref: "#/components/schemas/Count"}
+                  to: {$ref: "#/components/schemas/Count"}
+                  time: {$ref: "#/components/schemas/Stamp"}
+                  leaves: {$ref: "#/components/schemas/Count"}
+                  root: {$ref: "#/components/schemas/Bytes32"}
+                  votes:
+                    type: array
+                    items:
+                      type: object
+                      required: [epoch, operator, signature]
+                      properties:
+                        epoch: {$ref: "#/components/schemas/Count"}
+                        operator: {$ref: "#/components/schemas/Count"}
+                        signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/calls:
     get:
       operationId: getCalls
-      summary: Get one account's calls from a follower
+      summary: Search a follower for one account's calls, forward or backward
       description: |
-        Each call is proven. NOTHING PROVES THAT NONE IS MISSING. An operator answers not_found.
+        Each call is proven, but only /v1/selection proves that none is missing. An operator answers not_found.
         A page ends after 64 calls, about 512 KiB or 100 ms of searching, so it may be empty though more calls exist. Go on at `next`.
         The follower has an index of the last 50 million positions since it started, in 250 MB of memory. It searches its disk for earlier ones, but not its bucket.
         A follower that lags answers behind in place of an empty last page. It keeps at most 16,384 HTTP connections.

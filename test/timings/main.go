@@ -31,6 +31,7 @@ type commands struct {
 	Crowd   crowdCommand   `cmd:"" help:"Run many clients that each send one transaction at a time."`
 	Lookup  lookupCommand  `cmd:"" help:"Look up receipts from all over the log."`
 	Replay  replayCommand  `cmd:"" help:"Read the feed from the start."`
+	Select  selectCommand  `cmd:"" help:"Trade on many topics, and read some at a follower."`
 	Readers readersCommand `cmd:"" help:"Run many readers at the head of the feed."`
 }
 

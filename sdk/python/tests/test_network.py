@@ -132,7 +132,10 @@ class ProxiedTest(NetworkCase):
 
         async def read(*via: str) -> list[tuple[object, bytes]]:
             calls: list[tuple[object, bytes]] = []
-            async with Client.connect(self.genesis, via=via, timeout_ms=HANG_S * 1000) as reader, aclosing(reader.select(start, topic=0x7A21)) as pages:
+            async with (
+                Client.connect(self.genesis, via=via, timeout_ms=HANG_S * 1000) as reader,
+                aclosing(reader.select(start, topic=0x7A21)) as pages,
+            ):
                 async for selection in pages:
                     calls += [(entry, call.payload) for entry, call in selection.calls]
                     if selection.next >= start + len(receipts):
