@@ -122,7 +122,7 @@ func (s *selectCommand) Run(t *target) error {
 	return nil
 }
 
-// trade sends on many Streams, and returns the position after the last call's.
+// trade sends on many Streams, and returns the position after the last that a reader should get.
 func (s *selectCommand) trade(c *client.Client, readers map[uint16]*topicReader) (end uint64, _ error) {
 	const streams, tick = 64, 10 * time.Millisecond
 	var w waits
@@ -147,8 +147,8 @@ func (s *selectCommand) trade(c *client.Client, readers map[uint16]*topicReader)
 				time.Sleep(time.Until(began.Add(at)))
 				group.Go(func() error {
 					outcomes, err := stream.Submit(context.Background(), calls...)
-					for i := 0; err == nil && i < len(calls); i++ {
-						if r := readers[binary.BigEndian.Uint16(calls[i].Payload)]; r != nil {
+					for i := 0; i < len(outcomes); i++ {
+						if r := readers[binary.BigEndian.Uint16(calls[i].Payload)]; r != nil && err == nil {
 							r.note(r.receipted, outcomes[i].Entry.Position)
 						}
 					}
@@ -161,9 +161,10 @@ func (s *selectCommand) trade(c *client.Client, readers map[uint16]*topicReader)
 	}
 	err := group.Wait()
 	w.print("sends", time.Since(began))
-	certificate, lookupErr := c.Certificate(context.Background(), 0)
-	if err := errors.Join(err, lookupErr); err != nil {
-		return 0, err
+	for _, r := range readers {
+		for position := range r.receipted {
+			end = max(end, position+1)
+		}
 	}
-	return certificate.Result.Size, nil
+	return end, err
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/section"
 	"tidewater/internal/store/archive"
@@ -18,6 +21,8 @@ const maxSelections = 1024
 func (d *Desk) openSections() {
 	c := &d.config
 	config := section.Config{Genesis: c.Genesis, Archive: c.Archive, ReadPast: d.readPast, Others: c.Sections, Unready: d.Unready, Memory: c.Memory, Logger: c.Logger}
+	config.Sorted = promauto.With(c.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tidewater_gateway_sorted_positions_total", Help: "Positions that this node has sorted for readers of one account or topic."}).Add
 	if c.Gather == nil {
 		config.Sign = d.signSection
 	}

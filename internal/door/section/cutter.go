@@ -30,8 +30,9 @@ type cutter struct {
 	turns    *spare.Turns // or nil
 	rootOnly bool
 	// cut takes each finished section, before the cursor passes it.
-	cut  func(*protocol.SectionBuilder, protocol.Section)
-	wake chan struct{}
+	cut    func(*protocol.SectionBuilder, protocol.Section)
+	sorted func(positions float64)
+	wake   chan struct{}
 
 	mu      sync.Mutex
 	cutting bool
@@ -167,6 +168,7 @@ func (o *openSection) take() (ended bool, err error) {
 
 func (o *openSection) finish() {
 	section := o.builder.Finish()
+	o.sorted(float64(section.To - section.From))
 	o.cut(&o.builder, section)
 	o.begin(section.To)
 }

@@ -70,6 +70,7 @@ func newNetwork(t testing.TB) *network {
 
 func (n *network) start(config Config, past *int) *Keeper {
 	config.Genesis, config.Logger, config.Unready = n.Genesis, slog.New(slog.DiscardHandler), func() string { return "" }
+	config.Sorted = func(float64) {}
 	config.ReadPast = func(_ context.Context, _ uint32, r archive.Range, take func(*protocol.Proven)) error {
 		page, err := config.Archive.Read(r, archive.FeedBytes, true)
 		if err == nil {

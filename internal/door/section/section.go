@@ -44,6 +44,8 @@ type Config struct {
 	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
 	Memory int64
 	Logger *slog.Logger
+	// Sorted is told how many positions each new section has.
+	Sorted func(positions float64)
 }
 
 // Keeper makes, remembers and serves one node's sections. It is safe for concurrent use.
@@ -70,7 +72,7 @@ func New(config Config) *Keeper {
 	k := &Keeper{config: config, notices: rate.Sometimes{Interval: 10 * time.Second}, gatherings: queue(1)}
 	k.jobs.life, k.jobs.stop = context.WithCancel(context.Background())
 	k.spare.New = func() any { return &protocol.SectionBuilder{RootOnly: config.Sign != nil} }
-	k.cutter = cutter{archive: config.Archive, rootOnly: config.Sign != nil, wake: make(chan struct{}, 1), moved: make(chan struct{})}
+	k.cutter = cutter{archive: config.Archive, rootOnly: config.Sign != nil, sorted: config.Sorted, wake: make(chan struct{}, 1), moved: make(chan struct{})}
 	if config.Sign == nil {
 		k.serveSelections()
 	} else {
@@ -111,6 +113,7 @@ func (k *Keeper) build(ctx context.Context, party uint32, r archive.Range, done 
 		section = b.Finish()
 	}
 	if section.Leaves > 0 {
+		k.config.Sorted(float64(section.To - section.From))
 		done(b, section)
 	}
 	return err

@@ -208,6 +208,19 @@ func TestThePastIsReadFromAnyPositionAndMadeOnce(t *testing.T) {
 	})
 }
 
+func TestAReaderThatFellBehindCostsOperatorsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		follower := n.follower(n.seats(-1))
+		follower.shelves.limit = 10_000
+		n.tradeAndRead(time.Second, follower)
+		n.fail(0, 21, refusing(protocol.CodePruned.Err()))
+		if _, err := n.readAll(follower, protocol.ByTopic(0), 3); err != nil || follower.shelves.kept > 5 {
+			t.Errorf("with %d indexes kept, it gave %v", follower.shelves.kept, err)
+		}
+	})
+}
+
 func TestLargeCallsComeInShortAnswersAndSections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)

@@ -21,10 +21,16 @@ const (
 type shelves struct {
 	limit int // in bytes, for each
 
-	mu           sync.Mutex
-	present      []*protocol.SectionIndex // by position
-	presentBytes int
-	past         []pastIndex // the last used last
+	mu              sync.Mutex
+	present         []presentIndex // by position
+	kept, keptBytes int            // of the last of those, which still have their indexes
+	past            []pastIndex    // the last used last
+}
+
+// presentIndex has no index once there is no room for it.
+type presentIndex struct {
+	archive.Range
+	index *protocol.SectionIndex
 }
 
 // pastIndex may come to hold only a first part of what was planned.
@@ -43,29 +49,31 @@ func (p pastIndex) holds(position uint64) bool {
 func (s *shelves) addPresent(index *protocol.SectionIndex) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.present, s.presentBytes = append(s.present, index), s.presentBytes+index.Size()
-	for len(s.present) > maxPresent || len(s.present) > 1 && s.presentBytes > s.limit {
-		s.presentBytes -= s.present[0].Size()
-		s.present[0], s.present = nil, s.present[1:]
+	s.present = append(s.present, presentIndex{rangeOf(&index.Section), index})
+	s.kept, s.keptBytes = s.kept+1, s.keptBytes+index.Size()
+	for ; s.kept > maxPresent || s.kept > 1 && s.keptBytes > s.limit; s.kept-- {
+		oldest := &s.present[len(s.present)-s.kept]
+		s.keptBytes, oldest.index = s.keptBytes-oldest.index.Size(), nil
 	}
+	s.present = s.present[max(len(s.present)-memoSize, 0):]
 }
 
-// ofPresent returns the index that holds a position, or nil.
-func (s *shelves) ofPresent(position uint64) *protocol.SectionIndex {
+// ofPresent returns what the cutter made of a position, or zero.
+func (s *shelves) ofPresent(position uint64) presentIndex {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := sort.Search(len(s.present), func(i int) bool { return s.present[i].To > position }); i < len(s.present) && s.present[i].From <= position {
 		return s.present[i]
 	}
-	return nil
+	return presentIndex{}
 }
 
-// ofPast returns the job that may hold the first planned position. It begins one if there is none.
-func (s *shelves) ofPast(planned archive.Range, begin func() *job[*protocol.SectionIndex]) *job[*protocol.SectionIndex] {
+// ofPast returns a job that may come to hold a position. If there is none, it begins the planned one.
+func (s *shelves) ofPast(position uint64, planned archive.Range, begin func() *job[*protocol.SectionIndex]) *job[*protocol.SectionIndex] {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := pastIndex{planned: planned}
-	if i := slices.IndexFunc(s.past, func(p pastIndex) bool { return p.holds(planned.From) }); i >= 0 {
+	if i := slices.IndexFunc(s.past, func(p pastIndex) bool { return p.holds(position) }); i >= 0 {
 		found = s.past[i]
 		s.past = slices.Delete(s.past, i, i+1)
 	} else if found.job = begin(); found.failed() {
@@ -96,16 +104,18 @@ func (k *Keeper) indexAt(ctx context.Context, party uint32, position uint64) (*p
 	if err := k.cutter.pass(ctx, position); err != nil {
 		return nil, err
 	}
-	if index := k.shelves.ofPresent(position); index != nil {
+	if index := k.shelves.ofPresent(position).index; index != nil {
 		return index, nil
 	}
-	// Sections of the past end at multiples of their most calls, so that readers share all but their first.
-	const stride = protocol.MaxSectionCalls
-	end, boundary := max(k.cutter.end(), position+1), position-position%stride+stride
 	for {
-		wanted := k.pastJob(party, archive.Range{From: position, To: min(boundary, end)})
-		for ahead := boundary; ahead < boundary+uint64(k.ahead)*stride && ahead+stride <= end && k.shelves.ofPresent(ahead) == nil; ahead += stride {
-			k.pastJob(party, archive.Range{From: ahead, To: ahead + stride})
+		planned := k.plan(position)
+		wanted := k.pastJob(party, position, planned)
+		for range k.ahead {
+			next := planned.To
+			if planned = k.plan(next); planned.To >= k.cutter.end() || k.shelves.ofPresent(next).index != nil {
+				break
+			}
+			k.pastJob(party, next, planned)
 		}
 		if index, err := wanted.await(ctx); err != nil || position < index.To {
 			return index, err
@@ -113,9 +123,19 @@ func (k *Keeper) indexAt(ctx context.Context, party uint32, position uint64) (*p
 	}
 }
 
+// plan returns the section of the past in which to put a position. That is the cutter's if there was one, whose votes
+// cost operators nothing more. Others end at multiples of their most calls, so that readers share all but their first.
+func (k *Keeper) plan(position uint64) archive.Range {
+	if cut := k.shelves.ofPresent(position).Range; cut.To > position && len(k.config.Archive.Holes(cut)) == 0 {
+		return cut
+	}
+	const stride = protocol.MaxSectionCalls
+	return archive.Range{From: position, To: min(position-position%stride+stride, max(k.cutter.end(), position+1))}
+}
+
 // pastJob makes an index of a first part of r, and then begins to gather its votes.
-func (k *Keeper) pastJob(party uint32, r archive.Range) *job[*protocol.SectionIndex] {
-	return k.shelves.ofPast(r, func() *job[*protocol.SectionIndex] {
+func (k *Keeper) pastJob(party uint32, position uint64, r archive.Range) *job[*protocol.SectionIndex] {
+	return k.shelves.ofPast(position, r, func() *job[*protocol.SectionIndex] {
 		return startFor(&k.jobs, party, func(ctx context.Context) (index *protocol.SectionIndex, _ error) {
 			err := k.build(ctx, party, r, func(b *protocol.SectionBuilder, _ protocol.Section) { index = b.Index() })
 			if index == nil {
