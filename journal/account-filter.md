@@ -1,6 +1,7 @@
 # The feed filtered by account
 
 The whole feed takes 347 Mbit/s at 150,000 tx/s, and a retail trader wants only its own calls. An entry names no account, so no filter can prove that it is complete without a change of the agreed rules. This one proves only inclusion.
+Readers now use [signed sections](partial-reads.md), which need no such change. The filter stays for the support page, and for clients of release 0.6.0.
 
 ## Choices
 
