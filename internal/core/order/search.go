@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"tidewater/internal/core/order/simd"
 )
 
 // A searcher walks the index.
@@ -50,7 +48,6 @@ type searcher struct {
 func newSearcher(o *Order) *searcher {
 	newQuery := func() []int32 { return slices.Repeat([]int32{missingCode}, o.stride)[:o.n] }
 	s := &searcher{o: o, query: newQuery(), secondQuery: newQuery(), keyQuery: newQuery(), highest: Missing}
-	s.terms = make([]simd.Term, o.n+1)
 	s.target, s.leads = make([]Stamp, o.n, o.stride), make([]Stamp, o.n, o.stride)
 	for lane := range o.stride {
 		s.target[:o.stride][lane] = math.MaxInt64

@@ -1,11 +1,6 @@
 package order
 
-import (
-	"math"
-	"math/bits"
-
-	"tidewater/internal/core/order/simd"
-)
+import "math/bits"
 
 // listRest is the visits that go without a shortlist, after one was too long. It only trades time.
 const listRest = 4
@@ -42,10 +37,6 @@ type lister struct {
 	denseOnly bool // the search under way leaves out what eachSparse takes
 	own       int  // the target's leaf
 	room      int  // for more blockers in the shortlist that is being made
-
-	terms   []simd.Term                         // of the lanes that list the target
-	least   int                                 // of those, that a blocker agrees with
-	columns [maxDepth + 1][listSpan * fan]int32 // by level: those that passed, which are the tiles to compare below it
 }
 
 // aimAtVisit makes v's entry the target, with a shortlist unless that would be too long.
@@ -68,14 +59,9 @@ func (s *searcher) listBlockers(id entryID) shortlist {
 	s.own, s.room, s.most, s.stopped = int(o.entries[id].column>>4), o.tuning.longestSifted, o.f, false
 	if !o.tendSieve() || !s.sift(s.listOne) {
 		s.room = o.tuning.longestList
+		s.encode()
 		depth, which := o.index.start()
-		s.makeTerms()
-		tiles := s.columns[depth+1][:0]
-		for ; which != 0; which &= which - 1 {
-			tiles = append(tiles, int32(bits.TrailingZeros16(which)))
-		}
-		s.listIn(depth, tiles)
-		if !s.exact {
+		if s.listBelow(depth, 0, which); !s.exact {
 			s.keepBlockers(from)
 		}
 	}
@@ -93,64 +79,24 @@ func (s *searcher) listOne(id entryID) {
 	s.stopped = s.room < 0
 }
 
-// listSpan is how many tiles of a level are compared at once.
-const listSpan = 32
-
-// makeTerms makes the query for the target's blockers.
-func (s *searcher) makeTerms() {
-	x, e, terms, count := &s.o.index, &s.o.entries[s.id], s.terms[:cap(s.terms)], 0
-	if s.exact = true; e.far {
-		s.encode()
-		for lane, code := range s.query {
-			terms[count] = simd.Term{Cell: int32(lane * fan), Bound: code + 1}
-			count += oneIf(code != missingCode)
-		}
-	} else {
-		for cells, cell := x.column(0, int(e.column)), 0; cell < len(cells); cell += fan {
-			terms[count] = simd.Term{Cell: int32(cell), Bound: cells[cell]}
-			count += oneIf(cells[cell] != missingCode)
-		}
+// listBelow is descend for a shortlist.
+func (s *searcher) listBelow(depth, first int, which uint16) {
+	var hits [fan]uint16
+	o := s.o
+	passed := s.scanWith(s.query, o.f, &hits, depth, first, which)
+	// The target's own tiles are loosened again as soon as it is output.
+	if vain := which &^ passed &^ (1 << uint(s.own>>(4*depth)-first)); vain != 0 {
+		o.index.tighten(o.kernel, depth, first, vain)
 	}
-	terms[count] = simd.Term{Bound: math.MinInt32}
-	s.terms, s.least = terms[:count+count%simd.TermsAtOnce], count-s.o.f
-}
-
-// listIn is descend for a shortlist, from some tiles of a level.
-func (s *searcher) listIn(depth int, tiles []int32) {
-	o, x := s.o, &s.o.index
-	var hits [listSpan]uint16
-	for len(tiles) > 0 && !s.stopped {
-		part := tiles[:min(len(tiles), listSpan)]
-		tiles = tiles[len(part):]
-		count := o.kernel.Expand(s.columns[depth][:], hits[:], x.levels[depth].codes, part, x.tileCells, s.terms, s.least)
-		s.tiles, x.searched = s.tiles+uint64(len(part)), x.searched+int64(len(part))
-		s.tightenVain(depth, part, &hits)
-		switch {
-		case count == 0:
-		case depth > 0:
-			s.listIn(depth-1, s.columns[depth][:count])
-		default:
-			for i, leaf := range part {
-				if hits[i] != 0 {
-					s.spots = append(s.spots, spot{leaf, hits[i]})
-				}
-			}
-			s.room -= count
-			s.stopped = s.room < 0
+	for ; passed != 0 && !s.stopped; passed &= passed - 1 {
+		i := bits.TrailingZeros16(passed) % fan
+		if depth > 0 {
+			s.listBelow(depth-1, (first+i)*fan, hits[i])
+			continue
 		}
-	}
-}
-
-// tightenVain tightens the tiles that had no hit, but for the target's own, which are loosened again as soon as it is output.
-func (s *searcher) tightenVain(depth int, tiles []int32, hits *[listSpan]uint16) {
-	x, own, vain := &s.o.index, int32(s.own>>(4*depth)), uint32(0)
-	above := x.levels[depth+1].masks
-	for i, tile := range tiles {
-		vain |= uint32(above[tile>>4][loose]>>(tile&(fan-1))) & uint32(oneIf(hits[i%listSpan] == 0)&oneIf(tile != own)) << (i % listSpan)
-	}
-	for ; vain != 0; vain &= vain - 1 {
-		tile := int(tiles[bits.TrailingZeros32(vain)])
-		x.tighten(s.o.kernel, depth, tile&^(fan-1), 1<<(tile&(fan-1)))
+		s.spots = append(s.spots, spot{int32(first + i), hits[i]})
+		s.room -= bits.OnesCount16(hits[i])
+		s.stopped = s.room < 0
 	}
 }
 

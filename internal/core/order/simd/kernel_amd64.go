@@ -24,21 +24,6 @@ func (k Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query [
 	return scanPortable(hits, tiles, which, query, most)
 }
 
-// Expand compares a query with some tiles of a level, whose numbers rise. It sets in hits the columns of each that agree
-// with at least so many terms, and lists those in columns, by their numbers in the level. It returns how many they are.
-// None of its branches depends on a code, so the tiles are loaded and compared side by side.
-func (k Kernel) Expand(columns []int32, hits []uint16, level, tiles []int32, tileCells int, terms []Term, least int) int {
-	last := len(tiles) - 1
-	_, _, _ = columns[len(tiles)*Columns-1], hits[last], level[(int(tiles[last])+1)*tileCells-1]
-	switch k {
-	case AVX512:
-		return expandAVX512(&columns[0], &hits[0], &level[0], &tiles[0], len(tiles), tileCells, &terms[0], len(terms), least)
-	case AVX2:
-		return expandAVX2(&columns[0], &hits[0], &level[0], &tiles[0], len(tiles), tileCells, &terms[0], len(terms), least)
-	}
-	return expandPortable(columns, hits, level, tiles, tileCells, terms, least)
-}
-
 // Minima writes each lane's lowest code in a tile to a column of another, whose lanes are Columns apart.
 func (k Kernel) Minima(column, tile []int32) {
 	if _ = column[len(tile)-Columns]; k == Portable {
@@ -204,9 +189,3 @@ func leadsAVX2(leads, target, row *protocol.Stamp, length int, bar protocol.Stam
 
 //go:noescape
 func offsetsAVX512(codes *int32, row *protocol.Stamp, length int, base protocol.Stamp) bool
-
-//go:noescape
-func expandAVX512(columns *int32, hits *uint16, level, tiles *int32, count, tileCells int, terms *Term, length, least int) int
-
-//go:noescape
-func expandAVX2(columns *int32, hits *uint16, level, tiles *int32, count, tileCells int, terms *Term, length, least int) int

@@ -40,7 +40,3 @@ func TouchNumbered[T, I any]([]T, []I, uintptr) {}
 func TouchPointed[I any]([]I, uintptr, uintptr) {}
 
 func TouchRing[T, I any]([]T, []I, uintptr) {}
-
-func (Kernel) Expand(columns []int32, hits []uint16, level, tiles []int32, tileCells int, terms []Term, least int) int {
-	return expandPortable(columns, hits, level, tiles, tileCells, terms, least)
-}
