@@ -1,0 +1,8 @@
+package replica
+
+import (
+	"os"
+	"strconv"
+)
+
+var zz, _ = strconv.Atoi(os.Getenv("ZZ"))
