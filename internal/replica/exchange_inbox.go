@@ -86,7 +86,7 @@ func (in *inbox) add(from int, w *waiting) bool {
 		return false
 	}
 	if w.wantAt = w.since; from == w.Lane { // or else it was fetched, and is late already
-		w.wantAt += grace >> (zz >> 2)
+		w.wantAt += grace
 	}
 	q.waiting = slices.Insert(q.waiting, q.above(w.Height), w)
 	s.count(1, w)

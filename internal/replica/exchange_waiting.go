@@ -125,9 +125,6 @@ type chase struct {
 
 // chase reports whether a segment need wait no longer.
 func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
-	if zz&2 != 0 && w.dropAt == 0 && !w.away && w.Lacks() > 0 && xc.now.Clock-w.LastLacking() >= protocol.SpanOf(xc.RoundTrip(from)/2+grace) {
-		w.wantAt = min(w.wantAt, xc.now.Since)
-	}
 	switch due := (!w.bulk || xc.ripe(c, from, w)) && xc.now.Since >= w.wantAt; {
 	case w.away, w.bulk && !due: // those come in order, so retryWaiting will do
 		return false
@@ -171,9 +168,6 @@ func (xc *exchange) wantRuns(from int, w *waiting) bool {
 			return false
 		}
 		xc.wants.Want(xc.now.Since, lack{Name: name}, name.Key.Count(), from, set.Of(from))
-		if zz&1 != 0 && name.Short() && from == w.Lane {
-			xc.wants.Likely(lack{Name: name})
-		}
 		txs += name.Key.Count()
 	}
 	w.sought(xc.now.Since, xc.now.Since+waitAgain, txs)

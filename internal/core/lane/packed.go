@@ -368,9 +368,6 @@ func (p *Packed) Lacks() int { return len(p.missing) }
 // Lacking returns the name of the nth of them.
 func (p *Packed) Lacking(nth int) pool.Name { return p.name(p.missing[nth]) }
 
-// LastLacking returns the stamp of the last of them.
-func (p *Packed) LastLacking() protocol.Stamp { return p.reports[p.missing[len(p.missing)-1]].Stamp }
-
 // LacksNamed reports whether any of them has a whole name.
 func (p *Packed) LacksNamed() bool {
 	return slices.ContainsFunc(p.named, func(n named) bool { return !p.found(n.entry) })

@@ -78,7 +78,6 @@ type want[Name comparable] struct {
 	word       int
 	holders    set.Set
 	anybody    bool    // any peer may have it, not only the holders
-	likely     bool    // peers nearby are likely to have it too
 	asked      set.Set // in this pass over the holders
 	requests   []request
 	first      [1]request // room for requests, since one is nearly always enough
@@ -133,14 +132,6 @@ func (f *Fetcher[Name]) Want(now time.Duration, name Name, cost, word int, holde
 	}
 	f.state(now, w, holders)
 	return true
-}
-
-// Likely says that peers nearby are likely to have a name that is wanted, though they have not said so yet.
-// If no holder is as near, the nearest is asked first, and once.
-func (f *Fetcher[Name]) Likely(name Name) {
-	if w := f.wants[name]; w != nil {
-		w.likely = true
-	}
 }
 
 func (f *Fetcher[Name]) state(now time.Duration, w *want[Name], holders set.Set) {
@@ -247,10 +238,6 @@ func (f *Fetcher[Name]) Tick(now, unread time.Duration, lacks func(Name) bool) [
 			asks[peer] = append(asks[peer], w.name)
 		}
 		early := now < w.overdue || len(w.requests) == 0
-		if w.likely && len(w.requests) == 0 && f.worthAGuess(w, peers) {
-			w.overdue = never
-			ask(peers[0])
-		}
 		if now >= w.overdue {
 			f.round(now, w, peers, ask)
 		}
@@ -260,12 +247,6 @@ func (f *Fetcher[Name]) Tick(now, unread time.Duration, lacks func(Name) bool) [
 		f.queue.put(w, w.overdue)
 	}
 	return asks
-}
-
-// worthAGuess reports whether the nearest peer would be overdue before any holder could answer.
-func (f *Fetcher[Name]) worthAGuess(w *want[Name], peers []int) bool {
-	holder := slices.IndexFunc(peers, w.holders.Has)
-	return holder > 0 && overdueAt(0, f.Delay(peers[0])) < f.Delay(peers[holder])
 }
 
 // Nearest returns the peers by their standing, and then soonest first.

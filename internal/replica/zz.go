@@ -1,8 +1,0 @@
-package replica
-
-import (
-	"os"
-	"strconv"
-)
-
-var zz, _ = strconv.Atoi(os.Getenv("ZZ"))
