@@ -15,7 +15,11 @@ import (
 type allowance struct {
 	rate  atomic.Uint32 // the bits of a float32, which is zero for no limit
 	limit atomic.Uint32 // deskapi.Grant.Limit
-	meter *admit.Meter  // belongs to the stream's loop, and is nil while there is no limit
+	// exceeded is when the door last refused a frame for that limit, or zero. The desk hears nothing of those, and so would
+	// lift the limit on a flood. The door then keeps it, and notes that it has outlived its grant.
+	exceeded atomic.Int64
+	outlived atomic.Bool
+	meter    *admit.Meter // belongs to the stream's loop, and is nil while there is no limit
 }
 
 // granted has the streams in the desk's last list of grants.
@@ -48,6 +52,10 @@ func (s *session) grant(grants []deskapi.Grant) {
 
 // queueGrant tells a stream of its allowance as that begins to hold.
 func (o *outlet) queueGrant(s *Stream, grant *deskapi.Grant) {
+	keep := grant.Rate == 0 && s.exceeds(o.door.config.Now())
+	if s.allowance.outlived.Store(keep); keep {
+		return
+	}
 	s.allowance.rate.Store(math.Float32bits(grant.Rate))
 	s.allowance.limit.Store(uint32(grant.Limit))
 	o.queue(s, (&protocol.Allowance{Rate: grant.Rate}).AppendFrame(nil))
@@ -60,6 +68,9 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 	a := &s.allowance
 	rate := math.Float32frombits(a.rate.Load())
 	switch {
+	case a.outlived.Load() && !s.exceeds(f.read):
+		s.tell(letter{grant: &deskapi.Grant{}})
+		return true
 	case rate == 0:
 		a.meter = nil
 		return true

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"net/http"
+	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
 	"tidewater/protocol"
 )
@@ -34,6 +36,7 @@ func (s *Stream) show(f *frame, pass *protocol.Pass) bool {
 	}
 	f.pass, f.checks, f.weight = pass, passChecks, f.weight+passChecks
 	d.meters.charge(s, f.read, passCost, 0)
+	s.allowance.exceeded.Store(0)
 	return !d.sightings.note(new(fingerprintOf(pass)), uint64(s.address)+1)
 }
 
@@ -94,9 +97,16 @@ func (d *Door) chargeUncovered(s *Stream, l *letter) {
 	}
 }
 
+// exceeds reports whether a stream has lately sent past a limit on passes.
+func (s *Stream) exceeds(now time.Duration) bool {
+	last := time.Duration(s.allowance.exceeded.Load())
+	return last > 0 && now-last < admit.Calm && s.session.state.Load().issuers != nil
+}
+
 // refuseUncovered refuses a frame unchecked, since its stream sends more than its passes and its share of the free part cover.
 func (s *Stream) refuseUncovered(f *frame, submit protocol.PackedSubmit, limit protocol.Code) {
 	d := s.session.door
+	s.allowance.exceeded.Store(int64(f.read))
 	s.tray.sifted.Add(uint64(f.calls))
 	d.meters.charge(s, f.read, siftCost*f.checks, 0)
 	s.refuse(refusalsOf(d.idsOf(submit), limit))

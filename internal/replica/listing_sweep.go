@@ -67,7 +67,10 @@ func (sw *sweep) moveSweep() {
 		switch tx := sw.pool.Best(s.tx); {
 		case tx.Listed || tx.Done:
 			continue
+		case tx.Body == nil && !s.wanted && !sw.vetting.mayFetch(s.share, tx.Calls()):
+			continue
 		case tx.Body == nil:
+			s.wanted = true
 			if (missing[s.share]+1)*sw.shares <= maxSwept { // a long bundle may pass its share
 				missing[s.share] += tx.Calls()
 				sw.exchange.wantBodies(tx.Name(), tx.Calls(), sw.Self, set.Set{})

@@ -94,13 +94,19 @@ func (vt *vetting) declines(run *pool.Run, cost int) bool {
 	return declined
 }
 
+// mayFetch charges a lane that has lately listed spam for bodies that are wanted on its word.
+func (vt *vetting) mayFetch(lane, calls int) bool {
+	s := &vt.spam[lane]
+	return vt.now.Since >= s.until || s.fetches.Take(spamFetches, vt.now.Since, calls)
+}
+
 // affordable reports whether a run could be relayed if its bodies came. If not, they would only take up memory.
 func (vt *vetting) affordable(run *pool.Run) bool {
 	if run.Listers.Len() > vt.Genesis.F() {
 		return true
 	}
 	for l := range run.Listers.All() {
-		if s, now := &vt.spam[l], vt.now.Since; vt.allowed[l].Left(now) && (now >= s.until || s.fetches.Take(spamFetches, now, run.Calls())) {
+		if vt.allowed[l].Left(vt.now.Since) && vt.mayFetch(l, run.Calls()) {
 			return true
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"tidewater/protocol"
 )
 
+// Calm is how long a connection stays limited by its passes after it has last met that limit.
+const Calm = 3 * time.Second
+
 // uncovered is the state of a connection that has sent more than its passes and the free part cover.
 // It is then granted just those, overload or not, so that its client slows down and its door checks little of the rest.
 type uncovered struct {
@@ -60,22 +63,13 @@ func (c *Controller) charge(items []deskapi.Item, claims []claim, codes []protoc
 	}
 }
 
-// lasts reports whether the limit was met lately. A stranger's lasts longer, since its door may have stopped reading it.
-func (u *uncovered) lasts(now time.Duration) bool {
-	calm := 10 * time.Second
-	if u.holder {
-		calm = 3 * time.Second
-	}
-	return u.limit != 0 && now-u.met <= calm
-}
-
 // holdsToPasses reports whether a connection is still limited. That ends once it has left room in its grant for a while.
 func (c *Controller) holdsToPasses(conn *Connection) bool {
 	u := &conn.uncovered
 	if conn.grant > 0 && conn.using > wanting*conn.grant {
 		u.met = c.accounts.last
 	}
-	if !u.lasts(c.accounts.last) || !c.config.Passes.Enforced() {
+	if c.accounts.last-u.met > Calm || !c.config.Passes.Enforced() {
 		u.limit = 0
 	}
 	return u.limit != 0

@@ -115,7 +115,7 @@ func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64
 	d.busy = slices.DeleteFunc(d.busy, func(c *Connection) bool {
 		follow(&c.using, c.sent)
 		c.sent, c.granted = 0, c.granted+(c.grant-c.granted)*slow
-		if c.fade(now); c.rate < lightRate/2 && !c.uncovered.lasts(now) && (c.grant == 0 || float64(c.rate) < c.grant/4) {
+		if c.fade(now); c.rate < lightRate/2 && (c.grant == 0 || float64(c.rate) < c.grant/4) {
 			c.busy = nil
 			return true
 		}
