@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // Call is transactions that travel together, as one frame. Those fields that client.Batch has too mean the same.
@@ -126,7 +125,7 @@ func (s *Sender) holdBack(f *Flight, now time.Time) {
 	stalled := s.restraint.stalled(s.open-f.calls(), now) && !f.unasked && !s.config.IgnoreAdvice && !s.config.ForStrangers
 	blocked := stalled || s.wouldGoStale((f.lastExpiry - f.born).Duration())
 	for i := range f.items {
-		if it := &f.items[i]; !it.ended && (blocked || !s.restraint.allowsItems(f.items[i:i+1], advice.CallBurst, now)) {
+		if it := &f.items[i]; !it.ended && (blocked || !s.restraint.allowsItem(f, i, now)) {
 			s.end(it, Outcome{Err: s.whyHeldBack()})
 		}
 	}

@@ -43,7 +43,17 @@ func (r *restraint) allowsCalls(calls []protocol.UnsignedCall, urgent bool, now 
 	for _, call := range calls {
 		weight += advice.WeighCall(len(call.Payload))
 	}
-	return r.allows(weight, urgent, advice.CallBurst, now)
+	return r.allows(weight, urgent, r.bucket.BurstOf(now.Sub(r.began), calls[0].Key.Public(), float64(weight)), now)
+}
+
+// allowsItem is allowsCalls for one that was signed elsewhere.
+func (r *restraint) allowsItem(f *Flight, i int, now time.Time) bool {
+	if r.bucket.Rate() == 0 {
+		return true
+	}
+	var space [1]advice.Share
+	first := f.items[i].shares(space[:0])[0]
+	return r.allowsItems(f.items[i:i+1], r.bucket.BurstOf(now.Sub(r.began), first.Account, float64(first.Weight)), now)
 }
 
 // allowsItems is allowsCalls for the open ones among some items of a flight.

@@ -1,12 +1,10 @@
 package sender
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -86,7 +84,6 @@ func TestCopiesKeepToTheAllowanceAndGoBeforeNewCalls(t *testing.T) {
 	}
 }
 
-// The client has one bucket, and gives it to whichever call comes first.
 func TestABusyAccountHoldsBackNoLightAccountOfItsClient(t *testing.T) {
 	const tries = 20
 	v, held := newVenue(t, 5, near), 0
@@ -97,9 +94,7 @@ func TestABusyAccountHoldsBackNoLightAccountOfItsClient(t *testing.T) {
 			held++
 		}
 	}
-	var seen error
 	if held > 0 {
-		seen = fmt.Errorf("%d of its %d calls were held back", held, tries)
+		t.Errorf("%d of its %d calls were held back", held, tries)
 	}
-	knownbug.Always(t, seen)
 }

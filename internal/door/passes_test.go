@@ -26,8 +26,8 @@ func (s *shedder) passOf(account uint64) protocol.Pass {
 	return protocol.SignPass(s.Genesis.Network(), issuer, keyOf(account).Public(), protocol.Quota{Calls: 10_000, Bytes: 1e7}, s.clock()+3600*protocol.Second)
 }
 
-// flood offers 300 calls with fresh keys at each step while its stream is read, and returns how many bundles were.
-func (s *shedder) flood(w *wire, span time.Duration) (read int) {
+// spam offers 300 calls with fresh keys at each step while its stream is read, and returns how many bundles were.
+func (s *shedder) spam(w *wire, span time.Duration) (read int) {
 	for range span / admit.Interval {
 		if !w.paused {
 			w.send(s.sign(0, 300, nil))
@@ -41,15 +41,15 @@ func (s *shedder) flood(w *wire, span time.Duration) (read int) {
 func TestAFloodWithNoPassIsHardlyReadForAsLongAsItLasts(t *testing.T) {
 	s, book := newGuarded(t)
 	w := s.dial(1)
-	s.flood(w, 2*time.Second)
-	if read := s.flood(w, 20*time.Second); read > 40 || w.refused(protocol.CodeNoPass) < read || w.refused(protocol.CodeBusy) > 0 {
+	s.spam(w, 2*time.Second)
+	if read := s.spam(w, 20*time.Second); read > 40 || w.refused(protocol.CodeNoPass) < read || w.refused(protocol.CodeBusy) > 0 {
 		t.Errorf("%d of 400 bundles were read, and %d got no_pass", read, w.refused(protocol.CodeNoPass))
 	}
 	if admitted, held := s.taken(); len(admitted)+len(held) > 0 {
 		t.Errorf("%d bundles were admitted, and %d held", len(admitted), len(held))
 	}
 	book.SetIssuers(new(protocol.Issuers))
-	s.flood(w, 3*time.Second)
+	s.spam(w, 3*time.Second)
 	if told := heard[*protocol.Issuers](w); len(told) != 1 || len(told[0].List) > 0 || w.allowance() != 0 {
 		t.Errorf("with the issuer gone it has heard of %v, and has an allowance of %v", told, w.allowance())
 	}
@@ -58,7 +58,7 @@ func TestAFloodWithNoPassIsHardlyReadForAsLongAsItLasts(t *testing.T) {
 func TestAStreamThatGetsAPassIsSoonFreeOfItsLimit(t *testing.T) {
 	s, _ := newGuarded(t)
 	w := s.dial(1)
-	s.flood(w, 5*time.Second)
+	s.spam(w, 5*time.Second)
 	w.say(&protocol.ShowPass{Pass: s.passOf(1)})
 	for range time.Second / admit.Interval {
 		w.send(s.sign(1, 1, nil))

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -24,13 +25,13 @@ func (g *Generator) spammers(index int, fault workload.ClientFault) []job {
 		var all sync.WaitGroup
 		var written atomic.Int64
 		number := 0
-		for at, site := range g.plan.Clients(index, workload.Period{At: fault.At}, fault.Count) {
+		for _, site := range g.plan.Clients(index, workload.Period{At: fault.At}, fault.Count) {
 			own := number*g.Part.Count + g.Part.Index
 			number++
 			queues := make([]chan []byte, g.w.Operators)
 			for operator := range queues {
 				queues[operator] = make(chan []byte, spamQueue)
-				all.Go(func() { g.writeSpam(ctx, at, site, operator, queues[operator], &written) })
+				all.Go(func() { g.writeSpam(ctx, fault, site, operator, queues[operator], &written) })
 			}
 			all.Go(func() { g.signSpam(ctx, fault, own, uint64(index), queues) })
 		}
@@ -76,11 +77,13 @@ func hasRoom(queues []chan []byte) bool {
 	return false
 }
 
-// writeSpam connects again whenever it is thrown out.
-func (g *Generator) writeSpam(ctx context.Context, from time.Duration, site, operator int, queue <-chan []byte, written *atomic.Int64) {
-	for next := from; g.clock.SleepUntil(ctx, next) && ctx.Err() == nil; next = g.clock.Now() + 50*time.Millisecond {
+// writeSpam connects again whenever it is thrown out, and as often as the fault says.
+func (g *Generator) writeSpam(ctx context.Context, fault workload.ClientFault, site, operator int, queue <-chan []byte, written *atomic.Int64) {
+	for next := fault.Start(); g.clock.SleepUntil(ctx, next) && ctx.Err() == nil; next = g.clock.Now() + 50*time.Millisecond {
+		ctx, leave := context.WithTimeout(ctx, cmp.Or(fault.Every, fault.For).Duration())
 		s, err := g.openSocket(ctx, site, operator)
 		if err != nil {
+			leave()
 			continue
 		}
 		var reading sync.WaitGroup
@@ -94,6 +97,7 @@ func (g *Generator) writeSpam(ctx context.Context, from time.Duration, site, ope
 				err = ctx.Err()
 			}
 		}
+		leave()
 		s.close()
 		reading.Wait()
 	}

@@ -220,7 +220,7 @@ var clientFaultKeys = map[string]string{
 	Malformed:       "tx_per_s forms",
 	OneAccountFlood: "tx_per_s payload",
 	FreshKeyFlood:   "tx_per_s payload",
-	Spam:            "tx_per_s payload count apart",
+	Spam:            "tx_per_s payload count apart every_s",
 }
 
 // UnmarshalJSON refuses keys that belong to no kind or to another kind.

@@ -1,11 +1,16 @@
 package advice
 
-import "time"
+import (
+	"time"
 
-// These are how far ahead of its allowance a client may be as it sends. So copies go before new calls. Urgent
+	"tidewater/protocol"
+)
+
+// These are how far ahead of its allowance a client may be as it sends. So copies go before new calls, and a light account's before a busy one's. Urgent
 // bundles always go, and what they take is made up for within MaxDebt.
 const (
 	CallBurst   = 250 * time.Millisecond
+	LightBurst  = 3 * CallBurst / 2
 	ResendBurst = 2 * CallBurst
 	MaxDebt     = 2 * time.Second
 )
@@ -16,6 +21,8 @@ type Bucket struct {
 	rate    float64
 	debt    float64 // the weight that the rate has yet to pay for
 	settled time.Duration
+	// offered has, by the first byte of a key, when a light part of the rate will have covered what its account has offered.
+	offered *[256]time.Duration
 }
 
 // Rate returns the allowance, or zero if there is no limit.
@@ -39,6 +46,23 @@ func (b *Bucket) Take(now time.Duration, weight float64, burst time.Duration) bo
 		b.debt += weight
 	}
 	return true
+}
+
+// An account is light while it offers at most lightPart of the allowance.
+const lightPart = 1.0 / 8
+
+// BurstOf notes an account's new calls, whether or not they will be sent, and returns the burst to Take them with. It needs a rate.
+func (b *Bucket) BurstOf(now time.Duration, account protocol.PublicKey, weight float64) time.Duration {
+	if b.offered == nil {
+		b.offered = new([256]time.Duration)
+	}
+	covered := &b.offered[account[0]]
+	ahead := max(*covered-now, 0)
+	*covered = now + time.Duration(min(ahead.Seconds()+weight/(lightPart*b.rate), MaxDebt.Seconds())*float64(time.Second))
+	if ahead > CallBurst {
+		return CallBurst
+	}
+	return LightBurst
 }
 
 // Force charges for calls that go in any case.

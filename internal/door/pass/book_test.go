@@ -375,3 +375,27 @@ func TestAnOperatorAppliesWhatMostName(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkUnit takes a bundle of three calls from one of 100,000 holders, and then finds it in the feed.
+func BenchmarkUnit(b *testing.B) {
+	book, source := NewBook(Config{Operators: 21}), new(Source)
+	book.SetIssuers(issuersOf(protocol.Quota{Calls: 4e9, Bytes: 4e9}, issuerA))
+	units := make([]protocol.Unit, 100_000)
+	for i := range units {
+		key := protocol.KeyFromSeed([32]byte{byte(i), byte(i >> 8), byte(i >> 16)}).WithSigner(func([]byte) protocol.Signature { return protocol.Signature{} })
+		bundle, _ := protocol.SignBundle(protocol.Hash{}, start, protocol.ID{}, slices.Repeat([]protocol.UnsignedCall{{Key: key}}, 3))
+		book.Learn(protocol.Pass{Issuer: issuerA.Public(), Account: key.Public(), Quota: ample, Expiry: 2 * start})
+		units[i] = protocol.Unit(bundle)
+	}
+	var ref protocol.Ref
+	for i := 0; b.Loop(); i++ {
+		now := start + protocol.Stamp(i)*10*protocol.Microsecond
+		if binary.BigEndian.PutUint64(ref[24:], uint64(i)); i%5000 == 0 {
+			book.Advance(now)
+		}
+		if code := book.Take(Offer{Body: units[i%len(units)], Ref: ref, From: source}).Code; code != 0 {
+			b.Fatal(code)
+		}
+		book.Ordered(now, units[(i+50_000)%len(units):][:1])
+	}
+}

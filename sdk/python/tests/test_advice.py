@@ -36,6 +36,15 @@ class AdviceTest(TestCase):
         bucket.set_rate(0, 1)
         self.assertEqual([bucket.take(now, 1, CALL_BURST_MS) for now in (19_000, 20_000)], [False, True])
 
+    def test_a_busy_account_holds_back_no_light_one(self) -> None:
+        bucket, sent = Bucket(), {b"busy": 0, b"light": 0}
+        bucket.set_rate(0, 100)
+        for now in range(0, 10_000, STEP_MS):
+            for account in [b"busy"] * 5 + [b"light"] * (now % 100 == 0):
+                sent[account] += bucket.take(now, 1, bucket.burst_of(now, account, 1))
+        self.assertEqual(sent[b"light"], 100)
+        self.assertAlmostEqual(sent[b"busy"], 925, delta=15)
+
     def test_budgets(self) -> None:
         for scenario in SCENARIOS["budgets"]:
             budget, spent = Budget(), 0

@@ -31,7 +31,7 @@ class SheddingTest(TestCase):
                 link._hear(frame)
 
     def test_a_stream_keeps_to_the_allowance_and_cancels_pass_it(self) -> None:
-        admit = partial(self.sender.restraint.admit, Chain(2000), 1, 100, 100)
+        admit = partial(self.sender.restraint.admit, Chain(2000), bytes(32), 1, 100, 100)
         self.hear(Allowance(100))
         admit(urgent=False)
         admit(urgent=True)
@@ -54,7 +54,7 @@ class SheddingTest(TestCase):
 
     def test_a_stream_goes_on_once_the_feed_has_passed_it_though_proofs_are_late(self) -> None:
         chain = Chain(2000)
-        admit, lost = partial(self.sender.restraint.admit, chain, 1, 1, 100, urgent=False), Flight(chain)
+        admit, lost = partial(self.sender.restraint.admit, chain, bytes(32), 1, 1, 100, urgent=False), Flight(chain)
         lost.id, lost.expiry = b"\x80" * 32, 2000
         chain.add(lost)
         chain.holes[lost] = None

@@ -4,9 +4,11 @@ import { CALL_OVERHEAD } from "./bundle/header.js";
 import { toHex } from "./bytes.js";
 import type { Transaction } from "./transaction.js";
 
-/** How far ahead of its allowance a client may be as it sends. So copies go before new calls. Cancels always go. */
+/** How far ahead of its allowance a client may be as it sends. So copies go before new calls, and a light account's before a busy one's. Cancels always go. */
 export const CALL_BURST_MS = 250, RESEND_BURST_MS = 500;
-const MAX_DEBT_MS = 2000;
+const LIGHT_BURST_MS = 375, MAX_DEBT_MS = 2000;
+/** An account is light while it offers at most so much of the allowance. */
+const LIGHT_PART = 1 / 8;
 /** The longest transaction that counts as one. */
 const UNIT_BYTES = 256;
 
@@ -29,6 +31,8 @@ export class Bucket {
   /** The weight that the rate has yet to pay for. */
   #debt = 0;
   #settledAt = 0;
+  /** By the first byte of a key, when a light part of the rate will have covered what its account has offered. */
+  readonly #offered = new Map<string, number>();
 
   setRate(now: number, rate: number): void {
     if (rate === this.#rate) return;
@@ -44,6 +48,13 @@ export class Bucket {
     if (this.#debt > this.#rate * burstMs / 1000) return false;
     if (this.#rate > 0) this.#debt += weight;
     return true;
+  }
+
+  /** Notes an account's new calls, whether or not they will be sent, and returns the burst to take them with. It needs a rate. */
+  burstOf(now: number, account: string, weight: number): number {
+    const slot = account.slice(0, 2), ahead = Math.max((this.#offered.get(slot) ?? 0) - now, 0);
+    this.#offered.set(slot, now + Math.min(ahead + 1000 * weight / (LIGHT_PART * this.#rate), MAX_DEBT_MS));
+    return ahead > CALL_BURST_MS ? CALL_BURST_MS : LIGHT_BURST_MS;
   }
 
   /** Charges for calls that go in any case. */

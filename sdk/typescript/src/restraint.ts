@@ -1,5 +1,5 @@
 // Keeps a client from adding to an overload: by new calls, by further copies, or by asking further nodes for receipts.
-import { Bucket, CALL_BURST_MS, RESEND_BURST_MS, type Share, shareOf } from "./allowance.js";
+import { Bucket, RESEND_BURST_MS, type Share, shareOf } from "./allowance.js";
 import { Budget } from "./budget.js";
 import type { Flight, Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
@@ -28,12 +28,12 @@ export class Restraint {
     const now = performance.now();
     if (open < STALLED_CALLS || this.ignoreAdvice) this.#movedAt = now;
     const stalled = now - this.#movedAt > MAX_LAG_MS;
-    return [...flight.pending].filter(({ transaction }) => transaction && (stalled || !this.#allows(() => [shareOf(transaction)], false, CALL_BURST_MS, now)));
+    return [...flight.pending].filter(({ transaction }) => transaction && (stalled || !this.#allows(() => [shareOf(transaction)], false, "new", now)));
   }
 
   /** Reports whether to send a stream's calls, all or none. */
   admits(shares: readonly Share[], urgent: boolean): boolean {
-    return this.#allows(() => shares, urgent, CALL_BURST_MS);
+    return this.#allows(() => shares, urgent, "new");
   }
 
   /** Pays for another copy, and reports whether it could. The oldest flight needs no budget, so that the client always gets on. Nor does one that holds up a chain. */
@@ -41,7 +41,7 @@ export class Restraint {
     const [oldest] = this.flights, { bundle } = flight;
     const free = flight === oldest || (bundle !== undefined && (bundle.chain.leads(bundle.parcel) || bundle.chain.isHole(bundle.parcel)));
     if (!free && !this.#resends.take(performance.now(), flight.calls, RESEND_CREDIT)) return false;
-    return this.#allows(() => flight.shares(), bundle?.parcel.alone !== undefined, RESEND_BURST_MS);
+    return this.#allows(() => flight.shares(), bundle?.parcel.alone !== undefined, "copy");
   }
 
   /** The same, for asking more nodes for the receipts. The credit covers all that is open once. */
@@ -61,12 +61,12 @@ export class Restraint {
     if (!flight.firstAsked.includes(from)) this.#watches.repay(flight.paidWatches);
   }
 
-  #allows(shares: () => readonly Share[], urgent: boolean, burstMs: number, now = performance.now()): boolean {
+  #allows(shares: () => readonly Share[], urgent: boolean, kind: "new" | "copy", now = performance.now()): boolean {
     const rate = this.ignoreAdvice ? 0 : this.nodes.allowance;
     this.#bucket.setRate(now, rate);
     if (rate === 0) return true;
-    const weight = shares().reduce((sum, share) => sum + share.weight, 0);
+    const all = shares(), weight = all.reduce((sum, share) => sum + share.weight, 0);
     if (urgent) this.#bucket.force(now, weight);
-    return urgent || this.#bucket.take(now, weight, burstMs);
+    return urgent || this.#bucket.take(now, weight, kind === "copy" ? RESEND_BURST_MS : this.#bucket.burstOf(now, all[0]?.account ?? "", weight));
   }
 }

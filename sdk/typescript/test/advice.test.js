@@ -45,3 +45,13 @@ for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
     assert.equal(paid, spent);
   });
 }
+
+test("a busy account holds back no light one", () => {
+  const bucket = new Bucket(), sent = { aa: 0, bb: 0 };
+  bucket.setRate(0, 100);
+  for (let now = 0; now < 10_000; now += STEP_MS) {
+    for (const account of [...Array(5).fill("aa"), ...(now % 100 ? [] : ["bb"])]) sent[account] += bucket.take(now, 1, bucket.burstOf(now, account, 1));
+  }
+  assert.equal(sent.bb, 100);
+  assert.ok(Math.abs(sent.aa - 925) <= 15, `the busy one sent ${sent.aa}`);
+});

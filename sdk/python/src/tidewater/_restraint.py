@@ -2,7 +2,7 @@
 
 from math import inf
 
-from ._bucket import CALL_BURST_MS, RESEND_BURST_MS, Bucket
+from ._bucket import RESEND_BURST_MS, Bucket
 from ._budget import Budget
 from ._clock import stopwatch
 from ._errors import NotSentError, held_back
@@ -25,7 +25,7 @@ class Restraint:
         self._disabled_until = self._lag_ms = self._agreed_ms = 0.0
         self._looked_at, self._reachable = -inf, False
 
-    def admit(self, chain: Chain, calls: int, weight: float, size: int, urgent: bool) -> None:
+    def admit(self, chain: Chain, account: bytes, calls: int, weight: float, size: int, urgent: bool) -> None:
         """Counts calls as open, or raises why none may be sent. Urgent ones pass the allowance and a chain that is behind."""
         now = stopwatch()
         if now - self._looked_at >= _LOOK_MS:
@@ -42,7 +42,7 @@ class Restraint:
             if chain.holed(self._nodes.faulty) or (chain.first and self._overdue(chain, chain.first, now)):
                 refusal = next((hole.refusal for hole in chain.holes), None)
                 raise held_back(refusal, "earlier calls of the stream are refused or overdue, and new ones would expire behind them")
-        if not self._allows(weight, urgent, CALL_BURST_MS):
+        if not self._allows(weight, urgent, self._bucket.burst_of(now, account, weight)):
             raise held_back(self._nodes.limit(), "the network is overloaded or stalled; try again later")
         self.calls += calls
         self.size += size

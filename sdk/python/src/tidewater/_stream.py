@@ -65,7 +65,7 @@ class Stream:
         if sender.nodes.closed:
             raise NotSentError("closed", "the client was closed")
         weight = sum(max((bundle.CALL.size + len(payload)) / _UNIT_BYTES, 1) for *_, payload in checked)
-        sender.restraint.admit(self._chain, len(checked), weight, size, urgent=after is not ...)
+        sender.restraint.admit(self._chain, checked[0][0].public, len(checked), weight, size, urgent=after is not ...)
         if (last := self._gathering) and (after is not ... or not bundle.fits(last.calls + len(checked), last.size + size)):
             self.flush()
         flight = self._gathering or Flight(self._chain)
