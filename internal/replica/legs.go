@@ -34,6 +34,9 @@ func (l Leg) String() string {
 // maxLegLag is the most that a lag counts for, so that one outage does not drown a day's figures.
 const maxLegLag = 10 * protocol.Second
 
+// The legs are noted up to legsInTick times a tick. That makes each lag too long by at most a twentieth of one.
+const legsInTick = 10
+
 // Lags are summed over time, in square seconds. So each grows in a second by the mean lag.
 type Lags struct {
 	// Legs has how far each trails the clock.
@@ -46,7 +49,7 @@ type Lags struct {
 type legs struct {
 	Lags
 	reached [Legs]protocol.Stamp
-	at      time.Duration // of the last pass, since when nothing has moved
+	at      time.Duration // when they were last noted
 	last    int           // the lane that sets the watermark
 	behind  protocol.Stamp
 }
@@ -55,6 +58,9 @@ type legs struct {
 func (r *Replica) noteLegs() {
 	l, n, f := &r.legs, r.Genesis.N(), r.Genesis.F()
 	elapsed := r.now.Since - l.at
+	if elapsed < r.tick().Duration()/legsInTick {
+		return
+	}
 	middle := r.now.trueClock() - protocol.SpanOf(elapsed/2)
 	add := func(sum *float64, lag protocol.Stamp) {
 		*sum += min(max(lag, 0), maxLegLag).Duration().Seconds() * elapsed.Seconds()
