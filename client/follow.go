@@ -31,7 +31,7 @@ const prunedPatience = 30 * time.Second
 
 // pagesAhead is how many pages are verified side by side, ahead of the handler. That is a few blocks
 // of a burst, so the cores stay busy while a handler works on one.
-func pagesAhead() int { return min(max(4*runtime.GOMAXPROCS(0), 16), 64) }
+func pagesAhead() int { return min(max(8*runtime.GOMAXPROCS(0), 16), 64) }
 
 var (
 	errFeedLags  = errors.New("the feed lags behind the network")
@@ -425,15 +425,8 @@ func (s *connection) verifyBundlePage(frame *protocol.BundlePage) pageVerdict {
 	if err := s.verifyCertificate(page.Certificate); err != nil {
 		return pageVerdict{err: err}
 	}
-	if c := s.link.client; !c.config.SkipSignatures {
-		verifier, _ := c.verifiers.Get().(*protocol.TxVerifier)
-		if verifier == nil {
-			verifier = protocol.NewTxVerifier(s.network)
-		}
-		defer c.verifiers.Put(verifier)
-		if page.VerifyBundles(verifier) != nil {
-			return pageVerdict{err: errBadCopy}
-		}
+	if c := s.link.client; !c.config.SkipSignatures && !c.signatures.check(s.network, page) {
+		return pageVerdict{err: errBadCopy}
 	}
 	return pageVerdict{page: page}
 }

@@ -137,15 +137,22 @@ func (p *Proven) VerifyBodies(network Hash) error {
 // that sent p, and another node may have a good copy. verifier must be empty,
 // and is left empty.
 func (p *Proven) VerifyBundles(verifier *TxVerifier) error {
-	for i, call := range p.Calls {
-		if call.Bundle != nil && !p.Bodies().Continues(i) {
-			verifier.AddBundle(call.Bundle, ID(p.Entries[i].Ref))
-		}
-	}
+	p.AddBundles(verifier)
 	for _, valid := range verifier.Verify() {
 		if !valid {
 			return Errorf(CodeBadSignature, "the source of the page at position %d gave a badly signed copy of a bundle", p.Start())
 		}
 	}
 	return nil
+}
+
+// AddBundles puts each of p's bundles in a batch, and counts them. Like VerifyBundles it must follow VerifyBodies.
+func (p *Proven) AddBundles(verifier *TxVerifier) (count int) {
+	for i, call := range p.Calls {
+		if call.Bundle != nil && !p.Bodies().Continues(i) {
+			verifier.AddBundle(call.Bundle, ID(p.Entries[i].Ref))
+			count++
+		}
+	}
+	return count
 }
