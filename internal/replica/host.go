@@ -46,6 +46,9 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 	}
 	h.lanes.SetWideCuts(h.Rules.WideCutsAfter(parent))
 	verdict := h.lanes.Check(parent.Cut, b.Cut, consensus.Leader(h.Genesis, b.View))
+	if newest := h.machine.Newest(); verdict == consensus.Wait && newest != nil && newest.View == b.View && len(newest.Cut) == len(b.Cut) {
+		h.lanes.Foresee(parent.Cut, newest.Cut, consensus.Leader(h.Genesis, b.View))
+	}
 	if verdict == consensus.Valid && b.Watermark() <= parent.Watermark() && h.futile(parent, b.View) {
 		return consensus.Wait // for lanes that would give the leader a reason
 	}

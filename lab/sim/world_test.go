@@ -73,15 +73,15 @@ func (w *world) waits(length time.Duration) (waits []time.Duration) {
 	return waits
 }
 
-// equivocate has some operators give every third peer a second history of their lanes.
-func (w *world) equivocate(liars []int) {
+// equivocate has some operators give some peers a second history of their lanes.
+func (w *world) equivocate(liars []int, misled func(operator int) bool) {
 	hashes, twins := map[protocol.Hash]protocol.Hash{}, map[protocol.Hash][]byte{}
 	var resending bool
 	for _, liar := range liars {
 		w.judge.unaware[liar] = true
 	}
 	w.network.loses = func(from, to int, message []byte) bool {
-		if resending || message[0] != replica.TagSegment || !slices.Contains(liars, from) || slices.Contains(liars, to) || to%3 != 0 {
+		if resending || message[0] != replica.TagSegment || !slices.Contains(liars, from) || slices.Contains(liars, to) || !misled(to) {
 			return false
 		}
 		h := lane.ReadHeader(protocol.NewReader(message[1:]), w.genesis)
@@ -127,6 +127,7 @@ func TestStudy(t *testing.T) {
 			}
 		}
 	}
+	everyThird := func(operator int) bool { return operator%3 == 0 }
 	kill := func(w *world, operators []int, length time.Duration) {
 		for _, operator := range operators {
 			w.machines[operator].end(Kill, length)
@@ -149,8 +150,8 @@ func TestStudy(t *testing.T) {
 		"swap 3 s":           {6 * second, swap(3 * second)},
 		"swap 5.5 s":         {6 * second, swap(5500 * ms)},
 		"swap 15 s":          {6 * second, swap(15 * second)},
-		"equivocate":         {8 * second, func(w *world) { w.equivocate(w.genesis.Leaders[1:6]) }},
-		"equivocate leading": {8 * second, func(w *world) { w.equivocate(w.genesis.Leaders[:5]) }},
+		"equivocate":         {8 * second, func(w *world) { w.equivocate(w.genesis.Leaders[1:6], everyThird) }},
+		"equivocate leading": {8 * second, func(w *world) { w.equivocate(w.genesis.Leaders[:5], everyThird) }},
 		"tease":              {40 * second, func(w *world) { w.tease(w.genesis.Leaders[1:6], 2600*ms) }},
 		"disk of a voter":    {4 * second, slowDisk(1)},
 		"disk of the leader": {4 * second, slowDisk(0)},

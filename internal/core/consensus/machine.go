@@ -327,6 +327,14 @@ func (m *Machine) Status() Status {
 	}
 }
 
+// Newest returns the highest block that the leader is known to have proposed in this view, or nil.
+func (m *Machine) Newest() *Block {
+	if e := m.view.proposed[m.view.top]; e != nil {
+		return e.Block
+	}
+	return nil
+}
+
 // Watermarks returns those of the highest blocks that have been proposed, prepared here and certified.
 func (m *Machine) Watermarks() (proposed, prepared, certified protocol.Stamp) {
 	certified = m.chain.tip().Watermark()

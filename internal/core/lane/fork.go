@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/standing"
 	"tidewater/protocol"
 )
@@ -101,6 +102,17 @@ func (c *chain) told() uint64 {
 
 // forked reports whether the final blocks have yet to leave a fork behind.
 func (c *chain) forked() bool { return nearFork(c.told(), c.final.Height) }
+
+// Foresee has Requests ask for what a later cut takes of each lane that is on another branch here. Blocks are
+// judged in turn, so f forks would otherwise cost f round trips, one after another.
+func (l *Lanes) Foresee(judged, later []consensus.Tip, holder int) {
+	for lane, tip := range later {
+		c := &l.chains[lane]
+		if c.forked() || len(c.at(tip.Height)) > 0 && c.find(tip.Height, tip.Hash) == nil {
+			l.path(lane, judged[lane], tip, holder)
+		}
+	}
+}
 
 // Forks returns the latest evidence against each lane that has forked.
 func (l *Lanes) Forks() (forks []*Fork) {
