@@ -81,7 +81,7 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 		l.decoder.decode(c.unknown[from:to], valid[:])
 		for at, i := range c.places[from:to] {
 			point := &l.points[2*i]
-			l.decoder.point(at, point)
+			l.point(at, point)
 			l.points[2*i+1].setNegative(point)
 			if onCurve[i] = valid[at]; valid[at] && i < firstR {
 				c.offer(&encodings[i], point)
