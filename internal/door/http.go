@@ -143,6 +143,5 @@ type closing struct{}
 func (closing) Message([]byte, time.Time) {}
 func (closing) Refused(error)             {}
 func (closing) Drained()                  {}
-func (closing) Warm()                     {}
 func (closing) Wasted(int) bool           { return true }
 func (closing) Closed(error)              {}

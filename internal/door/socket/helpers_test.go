@@ -99,7 +99,6 @@ type peer struct {
 
 func (p *peer) Message(data []byte, read time.Time) { p.onMessage(p, data, read) }
 func (p *peer) Refused(err error)                   { p.Send([]byte(err.Error())) }
-func (p *peer) Warm()                               {}
 func (p *peer) Wasted(pieces int) bool              { return p.wasted.Add(int64(pieces)) > 64<<20/shortPiece }
 func (p *peer) Closed(err error)                    { p.closed <- err }
 

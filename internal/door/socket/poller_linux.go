@@ -36,7 +36,6 @@ type poller struct {
 	done    chan struct{}
 	room    []byte
 	wires   []*polledWire // by descriptor, under the loop's lock
-	warming []*Conn
 }
 
 // pass is one read for each ready socket.
@@ -104,7 +103,6 @@ func (p *poller) run(rest func(worked time.Duration)) {
 		began := time.Since(epoch)
 		// Most streams need far less than an equal share, and a maker among them far more.
 		in := pass{share: max(passBytes/len(events), leastShare), spare: passBytes}
-		p.warm(events)
 		for _, event := range events {
 			p.handle(event, &in)
 		}
@@ -140,34 +138,6 @@ func (p *poller) wait(room []unix.EpollEvent, hold time.Duration) []unix.EpollEv
 }
 
 const forever = ^uintptr(0) // a timeout of -1
-
-// warm fetches the streams of a pass side by side, one link of the chain at a time. Most are in no
-// cache, and each read would otherwise wait for memory several times in turn.
-func (p *poller) warm(events []unix.EpollEvent) {
-	if len(events) < 2 {
-		return
-	}
-	p.loop.mu.Lock()
-	defer p.loop.mu.Unlock()
-	conns := p.warming[:0]
-	for _, event := range events {
-		if w := p.wires[event.Fd]; w != nil {
-			conns = append(conns, w.conn)
-		}
-	}
-	for _, c := range conns {
-		c.ended.Load()
-		c.unfinishedHeld.Load()
-		c.messageDue.at.Load()
-	}
-	for _, c := range conns {
-		if c.handler.Warm(); c.transport != nil {
-			c.transport.hasSealed.Load()
-		}
-	}
-	clear(conns)
-	p.warming = conns
-}
 
 // handle may be given an event of a closed socket whose number has been reused. That does no harm.
 func (p *poller) handle(event unix.EpollEvent, in *pass) {

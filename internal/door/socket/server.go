@@ -65,8 +65,6 @@ type Handler interface {
 	// Calls for all the streams of a loop come one at a time, so it must not block.
 	// data is valid only during the call.
 	Message(data []byte, read time.Time)
-	// Warm says, on the loop, that a Message is likely. The Handler may load what it will need.
-	Warm()
 	// Refused says, on the loop, why a message is not handed over. err is one of the
 	// three below, and the Handler may Send an explanation. The stream stays open
 	// after ErrText. After the others it is closed, unless the Handler does that first.
