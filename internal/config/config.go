@@ -44,6 +44,8 @@ type Settings struct {
 	TrustedProxies string `toml:"trusted_proxies,omitempty" env:"TIDEWATER_TRUSTED_PROXIES" placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 
 	BucketSettings
+
+	usualIssuers string // stands in for Issuers, and need not exist
 }
 
 // Load reads the settings in path, if it is not empty, lays overrides on top
@@ -75,7 +77,8 @@ func Load(path string, overrides Settings) (Settings, error) {
 		TLSKey:        cmp.Or(overrides.TLSKey, beside(file.TLSKey)),
 		Retain:        cmp.Or(overrides.Retain, file.Retain, "all"),
 		ReservedRates: cmp.Or(overrides.ReservedRates, beside(file.ReservedRates)),
-		Issuers:       cmp.Or(overrides.Issuers, beside(file.Issuers), beside(usualIssuers)),
+		Issuers:       cmp.Or(overrides.Issuers, beside(file.Issuers)),
+		usualIssuers:  beside("issuers.toml"),
 		LogLevel:      cmp.Or(overrides.LogLevel, file.LogLevel, "info"),
 		LogFormat:     cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
 

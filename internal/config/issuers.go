@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -16,28 +15,25 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// A file of this name need not exist.
-const usualIssuers = "issuers.toml"
-
 // usualFreeCalls is a little over a hundredth of a large venue's usual load.
 const usualFreeCalls = 2000
 
 // IssuersFile is an operator's list of issuers, which may change while it runs. It is for one goroutine at a time.
 type IssuersFile struct {
-	path string
-	seen bool
+	path   string
+	needed bool // it was named, or has been there
 }
 
 // Read returns the list. A file that has gone or is empty, as while it is being replaced, is an error, and does not open the network.
 func (f *IssuersFile) Read() (*protocol.Issuers, error) {
 	text, err := ReadText(f.path)
-	if errors.Is(err, fs.ErrNotExist) && !f.seen && (f.path == "" || filepath.Base(f.path) == usualIssuers) {
+	if errors.Is(err, fs.ErrNotExist) && !f.needed {
 		return new(protocol.Issuers), nil
 	}
 	if err != nil {
 		return nil, fmt.Errorf("issuers: %w", err)
 	}
-	f.seen = true
+	f.needed = true
 	issuers, err := parseIssuers(text)
 	if err != nil {
 		return nil, fmt.Errorf("issuers: %s: %w", f.path, err)

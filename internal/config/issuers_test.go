@@ -12,7 +12,7 @@ import (
 var sampleIssuer = "[[issuer]]\nkey = \"" + testKey(1).Public().String() + "\"\ncalls = 1000\n"
 
 func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
-	file := &IssuersFile{path: filepath.Join(t.TempDir(), usualIssuers)}
+	file := &IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml")}
 	read := func(text string) (*protocol.Issuers, error) {
 		must(t, os.WriteFile(file.path, []byte(text), 0o600))
 		return file.Read()
@@ -45,7 +45,7 @@ func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
 	must(t, os.Remove(file.path))
 	_, err = file.Read()
 	wantError(t, err, "no such file")
-	_, err = (&IssuersFile{path: filepath.Join(t.TempDir(), "typo.toml")}).Read()
+	_, err = (&IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml"), needed: true}).Read()
 	wantError(t, err, "no such file")
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -61,7 +62,7 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o.TLS, tlsErr = ReadCertificate(s.TLSCert, s.TLSKey)
 	o.TrustedProxies, proxiesErr = ParseProxies(s.TrustedProxies)
 	o.ReservedRates, ratesErr = readRates(s.ReservedRates)
-	o.Issuers = &IssuersFile{path: s.Issuers}
+	o.Issuers = &IssuersFile{path: cmp.Or(s.Issuers, s.usualIssuers), needed: s.Issuers != ""}
 	_, issuersErr := o.Issuers.Read()
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
 	o.Bucket, bucketErr = s.Place()

@@ -36,7 +36,7 @@ func (g *Generator) spammers(index int, fault workload.ClientFault) []job {
 			all.Go(func() { g.signSpam(ctx, fault, own, uint64(index), queues) })
 		}
 		all.Wait()
-		g.book.note(fmt.Sprintf("spam: client_faults[%d] wrote %.1f MB a second to each operator", index, float64(written.Load())/1e6/float64(fault.For)/float64(g.w.Operators)))
+		g.book.note(fmt.Sprintf("spam: client_faults[%d] got %.1f MB a second into its links to each operator", index, float64(written.Load())/1e6/float64(fault.For)/float64(g.w.Operators)))
 		return nil
 	}}
 }

@@ -195,7 +195,8 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	rate, weight := float64(from.rate), float64(o.within)
 	reserved := min(float64(from.reserved)/rate, 1)
 	usual := min(float64(from.usual)/rate, 1-reserved)
-	passed := min(float64(from.passed)/rate, 1-reserved-usual)
+	passing := float64(from.passed) / rate
+	passed := min(passing, 1-reserved-usual)
 	lots, loan, lent := 1/max(rate, lightRate), float64(o.weight), 0.0
 	if urgent {
 		loan += urgentLoan
@@ -217,10 +218,10 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	} else { // a favoured lot can win far more than its connection's allowance, so the level must count it as a lot
 		sent := &c.demand.sent
 		sent.reserved, sent.usual, sent.rest = sent.reserved+weight*reserved, sent.usual+weight*usual, sent.rest+weight*(1-reserved-usual-passed)
-		sent.passed += weight * passed
-		sent.lots += weight * (1 - reserved - c.level.Usual*usual - c.level.Passed*passed) * lots
+		sent.passed, sent.passing = sent.passed+weight*passed, sent.passing+weight*passing
+		sent.lots += weight * (1 - reserved - c.level.Usual*usual - min(c.level.Passed*passing, passed)) * lots
 	}
-	return float32(max(lent, reserved+c.level.Usual*usual+c.level.Passed*passed+c.level.Share*lots))
+	return float32(max(lent, reserved+c.level.Usual*usual+c.level.Passed*passing+c.level.Share*lots))
 }
 
 // draw returns a frame's lot, in [0, 1).

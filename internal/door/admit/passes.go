@@ -17,8 +17,9 @@ type uncovered struct {
 	limit protocol.Code // that it met, or zero
 	met   time.Duration
 	free  float64 // its rate in the free part
-	// holder says that a pass has paid for some of its calls.
-	holder bool
+	// These say that some of its calls have had a pass, and that not all were of one account.
+	holder, several bool
+	account         uint64
 }
 
 func (u *uncovered) share(ofBudget float64) float64 {
@@ -28,15 +29,18 @@ func (u *uncovered) share(ofBudget float64) float64 {
 	return min(max(u.free, leastRate), ofBudget)
 }
 
-// note takes the verdict on a unit of some weight.
+// note takes the verdict on a unit of some weight, and its first account.
 //
-// A follower carries holders and strangers on one connection, and a door's Meter cannot tell them apart.
-// So its strangers bring no grant on it, unless they are more than an honest follower lets through.
-func (u *uncovered) note(v pass.Verdict, weight float32, now time.Duration) {
-	if v.Cover > 0 && !u.holder {
-		*u = uncovered{holder: true}
+// A follower carries many accounts on one connection, and a door's Meter cannot tell them apart. So once it has
+// carried a holder, no other's refusals bring a grant on it, unless they are more than an honest follower lets through.
+func (u *uncovered) note(v pass.Verdict, account uint64, weight float32, now time.Duration) {
+	was := u.holder && u.several
+	u.holder, u.several, u.account = u.holder || v.Cover > 0, u.several || u.account != 0 && u.account != account, account
+	shared := u.holder && u.several
+	if shared != was || u.limit == protocol.CodeNoPass && !shared && v.Cover > 0 {
+		u.limit = 0
 	}
-	if v.Code != 0 && (v.Code != protocol.CodeNoPass || !u.holder || v.Floods) {
+	if v.Code != 0 && (!shared || v.Floods) {
 		u.limit, u.met = v.Code, now
 	}
 	if v.Share > 0 {
@@ -54,7 +58,7 @@ func (c *Controller) charge(items []deskapi.Item, claims []claim, codes []protoc
 		if item := &items[first.item]; first.open {
 			v := c.config.Passes.Take(pass.Offer{Body: item.Body, Ref: item.Ref, From: &f.From.Source, Forwarded: f.Forwarded, Repeat: !first.owed})
 			codes[first.item] = v.Code
-			f.From.uncovered.note(v, weight, c.accounts.last)
+			f.From.uncovered.note(v, first.account, weight, c.accounts.last)
 			for i := range count {
 				claims[i].cover = float32(v.Cover)
 			}

@@ -16,6 +16,7 @@ type trader struct {
 	Connection
 	accounts []uint64
 	wants    float64
+	posts    bool // so it gets no grant
 	bucket   advice.Bucket
 	owed     float64
 	admitted float64 // a second, once it has settled
@@ -33,7 +34,9 @@ func playPasses(budget float64, quotas map[uint64]uint32, traders ...*trader) {
 	b := newBench(open)
 	b.Controller = New(Config{Seed: 1, Passes: book, Agree: func(w Wish) Wish { return Wish{Budget: budget, Salt: w.Salt} }})
 	for i, t := range traders {
-		t.Door, t.Stream = b, deskapi.Stream(i)
+		if !t.posts {
+			t.Door, t.Stream = b, deskapi.Stream(i)
+		}
 	}
 	for b.now = start; b.now < end; b.now += Interval {
 		book.Advance(protocol.SpanOf(b.now))
@@ -75,11 +78,11 @@ func TestAConnectionIsGrantedWhatItsPassesCoverWithNoOverload(t *testing.T) {
 	t.Parallel()
 	within, stranger := &trader{accounts: []uint64{1}, wants: 25_000}, &trader{accounts: []uint64{9}, wants: 5000}
 	first, second := &trader{accounts: []uint64{2}, wants: 3000}, &trader{accounts: []uint64{2}, wants: 3000}
-	follower := &trader{accounts: []uint64{3, 3, 3, 8}, wants: 400}
-	playPasses(math.Inf(1), map[uint64]uint32{1: 26_000, 2: 1000, 3: 320}, within, stranger, first, second, follower)
+	follower := &trader{accounts: []uint64{3, 3, 3, 3, 3, 3, 4, 8}, wants: 400}
+	playPasses(math.Inf(1), map[uint64]uint32{1: 26_000, 2: 1000, 3: 320, 4: 5}, within, stranger, first, second, follower)
 	within.expect(t, "a holder within its pass", 24_999, 25_001, 0)
 	stranger.expect(t, "a stranger", 10, 100, protocol.CodeNoPass)
-	follower.expect(t, "a follower with some strangers", 280, 400, 0)
+	follower.expect(t, "a follower with a stranger, and a holder over its pass", 280, 400, 0)
 	first.admitted += second.admitted
 	first.expect(t, "a holder on two connections", 950, 1100, protocol.CodeOverPass)
 }
@@ -94,5 +97,17 @@ func TestInAnOverloadAPassIsItsHoldersAllowance(t *testing.T) {
 		if sum := large.admitted + small.admitted; sum > 1.05*c.budget {
 			t.Errorf("%s: %.0f a second got through", name, sum)
 		}
+	}
+}
+
+func TestInAnOverloadALightHolderHasAsMuchOfItsPassAsABusyOne(t *testing.T) {
+	t.Parallel()
+	quotas, traders := map[uint64]uint32{0: 50_000}, []*trader{{accounts: []uint64{0}, wants: 50_000}}
+	for account := range uint64(500) {
+		quotas[1+account], traders = 50_000, append(traders, &trader{accounts: []uint64{1 + account}, wants: 4, posts: true})
+	}
+	playPasses(5000, quotas, traders...)
+	for _, light := range traders[1:] {
+		light.expect(t, "a light holder", 3.9, 4.1, 0)
 	}
 }

@@ -85,6 +85,8 @@ type light struct {
 	reserved, usual, passed, rest float64
 	// lots is what they get for each call a second of the share, until that is all of rest.
 	lots float64
+	// passing is the whole of their passes beyond their usual rates, of which they use passed.
+	passing float64
 }
 
 // demand is what all connections offer.
@@ -108,6 +110,7 @@ func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64
 	follow(&d.light.reserved, d.sent.reserved)
 	follow(&d.light.usual, d.sent.usual)
 	follow(&d.light.passed, d.sent.passed)
+	follow(&d.light.passing, d.sent.passing)
 	follow(&d.light.rest, d.sent.rest)
 	follow(&d.light.lots, d.sent.lots)
 	d.sent, protected = light{}, d.light.reserved+d.light.usual
@@ -143,8 +146,9 @@ func stride(elapsed, span time.Duration) float64 {
 
 // at returns what would be admitted at a level.
 func (d *demand) at(l Level) float64 {
-	sum := d.light.reserved + l.Usual*d.light.usual + l.Passed*d.light.passed +
-		min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual+(1-l.Passed)*d.light.passed)
+	passed := min(l.Passed*d.light.passing, d.light.passed)
+	sum := d.light.reserved + l.Usual*d.light.usual + passed +
+		min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual+d.light.passed-passed)
 	for _, c := range d.busy {
 		sum += d.uses(c, l.allows(c))
 	}

@@ -295,6 +295,13 @@ func TestAPassCoversOnlyWhatItsKeySignsWhileItLasts(t *testing.T) {
 	n.expect(protocol.CodeNoPass, "an expired pass", n.big(holder))
 }
 
+func TestAnotherIssuersPassCannotNarrowAHoldersOwn(t *testing.T) {
+	n, holder := newNetwork(t, 1, nil), account(1)
+	n.issue(issuerA, holder, protocol.Quota{Calls: 100, Bytes: 1e6}, time.Hour)
+	n.issue(issuerB, holder, protocol.Quota{Calls: 120, Bytes: 62_000}, 2*time.Hour)
+	n.expect(0, "a long bundle", n.unit(4000, false, slices.Repeat([]*protocol.PrivateKey{holder}, 50)...))
+}
+
 func TestAReservedRateIsAPass(t *testing.T) {
 	n := newNetwork(t, 1, map[protocol.PublicKey]float32{account(1).Public(): 200})
 	n.expect(0, "a reserved account", n.big(account(1)))

@@ -122,9 +122,9 @@ func (b *Book) Share(body protocol.Unit) {
 // The first that has a pass also pays for those with none, since it has signed them too.
 func (b *Book) findCharges(body protocol.Unit, at time.Duration) (known bool) {
 	b.charges = b.charges[:0]
-	unpaid := 0
+	unpaid, callBytes := 0, float64(len(body))/float64(body.Calls())
 	add := func(account protocol.PublicKey, calls int) {
-		c, had := b.passOf(account, at)
+		c, had := b.passOf(account, at, callBytes)
 		if known = known || had; c.holder == nil {
 			unpaid += calls
 			return
@@ -149,9 +149,9 @@ func (b *Book) findCharges(body protocol.Unit, at time.Duration) (known bool) {
 	return known
 }
 
-// passOf returns an account's best pass. Anybody can show one, so a pass whose issuer is at its total
+// passOf returns an account's best pass for calls of some size. Anybody can show one, so a pass whose issuer is at its total
 // must not displace another, and nor must a smaller one.
-func (b *Book) passOf(account protocol.PublicKey, at time.Duration) (best charge, known bool) {
+func (b *Book) passOf(account protocol.PublicKey, at time.Duration, callBytes float64) (best charge, known bool) {
 	name := b.hash(account)
 	best = charge{account: account, holder: b.reserved[name]}
 	for _, book := range b.books {
@@ -159,22 +159,21 @@ func (b *Book) passOf(account protocol.PublicKey, at time.Duration) (best charge
 		if known = known || h != nil; h == nil || h.expiry.Duration() < at {
 			continue
 		}
-		if c := (charge{account: account, holder: h, issuer: book}); best.holder == nil || b.rank(c, best) > 0 {
+		if c := (charge{account: account, holder: h, issuer: book}); best.holder == nil || b.rank(c, best, callBytes) > 0 {
 			best = c
 		}
 	}
 	return best, known || best.holder != nil
 }
 
-func (b *Book) rank(c, other charge) int {
+func (b *Book) rank(c, other charge, callBytes float64) int {
 	room := func(c charge) int {
 		if c.issuer == nil || c.issuer.affords(b.now, burst/2, burst) {
 			return 1
 		}
 		return 0
 	}
-	usualCall := func(c charge) time.Duration { return c.holder.quota.Cost(1, advice.UsualBytes) }
-	return cmp.Or(room(c)-room(other), cmp.Compare(usualCall(other), usualCall(c)))
+	return cmp.Or(room(c)-room(other), cmp.Compare(other.holder.quota.Cost(1, callBytes), c.holder.quota.Cost(1, callBytes)))
 }
 
 // cost shares a unit's bytes among its calls.
