@@ -107,7 +107,8 @@ func httpClient(transport http.RoundTripper) *http.Client {
 // maxQuoted is how much of a stranger's answer an error repeats.
 const maxQuoted = 200
 
-var errNoSuchCall = errors.New("the answer is 404 Not Found")
+// unknownCallError is a node's word that it does not understand a request, as an earlier release may not.
+type unknownCallError struct{ error }
 
 // explain turns an answer that is not the one hoped for into its cause.
 func explain(response *http.Response) error {
@@ -117,13 +118,14 @@ func explain(response *http.Response) error {
 	if json.Unmarshal(body, &failure) == nil && failure.Error != nil && !failure.Error.Final() {
 		return failure.Error
 	}
-	if response.StatusCode == http.StatusNotFound {
-		return fmt.Errorf("%w: %.*q", errNoSuchCall, maxQuoted, bytes.TrimSpace(body))
-	}
 	if place := response.Header.Get("Location"); place != "" {
 		return fmt.Errorf("the answer is %s to %.*q; redirects are not followed, so use the new URL", response.Status, maxQuoted, place)
 	}
-	return fmt.Errorf("the answer is %s: %.*q", response.Status, maxQuoted, bytes.TrimSpace(body))
+	err := fmt.Errorf("the answer is %s: %.*q", response.Status, maxQuoted, bytes.TrimSpace(body))
+	if failure.Error != nil && failure.Error.Code == protocol.CodeMalformed {
+		return unknownCallError{err}
+	}
+	return err
 }
 
 // bare drops the layers of text that the libraries wrap round a failure to connect.

@@ -77,7 +77,7 @@ func (l *link) selection(ctx context.Context, selector protocol.Selector, from u
 	defer cancel()
 	var answer rawAnswer
 	err := l.get(ctx, fmt.Sprintf("%s?%v&from=%d", protocol.SelectionPath, selector, from), &answer)
-	if errors.Is(err, errNoSuchCall) || protocol.CodeOf(err) == protocol.CodeNotEnabled {
+	if _, unknown := errors.AsType[unknownCallError](err); unknown || protocol.CodeOf(err) == protocol.CodeNotEnabled {
 		return nil, errUnsigned
 	} else if err != nil {
 		return nil, err

@@ -55,6 +55,7 @@ Fetching rows ahead of their use then took it from 550 to 609 ns down to 474 to 
 ## Wrong guesses
 
 - A follower and the node that it asked both waited 4 s for signatures. So with hung operators, the answer `not_enabled` came just too late, and the reader waited for ever. Each wait is now shorter than the one round it.
+- The tests had release 0.6.0 answer 404 to the new calls. It checks the query first and answers 400, so against the real program readers waited for ever. Clients and followers now go by the code.
 - A reader that fell a few seconds behind had operators sort the same calls again, cut as the past. A follower now remembers its last 8,192 cuts and their votes.
 - A follower kept only the last page of a large block in memory, so it would have read the present from its disk.
 

@@ -76,9 +76,9 @@ func before(t *testing.T, node, path string, own func(w http.ResponseWriter, r *
 	return server.URL, calls
 }
 
-// asReleased answers as release 0.6.0 does to a call that it lacks.
-func asReleased(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-	answer.JSON(w, http.StatusNotFound, answer.ErrorBody(protocol.Errorf(protocol.CodeMalformed, "there is no call")))
+// asReleased answers as release 0.6.0 does to a call that it lacks: it refuses the query.
+func asReleased(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	answer.Error(w, answer.CheckQuery(r))
 }
 
 // proved returns a way to a follower that gives selections but not the whole feed.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 
 	"tidewater/internal/door/section"
@@ -34,8 +33,8 @@ func (n *Nodes) signedSection(ctx context.Context, node string, r archive.Range,
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxSignedSection))
 	switch err = errors.Join(err, json.Unmarshal(text, &answer)); {
-	case response.StatusCode == http.StatusNotFound:
-		err = protocol.Errorf(protocol.CodeNotEnabled, "it signs no sections, as release 0.6.0 does not")
+	case answer.Error != nil && answer.Error.Code == protocol.CodeMalformed:
+		err = protocol.Errorf(protocol.CodeNotEnabled, "it knows no such call, as release 0.6.0 does not")
 	case answer.Error != nil:
 		err = answer.Error
 	case err == nil:

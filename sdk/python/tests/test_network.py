@@ -150,7 +150,7 @@ class ProxiedTest(NetworkCase):
         self.assertEqual(await read(liar, follower), want)
         with self.assertRaisesRegex(TidewaterError, "^bad_proof"):
             await read(liar)
-        for status, code in (404, "malformed"), (503, "not_enabled"):
+        for status, code in (400, "malformed"), (503, "not_enabled"):
             lie = web.json_response({"error": {"code": code, "message": "no"}}, status=status)
             self.assertEqual(await read(liar), want)
 

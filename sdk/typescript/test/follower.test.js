@@ -76,7 +76,7 @@ test("a topic is selected with proof, or from the whole feed where none can be h
   assert.equal(proxy.received.length, 0);
   proxy.selection = () => Buffer.alloc(4);
   assert.deepEqual(await read(proxy.url, follower), want);
-  for (const [status, code] of [[404, "malformed"], [503, "not_enabled"]]) {
+  for (const [status, code] of [[400, "malformed"], [503, "not_enabled"]]) {
     proxy.selection = () => ({ status, error: { code, message: "no" } });
     assert.deepEqual(await read(proxy.url), want);
   }

@@ -268,9 +268,8 @@ class Doors:
                 raise TidewaterError("pruned", "the node no longer keeps that part of the feed")
             body = await _read(response)
             if response.status == HTTPStatus.NOT_FOUND:
-                code = "not_enabled" if _said(body, "code") == "malformed" else "not_found"  # an earlier release knows no such call
-                raise TidewaterError(code, f"the node does not serve {path}{_cause(body)}")
-            if response.status == HTTPStatus.SERVICE_UNAVAILABLE and _said(body, "code") == "not_enabled":
+                raise TidewaterError("not_found", f"the node does not serve {path}{_cause(body)}")
+            if not response.ok and _said(body, "code") in ("not_enabled", "malformed"):  # an earlier release knows no such query
                 raise TidewaterError("not_enabled", f"the node cannot serve {path}{_cause(body)}")
             response.raise_for_status()
         return body
