@@ -1,11 +1,14 @@
 package door_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
 )
 
@@ -36,4 +39,47 @@ func TestStreamsThatAreCheckedSideBySideAreListedAsTheyWereRead(t *testing.T) {
 	r.door.Finish(second)
 	r.take()
 	r.expectListed(txs...)
+}
+
+// A forgery by a proven stream sends the others back among the unproven, so streams change class while they have frames in hand.
+func TestFramesAreListedAsTheyWereReadHoweverChecksEnd(t *testing.T) {
+	network := doortest.Start(t, nil)
+	for seed := range uint64(20) {
+		r := newRigOn(network, t, func(c *door.Config, _ *desk.Config) {
+			c.Limits.Checkers, c.Limits.Batch, c.Limits.SmallBatch = 12, 4, 2
+		})
+		random := rand.New(rand.NewPCG(seed, 0))
+		var streams []*wire
+		for address := range byte(7) {
+			streams = append(streams, r.dial(address+1))
+		}
+		var txs []protocol.Tx
+		var checking []*door.Batch
+		for step := range 600 {
+			r.now += 50 * time.Microsecond
+			switch lot := random.IntN(16); {
+			case step == 300:
+				streams[0].submit(flipped(r.call(1000), -1))
+				streams = streams[1:]
+			case lot < 8:
+				txs = append(txs, r.call(uint64(len(txs))))
+				streams[random.IntN(len(streams))].submit(txs[len(txs)-1])
+			case lot < 12:
+				if batch, _ := r.door.Next(); batch != nil {
+					checking = append(checking, batch)
+				}
+			case len(checking) > 0:
+				at := random.IntN(len(checking))
+				r.door.Finish(checking[at])
+				checking = slices.Delete(checking, at, at+1)
+				r.take()
+			}
+		}
+		for _, batch := range checking {
+			r.door.Finish(batch)
+		}
+		r.run()
+		r.take()
+		r.expectListed(txs...)
+	}
 }
