@@ -11,6 +11,9 @@ import (
 // Calm is how long a connection stays limited by its passes after it has last met that limit.
 const Calm = 3 * time.Second
 
+// flooding is more of the free part than a follower can pass on, even in a burst, in multiples of a node's own.
+const flooding = 4
+
 // uncovered is the state of a connection that has sent more than its passes and the free part cover.
 // It is then granted just those, overload or not, so that its client slows down and its door checks little of the rest.
 type uncovered struct {
@@ -22,11 +25,16 @@ type uncovered struct {
 	account         uint64
 }
 
-func (u *uncovered) share(ofBudget float64) float64 {
-	if u.limit == 0 {
+// share returns what a connection may send beyond its accounts' rates, if the level would allow so much.
+func (c *Connection) share(ofBudget float64) float64 {
+	switch u := &c.uncovered; {
+	case u.limit == 0:
 		return ofBudget
+	case u.holder && u.several: // its grant only spares the door, so it leaves room for a holder that begins
+		return min(u.free+float64(c.reserved+c.usual+c.passed), ofBudget)
+	default:
+		return min(max(u.free, leastRate), ofBudget)
 	}
-	return min(max(u.free, leastRate), ofBudget)
 }
 
 // note takes the verdict on a unit of some weight, and its first account.
@@ -40,11 +48,14 @@ func (u *uncovered) note(v pass.Verdict, account uint64, weight float32, now tim
 	if shared != was || u.limit == protocol.CodeNoPass && !shared && v.Cover > 0 {
 		u.limit = 0
 	}
-	if v.Code != 0 && (!shared || v.Floods) {
+	if v.Code != 0 && (!shared || v.Load > flooding) {
 		u.limit, u.met = v.Code, now
 	}
-	if v.Share > 0 {
-		u.free = v.Share * float64(weight)
+	if shared {
+		v.Share = flooding
+	}
+	if v.Cost > 0 {
+		u.free = v.Share / v.Cost * float64(weight)
 	}
 }
 

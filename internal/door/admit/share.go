@@ -42,7 +42,7 @@ func (l Level) Sheds() bool { return l.Share < unlimited }
 
 func (l Level) allows(c *Connection) float64 {
 	owed := float64(c.reserved) + l.Usual*float64(c.usual) + l.Passed*float64(c.passed)
-	return max(owed, min(owed, leeway*float64(c.rate))*c.youth) + c.uncovered.share(l.Share)
+	return max(owed, min(owed, leeway*float64(c.rate))*c.youth) + c.share(l.Share)
 }
 
 // Connection is what admission knows of one client's stream. It belongs to the Controller once it has been in a Frame.

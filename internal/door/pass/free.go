@@ -34,9 +34,7 @@ const (
 	drawnPart = 0.85
 	// Each class may run further ahead than the one before, so a flood's first moments leave room for cancels.
 	freeBurst, classBurst = time.Second, time.Second / 4
-	// flooding is more than a follower can pass on, even with the burst of its own free part.
-	flooding     = 4
-	addressSlots = 1 << 12
+	addressSlots          = 1 << 12
 )
 
 func classOf(relayed, known, hurried bool) class {
@@ -79,7 +77,7 @@ func (b *Book) SetSalt(salt uint64) {
 	}
 }
 
-// take reports whether a unit has won and been paid for. It sets the verdict's Share and Floods.
+// take reports whether a unit has won and been paid for. It adds to the verdict.
 func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) {
 	cost := time.Duration(f.operators) * f.quota.Cost(float64(o.Body.Calls()), float64(len(o.Body)))
 	if o.From.offered == nil {
@@ -99,7 +97,7 @@ func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) 
 	if won = (own <= share || f.lot(&o.Ref, (o.expiry().Duration()-now)/time.Second) < share/own) && f.meter.affords(now, cost, ahead); won {
 		f.meter.taken += cost
 	}
-	v.Share, v.Floods = share/cost.Seconds(), own > flooding
+	v.Cost, v.Load, v.Share = cost.Seconds(), own, share
 	return won
 }
 

@@ -29,10 +29,8 @@ type Verdict struct {
 	Code protocol.Code
 	// Cover is the quota of its passes over what they are being asked to pay for. It is zero if it has none.
 	Cover float64
-	// Share is how many units like it the free part has for its source in a second, if it came to that.
-	Share float64
-	// Floods says that its source asks for several times all that a node has of the free part.
-	Floods bool
+	// The rest is set if it came to the free part, in seconds of this node's. Load and Share are what its source offers and may have in a second.
+	Cost, Load, Share float64
 }
 
 // charge is what one pass pays of a unit.
