@@ -17,6 +17,8 @@ const (
 	// It is short once it has been late for shortAfter more than a part in mending of the rest of the time.
 	shortAfter = 3 * lateBy
 	mending    = 4
+	// A short leader offers its seat only so often, since voters that are as late leave it there.
+	offerEvery = 30 * time.Second
 	// No distance parts two lanes in a cut by farApart.
 	farApart = 200 * protocol.Millisecond
 )
@@ -44,6 +46,8 @@ type lateness struct {
 	// unsynced is the height of a segment that was signed by signedAt, until it is durable.
 	unsynced uint64
 	signedAt time.Duration
+
+	nextOffer time.Duration
 }
 
 // noteLateness is called in each pass.
@@ -80,12 +84,17 @@ func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	middle := nth(2*f + 1)
 	needed := nth(n-f) < middle-farApart
 	last := sg.state.leftBehind() || cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
-	if (needed && last || leading && sg.short()) && nth(f) < middle+farApart {
+	switch l := &sg.lateness; {
+	case nth(f) >= middle+farApart:
+	case needed && last:
 		w.Postdate(sg.now.Clock)
+	case leading && sg.short() && sg.now.Since >= l.nextOffer:
+		w.Postdate(sg.now.Clock)
+		l.nextOffer = sg.now.Since + offerEvery
 	}
 }
 
-// postdating reports whether a lane is well ahead of the clock.
+// postdating reports whether a lane is well ahead of the clock, and of the other lanes, since that clock may be slow.
 func (c *common) postdating(operator int) bool {
-	return c.lanes.Frontier(operator) > c.now.trueClock()+lane.MaxPostdate/4
+	return c.lanes.Frontier(operator) > max(c.now.trueClock(), c.lanes.Supported()+farApart)+lane.MaxPostdate/4
 }
