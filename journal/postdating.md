@@ -1,0 +1,40 @@
+# Postdating a short machine's lane
+
+## The problem
+
+With five of 21 dead, the watermark needs all 16 lanes, though a certificate needs only 15 votes. [On 21 machines](where-the-time-goes.md#what-stands-in-the-way) one slow machine then held everyone up. Their traces showed two ties.
+
+1. **Its lane was late.** In each of four bad runs, one operator was trailing or joining. In one of them the other 15 were 40% idle, and blocks were still certified after 669 ms, against 318 with no load. Its doors were 150 to 240 ms late, and its syncs took 35 ms. In other runs a trailing voter's passes took over a second.
+2. **Its lane was empty.** A cycle waits for `hold` if a live lane lacks a member's report. With 15 lanes listing, cycles never end at the burst's rate. In `lanesim` at 100,000 units a second, the median wait until the order was 217 ms with five dead, 410 with one more lane that is prompt and empty, and 230 if that lane is not awaited.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Put its lane and prepares before its other work | Not built. [Priorities failed](stage-priority.md), and no priority helps a machine that its host has frozen. |
+| Seal empty segments on a goroutine of their own | Not built. It has the same two faults, and the lane would be signed in two places. |
+| Refuse clients, and run an empty lane ahead of the clock | Not built. A lane that refuses makes no marks, so no taker would be released while f are dead. In `lanesim` with lost packets, an empty lane also opened the valve, and made a batch of 136,000. |
+| Let a lane waive its place in the watermark, and keep true stamps | Not built. It is the cleanest, but changes the formats of segments and blocks. An infinite edge could also lead to a transaction with no key. |
+| Prepare without the frames, once f+1 lanes acknowledge a segment | Not built. A cut takes fresh tips, so by the map those acks come no sooner than a fetch. |
+| **Add a constant to its stamps and its frontier** | Built, in 544115c7. |
+
+A postdated lane is what an honest operator would sign if every client were 0.8 s further from it, except that it is published early. The promises allow any delay between a client and an operator. The lane keeps its order and its leads, the leader takes its reports as soon as they come, and it refuses nothing. The one change of rule is that no cycle awaits a lane which is `deadline` ahead. Such a lane has had longer to report than one at the watermark gets.
+
+**A short leader** needs no new message. Its lane runs ahead, which every voter sees. Those that are not short themselves blame it, so an overload that all share changes no view.
+
+## What it costs
+
+- **Promise 7 covers less** while a lane is postdated and f others lie, since that lane's stamp then decides whether A reached every honest operator before B reached any. That is f+1 faults. A machine that leaves frames in its sockets has always done the same.
+- **A lying leader can use a postdated tip as a witness** though its acks are old. It then counts among the f laggards that [a cut's debts](what-a-cut-owes.md) allow for.
+- **Takers wait up to 0.8 s longer** while f are dead, since a mark counts only once the order has passed its segment. A mark now also waits until the doors have passed the block that it names. So the settled time is true by the clock even if every lane were postdated.
+- **The audit** would have called a postdated lane at fault. It now counts lateness from what a lane adds to all its reports.
+- **It covers 0.8 s.** A lane that is later holds blocks up by the rest. And a second slow machine is needed for its votes, as is the first among five or nine operators.
+
+## Results
+
+In `TestAShortMachineKeepsNobodyWaitingWhileFAreDead`, three of 13 are dead and the longest wait is 230 ms. Without postdating, a voter that freezes for 250 ms in every 300 makes that 445 ms, such a leader 475, and a disk of up to 400 ms 880. With it, each stays under 330.
+
+## Wrong guesses
+
+- That a leader with a slow disk should go too. Its blocks do not wait for the disk, and `TestALeaderWithASlowDiskKeepsNobodyWaiting` failed on the change of view.
+- That slow syncs and long passes made the wait on busy machines. On the 15 that kept up, a sync took 2 to 9 ms, and a pass under 1.
