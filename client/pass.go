@@ -64,9 +64,9 @@ func (c *carried) table() *lru.Cache[protocol.PublicKey, protocol.Pass] {
 }
 
 // precede is sender.Shown.Precede.
-func (c *carried) precede(frames [][]byte, shown *sender.Shown) [][]byte {
+func (c *carried) precede(w *sender.Load, shown *sender.Shown) [][]byte {
 	if held := c.held.Load(); held != nil {
-		return shown.Precede(frames, held.Get)
+		return shown.Precede(w, held.Get)
 	}
-	return frames
+	return w.Frames
 }

@@ -40,7 +40,8 @@ type health struct {
 	unanswered int       // frames written since it spoke
 	// advice is not zero while it sheds load, and allowance while it limits this connection.
 	advice, allowance float32
-	limit             protocol.Code // of its last refusal that shed
+	lacked            []protocol.PublicKey // see noteLacked
+	limit             protocol.Code        // of its last refusal that shed
 
 	// answered is when the latest flight that it gave a receipt for was made, and
 	// agreed the latest time in its receipts.

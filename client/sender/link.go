@@ -153,7 +153,8 @@ type Load struct {
 	Pause time.Duration
 
 	bytes   int
-	weights tally // in a replay
+	weights tally                // in a replay
+	lacked  []protocol.PublicKey // see noteLacked
 }
 
 func (w *Load) add(frame []byte) { w.addCall(frame, nil) }
@@ -172,6 +173,9 @@ func (s *Sender) Take(node int, w *Load, now time.Time) {
 	if !now.Before(s.heldUntil) {
 		l.take(w, now)
 		w.More = l.hasNext() || len(l.errands) > 0
+	}
+	if len(w.Frames) > 0 {
+		w.lacked, l.lacked = l.lacked, nil
 	}
 	l.noteWrite(w, now)
 }

@@ -36,6 +36,9 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 				}
 			}
 		}
+		if refusal.Code == protocol.CodeNoPass && newest != nil && !newest.ended {
+			from.noteLacked(newest)
+		}
 		if turnsAway(refusal.Code) {
 			s.noteMiss(refusal.ID, newest, from)
 		}

@@ -2,25 +2,18 @@ package sender
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"tidewater/protocol"
 )
 
-const (
-	// maxShown bounds what one connection remembers having shown.
-	maxShown = 1 << 16
-	// A node that has lost a pass says no_pass, and is then shown it again, at most every showAgain.
-	showAgain = time.Second
-)
+// maxShown bounds what one connection remembers having shown, and maxLacked the accounts that wait to be shown again.
+const maxShown, maxLacked = 1 << 16, 1 << 10
 
 // Shown is what one connection's node knows of the client's passes. One goroutine may call Hear while another calls Precede.
 type Shown struct {
 	issuers atomic.Pointer[protocol.Issuers] // nil until it names any
-	stale   atomic.Bool                      // it may have forgotten some, or ignored them
-	doubted time.Time                        // belongs to Hear
+	stale   atomic.Bool                      // it has changed its issuers
 	// passes has part of each one's signature, and belongs to Precede.
 	passes map[protocol.PublicKey][8]byte
 }
@@ -30,26 +23,32 @@ func (s *Shown) Issuers() *protocol.Issuers { return cmp.Or(s.issuers.Load(), ne
 
 // Hear takes each of the node's frames.
 func (s *Shown) Hear(frame protocol.Frame) {
-	switch frame := frame.(type) {
-	case *protocol.Issuers:
-		s.issuers.Store(frame)
+	if issuers, ok := frame.(*protocol.Issuers); ok {
+		s.issuers.Store(issuers)
 		s.stale.Store(true)
-	case *protocol.Refusals:
-		if slices.ContainsFunc(frame.Items, func(r protocol.Refusal) bool { return r.Code == protocol.CodeNoPass }) && time.Since(s.doubted) > showAgain {
-			s.doubted = time.Now()
-			s.stale.Store(true)
+	}
+}
+
+// noteLacked is for an item that a node has refused for want of a pass. It may have dropped one that it was shown.
+func (l *link) noteLacked(it *item) {
+	for _, share := range it.shares(nil) {
+		if len(l.lacked) < maxLacked && (len(l.lacked) == 0 || l.lacked[len(l.lacked)-1] != share.Account) {
+			l.lacked = append(l.lacked, share.Account)
 		}
 	}
 }
 
-// Precede returns frames, after those that show the passes which they need and the node lacks.
-func (s *Shown) Precede(frames [][]byte, passOf func(protocol.PublicKey) (protocol.Pass, bool)) [][]byte {
-	issuers := s.issuers.Load()
+// Precede returns a load's frames, after those that show the passes which they need and the node lacks.
+func (s *Shown) Precede(w *Load, passOf func(protocol.PublicKey) (protocol.Pass, bool)) [][]byte {
+	issuers, frames := s.issuers.Load(), w.Frames
 	if issuers == nil {
 		return frames
 	}
 	if s.stale.Swap(false) || s.passes == nil || len(s.passes) > maxShown {
 		s.passes = map[protocol.PublicKey][8]byte{}
+	}
+	for _, account := range w.lacked {
+		delete(s.passes, account)
 	}
 	var shows [][]byte
 	show := func(account protocol.PublicKey) {

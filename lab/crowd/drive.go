@@ -33,7 +33,7 @@ func (c *conn) pump() {
 	if c.backlogBytes < fullBytes {
 		w := &l.load
 		k.client.sender.Take(k.operator, w, l.wall())
-		frames := c.shown.Precede(w.Frames, l.Scene.PassOf)
+		frames := c.shown.Precede(w, l.Scene.PassOf)
 		for _, show := range frames[:len(frames)-len(w.Frames)] {
 			c.send(l.wrap(ws.OpBinary, show), nil)
 		}

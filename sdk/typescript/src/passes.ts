@@ -9,8 +9,8 @@ import { Verifier } from "./keys.js";
 const NETWORK = 1, ISSUER = 9, ACCOUNT = 41, QUOTA = 73, SIGNATURE = 89, SIZE = 153;
 /** Past so many, the pass that was carried first is dropped. */
 const MAX_PASSES = 4096;
-/** A node that has lost a pass says `no_pass`, and is then shown it again, at most so often. */
-const SHOW_AGAIN_MS = 1000;
+/** A node that has lost a pass says `no_pass`, and is then shown it again, but ever less often. */
+const FIRST_PAUSE_MS = 500, LAST_PAUSE_MS = 60_000;
 
 export class Passes {
   /** Counts the changes. */
@@ -47,11 +47,12 @@ export class Shown {
   /** It is undefined until the node names issuers. */
   #frames: WeakSet<ClientFrame> | undefined;
   #version = 0;
-  #doubtedAt = -Infinity;
+  #restUntil = 0;
+  #pauseMs = FIRST_PAUSE_MS;
 
   hear(frame: NodeFrame): void {
-    const lost = this.#frames && frame.kind === "refusals" && frame.refusals.some(({ code }) => code === "no_pass") && performance.now() - this.#doubtedAt > SHOW_AGAIN_MS;
-    if (lost) this.#doubtedAt = performance.now();
+    const lost = this.#frames && frame.kind === "refusals" && frame.refusals.some(({ code }) => code === "no_pass") && performance.now() >= this.#restUntil;
+    if (lost) [this.#restUntil, this.#pauseMs] = [performance.now() + this.#pauseMs, Math.min(2 * this.#pauseMs, LAST_PAUSE_MS)];
     if (lost === true || frame.kind === "issuers") [this.#frames, this.#version] = [new WeakSet(), 0];
   }
 

@@ -12,7 +12,7 @@ from ._keys import signed_by
 
 _NETWORK, _ISSUER, _ACCOUNT, _QUOTA, _SIGNATURE, _SIZE = 1, 9, 41, 73, 89, 153  # where the fields start
 _MAX_PASSES = 4096  # past that, the one that was carried first is dropped
-_SHOW_AGAIN_MS = 1000  # a node that has lost a pass says no_pass, and is then shown it again, at most so often
+_FIRST_PAUSE_MS, _LAST_PAUSE_MS = 500, 60_000  # a node that has lost a pass says no_pass, and is then shown it again, but ever less often
 
 
 class Passes:
@@ -47,14 +47,15 @@ class Shown:
 
     def __init__(self) -> None:
         self._frames: set[bytes] | None = None  # until the node names issuers
-        self._version, self._doubted_at = 0, -inf
+        self._version, self._rest_until, self._pause_ms = 0, -inf, _FIRST_PAUSE_MS
 
     def hear(self, frame: Frame) -> None:
         match frame:
             case Issuers():
                 self._frames, self._version = set(), 0
-            case Refusals(items) if self._frames and stopwatch() - self._doubted_at > _SHOW_AGAIN_MS and any(code == "no_pass" for _, code in items):
-                self._frames, self._version, self._doubted_at = set(), 0, stopwatch()
+            case Refusals(items) if self._frames and stopwatch() >= self._rest_until and any(code == "no_pass" for _, code in items):
+                self._frames, self._version = set(), 0
+                self._rest_until, self._pause_ms = stopwatch() + self._pause_ms, min(2 * self._pause_ms, _LAST_PAUSE_MS)
 
     def due(self, passes: Passes) -> list[bytes]:
         """Returns the frames to write before the next calls."""
