@@ -84,6 +84,9 @@ func (f *follower) send(frame *desk.Frame, way route, items []deskapi.Item) {
 				f.passBack(other, outcomes[i:i+1])
 			}
 		}
+		if slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return protocol.CodeOf(o.Err) == protocol.CodeNoPass }) {
+			f.passes.Spurned()
+		}
 		f.passBack(sender, outcomes)
 	}
 	if way == toAll {

@@ -406,3 +406,32 @@ func BenchmarkUnit(b *testing.B) {
 		book.Ordered(now, units[(i+50_000)%len(units):][:1])
 	}
 }
+
+func TestAFollowerThatOperatorsRefuseSparesItsLightClients(t *testing.T) {
+	n := newNetwork(t, 2, nil)
+	const follower, operator = 0, 1
+	steps, lost := 0, 0
+	via := func(connection int) bool {
+		o := n.unit(30, false, nobody)
+		if n.sendTo(follower, connection, 0, o) != 0 {
+			return false
+		}
+		refused := n.sendTo(operator, 9, 0, o) != 0
+		if refused {
+			n.books[follower].Spurned()
+		}
+		return !refused
+	}
+	n.play(60, func() {
+		for i := range 30 {
+			via(1)
+			n.sendTo(operator, i%3, 0, n.unit(30, false, nobody))
+		}
+		if steps++; steps%10 == 0 && !via(2) && steps > 200 {
+			lost++
+		}
+	})
+	if lost > 15 {
+		t.Errorf("it lost %d of 100 calls", lost)
+	}
+}

@@ -63,9 +63,25 @@ type free struct {
 	operators int
 	salt      uint64
 	meter     meter
+	spurned   load // see Book.Spurned
+	spurnedAt time.Duration
 	// A unit adds its part of its source's load to a count, which so comes to the number of sources.
 	offered, addresses [classes]load
 	sources            [classes][addressSlots]load
+}
+
+// A follower divides its free part by one more than the refusals from upstream, which fade over spurnedFades seconds.
+const spurnedFades = 10
+
+// Spurned tells a follower's Book that the operators have refused a unit which it took. To them all its clients are one
+// source, and they refuse at random. So it takes less, and can then spare its light clients.
+func (b *Book) Spurned() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if f := b.free; f != nil && (b.now-f.spurnedAt).Abs() >= protocol.Heartbeat { // refusals come in bunches
+		f.spurnedAt = b.now
+		f.spurned.add(b.now/spurnedFades, 1)
+	}
 }
 
 // SetSalt keys the lots. Operators agree on it, and clients do not know it.
@@ -108,7 +124,7 @@ func (f *free) classShare(now time.Duration) float64 {
 		offered[c] = f.offered[c].add(now, 0)
 	}
 	slices.Sort(offered[:])
-	left := drawnPart
+	left := drawnPart / (1 + f.spurned.add(now/spurnedFades, 0))
 	for i, wanted := range offered[:classes-1] {
 		if each := left / float64(len(offered)-i); wanted > each {
 			return each
