@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -50,7 +51,9 @@ func (c *Client) Select(ctx context.Context, selector protocol.Selector, from ui
 		case err != nil:
 			return fmt.Errorf("select from position %d: %w", from, err)
 		case selection.Next == from:
-			followers.leave()
+			if slices.ContainsFunc(c.Status(), func(node NodeStatus) bool { return node.Head.Size > from }) { // or the feed is only idle
+				followers.leave()
+			}
 			sleep(ctx, roundPause)
 		default:
 			if time.Since(followers.since) > staleAfter && time.Since(selection.Time.Time()) > staleAfter {

@@ -32,7 +32,7 @@ func selectNumbered(t *testing.T, g *protocol.Genesis, from, to uint64, relays .
 	for position := (from + 2) / 3 * 3; position < to; position += 3 {
 		want = append(want, position)
 	}
-	err := selectAt(t, g, from, relays, func(selection *protocol.Selection) error {
+	err := selectAt(t.Context(), t, g, from, relays, func(selection *protocol.Selection) error {
 		for entry, call := range selection.All() {
 			if got = append(got, entry.Position); call.Nonce != entry.Position {
 				t.Errorf("position %d has nonce %d", entry.Position, call.Nonce)
@@ -48,13 +48,13 @@ func selectNumbered(t *testing.T, g *protocol.Genesis, from, to uint64, relays .
 	}
 }
 
-func selectAt(t *testing.T, g *protocol.Genesis, from uint64, relays []string, handle func(*protocol.Selection) error) error {
+func selectAt(ctx context.Context, t *testing.T, g *protocol.Genesis, from uint64, relays []string, handle func(*protocol.Selection) error) error {
 	c, err := client.New(client.Config{Genesis: g, Relays: relays})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	return c.Select(ctx, everyThird, from, handle)
 }
@@ -110,7 +110,7 @@ func TestSelectionsComeFromABucket(t *testing.T) {
 	place := uploaded(t, network)
 	network.KeepSealing()
 	selectNumbered(t, network.Genesis, 2, 30, proved(t, start(t, Config{Genesis: network.Genesis, From: 20, Bucket: place})))
-	err := selectAt(t, network.Genesis, 2, []string{start(t, Config{Genesis: network.Genesis, From: 20}).url}, nil)
+	err := selectAt(t.Context(), t, network.Genesis, 2, []string{start(t, Config{Genesis: network.Genesis, From: 20}).url}, nil)
 	if protocol.CodeOf(err) != protocol.CodePruned {
 		t.Errorf("with no bucket it gives %v", err)
 	}
@@ -154,7 +154,7 @@ func TestALyingFollowerCanOnlyBeLeft(t *testing.T) {
 		"sends no answer": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = io.WriteString(w, "{}") },
 	} {
 		liar, _ := before(t, honest.url, protocol.SelectionPath, lie)
-		if err := selectAt(t, network.Genesis, 0, []string{liar}, nil); !strings.Contains(err.Error(), "no follower gives it") {
+		if err := selectAt(t.Context(), t, network.Genesis, 0, []string{liar}, nil); !strings.Contains(err.Error(), "no follower gives it") {
 			t.Errorf("one that %s gave %v", name, err)
 		}
 		selectNumbered(t, network.Genesis, 0, 10, liar, honest.url)
@@ -163,6 +163,25 @@ func TestALyingFollowerCanOnlyBeLeft(t *testing.T) {
 		_, _ = w.Write(binary.BigEndian.AppendUint32(nil, 0))
 	})
 	selectNumbered(t, network.Genesis, 0, 10, idle, honest.url)
+}
+
+func TestAReaderOfAnIdleFeedStaysWithAFollowerThatAnswers(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.KeepSealing()
+	honest := start(t, Config{Genesis: network.Genesis})
+	honest.awaitReady(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var empties atomic.Int64
+	idle, _ := before(t, honest.url, protocol.SelectionPath, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		if _, _ = w.Write(binary.BigEndian.AppendUint32(nil, 0)); empties.Add(1) == 3 {
+			cancel()
+		}
+	})
+	other, asked := before(t, honest.url, protocol.SelectionPath, func(http.ResponseWriter, *http.Request, http.Handler) { cancel() })
+	if err := selectAt(ctx, t, network.Genesis, 0, []string{idle, other}, nil); !errors.Is(err, context.Canceled) || asked.Load() > 0 {
+		t.Errorf("it asked the other %d times: %v", asked.Load(), err)
+	}
 }
 
 // A selection proves nothing about what follows it, so a follower can give true ones slowly.

@@ -98,7 +98,8 @@ export async function* select(nodes: Nodes, choice: Choice, from: number, outer?
         if (performance.now() - began > WHOLE_STINT_MS) break;
       }
     } else if (selection.next === from) {
-      followers.leave();
+      nodes.refresh();
+      if (nodes.links.some(({ head }) => head && head.size > from)) followers.leave(); // or the feed is only idle
       await followers.pause(IDLE_PAUSE_MS);
     } else {
       if (Math.min(performance.now() - followers.since, Date.now() - Number(selection.time) / STAMPS_PER_MS) > STALE_MS) followers.leave();

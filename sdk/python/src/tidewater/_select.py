@@ -69,7 +69,9 @@ async def select(nodes: Nodes, selector: Selector, start: int) -> AsyncGenerator
                         break
             continue
         if selection.next == start:
-            followers.leave()
+            nodes.refresh()
+            if any(link.head and link.head.size > start for link in nodes.links):  # or the feed is only idle
+                followers.leave()
             await asyncio.sleep(_IDLE_PAUSE_S)
             continue
         if min(stopwatch() - followers.since, time() * 1000 - selection.time / STAMPS_PER_MS) > _STALE_MS:
