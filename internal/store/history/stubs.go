@@ -39,7 +39,9 @@ func (s *Stubs) page(position uint64) *stubPage {
 		*slot = &stubPage{number: number}
 	} else if old := *slot; old.number != number {
 		for i := range old.items {
-			delete(s.positions, old.items[i].Ref)
+			if ref := &old.items[i].Ref; i == 0 || *ref != old.items[i-1].Ref { // a bundle's calls have one
+				delete(s.positions, *ref)
+			}
 		}
 		*old = stubPage{number: number}
 	}
