@@ -25,7 +25,7 @@ Two thirds of those worlds had halts of up to an hour, and stamps on both sides 
 ## Other runs
 
 - **Liars on real processes,** with the checker and the audit, before the fix: `liars` in both formats, `bundle-liars`, `cartel` among 9, and `full-cartel` among 5 and 21 all passed, at 2,000 to 32,000 calls a second.
-- **A halt of 60 s,** with a liar and then four restarts at once, is not settled. Three runs broke only promise 4, and one run of 799a5473 passed. The machine was starved, with the generator 1 to 5 s late. With it 22 ms late, 7e03b549 and 799a5473 each passed one run. The slowest receipts then took 50 s from their block, against 0.5 s, which is not traced.
+- **A halt of 60 s,** with a liar and then four restarts at once, is not settled. Three runs broke only promise 4, and one run of 799a5473 passed. The machine was starved, with the generator 1 to 5 s late. With it 22 ms late, 7e03b549 and 799a5473 each passed one run. The slowest receipts then took 50 s from their block, against 0.5 s, which is no delay. In both records every call that waited through the halt had its receipt within 2 s of its end, nearly all within 1 s. A block's time is its watermark, and the first blocks after a halt have watermarks from inside it. They had 1,409 calls against 888, and the p99 is about the 1,200th.
 - **The race detector** reported nothing in two runs under liars, but those were too starved to order much.
 - **Seed 772001458** with `--seams` [recovers late](bug-six-seeds-recover-late.md).
 - **Seed 772001819** with `--seams`, at db567dc0, fails "what an operator admits is listed by its expiry". A door took 0.76 s over a call, which the ledger had by then given up, so the operator rightly did not list it. A later frame repeated it, and was listed whole. The judge excuses such a repeat only if the call was ordered, so this looks like its fault. It is unchanged.

@@ -59,7 +59,7 @@ This is the share of a modelled line that a reader used while catching up for 45
 | 1,000 bytes | 61%, 43% | 17%, 18% | 14%, 18% |
 | 4,000 bytes | 58%, 43% | 4%, 2% | 6%, 9% |
 
-The last column (2082c4d6) was removed. It compared strands with what one connection had carried, but a reader splits before that has reached its speed. **This stays open.** Adding strands a few at a time, while each addition gains, was not tried.
+The last column (2082c4d6) was removed. It compared strands with what one connection had carried, but a reader splits before that has reached its speed. Their number now [goes by the line](feed-strands.md#when-the-readers-own-line-is-the-limit).
 
 ## Not tried
 

@@ -36,7 +36,7 @@ The least possible is 0.125 s, and 0.375 s behind a loss. A new reader is up to 
 
 ## When the reader's own line is the limit
 
-Strands make such a reader [far slower](disks-and-strands-under-faults.md#strands-on-a-narrow-line), and **this stays open.** With payloads of 4,000 bytes, a modelled line was 90% busy, and 6% of it reached the handler.
+Strands make such a reader [far slower](disks-and-strands-under-faults.md#strands-on-a-narrow-line), until their number went by the line: see below. With payloads of 4,000 bytes, a modelled line was 90% busy, and 6% of it reached the handler.
 A stride is then 3 MB, and the awaited one has a fifteenth of the line. The rest goes to later strides. The reader takes the node for slow, leaves it, drops those, and does the same at the next node.
 
 **Tried, and not taken: a trial (b39c6ab1).** The reader measured one connection for 12 round trips before it split. While behind, it kept strands only if they delivered a quarter more in order. Otherwise it read on one connection for a minute, doubling.
@@ -54,10 +54,22 @@ Today's reader held to one connection delivered 0 to 10 points more than with th
 **It cost the wide line its gain in one run of three.** In `BenchmarkLiveFeed` the worst age was 0.95, 0.88 and 13.4 s, against 0.88, 0.79 and 1.05 s without the trial. The machine made only 96,000 to 139,000 calls a second.
 The bad run was not traced. Probably starved processors failed the trial, and the reader then had one connection for the rest of the run. A node that is slow on purpose could do the same.
 
-Delivery alone does not say whether the line, the node or the reader is the limit. Two ways were not tried:
+**Chosen: no more strands than the line can fill (beb5a166).** The harm is not in what is read ahead, but in how long one round of strides takes, since the reader judges a node by each wait. So it takes as many strands as
+it has seen strides come in three round trips. That needs no trial and no verdict on who is slow, and a narrow line with large payloads keeps its one connection. The count rises when it can double, and halves after a page that came too slowly.
 
-- Credit from the reader would bound what all strands read ahead, in bytes. It needs no trial, but a new frame.
-- A trial could count only the time spent waiting for pages, and need f+1 nodes to fail.
+`BenchmarkNarrowLine` is the same set-up as above. These are single runs, all ten at once on three cores.
+
+| Payload, line | 0.6.0's reader, from above | Strands by the round trip | Strands by the line |
+|---|---|---|---|
+| 200 bytes, 4 MB/s | 58 to 61% | 71% | 75% |
+| 200 bytes, 10 MB/s | 43 to 47% | 80% | 78% |
+| 1,000 bytes, 10 MB/s | | 58% | 69% |
+| 4,000 bytes, 4 MB/s | 56 to 63% | 32% | 86% |
+| 4,000 bytes, 10 MB/s | 44 to 47% | 46% | 78% |
+
+WIDE
+
+Credit in bytes was not built. It would let the count stay fixed, but needs a new frame through the door and its link, and a message to each strand several times a round trip.
 
 ## Replaying
 
@@ -70,7 +82,10 @@ Pages were verified side by side already. The node was the limit: it rebuilt two
 | The same with `-warm`, where the node does nearly nothing | 1.18 to 2.46 million | 1.97 to 2.40 million |
 
 **The aim of 2,500,000 is missed.** The reader's cores are full: a call takes 3.7 µs without IFMA, and 1.9 to 2.3 on the Zen 5, from 4.5 and 2.4. Two thirds of that is signatures.
-Checking five pages' signatures together would save about 13%. A reader allocates about 320 bytes a call, which are the page that its handler may keep.
+A reader allocates about 320 bytes a call, which are the page that its handler may keep.
+
+Pages that wait for a core now have their signatures checked together, and 8 pages for each core are read ahead. With `-warm` on 8 cores of a busy Zen 4, three alternate runs gave 1.56, 1.97 and 2.27 million before, and 2.03, 2.23 and 2.76 after.
+Checking together with 4 pages for each core gave 1.76, 1.86 and 2.34. So the aim is met only on a quiet machine with IFMA.
 
 A follower with 7 cores replayed 1.25 million calls a second into a folder in memory, from 1.03, in one run each. The one goroutine that stores is its limit, and half of that hashes the tree again.
 
