@@ -61,7 +61,6 @@ func newCommon(config Config) common {
 	}
 	c.forecast = &forecast{log: c.Log}
 	c.pool.MaxLingerBytes = c.LingerBytes
-	c.pool.Reserve(c.Units)
 	c.checker = pool.NewChecker(c.Genesis, c.Workers)
 	c.standing = standing.New(c.Genesis.N())
 	c.lanes = lane.New(c.Genesis, c.Self, c.pool, c.standing)

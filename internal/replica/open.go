@@ -24,6 +24,7 @@ func Open(config Config) (*Replica, error) {
 	if r.Workers > 0 {
 		guessing.Go(func() { guess = r.execution.rebuildNoted() })
 	}
+	r.pool.Reserve(r.Units)
 	last, offered, err := r.replay()
 	if guessing.Wait(); err == nil {
 		r.recallLanes(last)
