@@ -94,7 +94,7 @@ func TestPassesCoverTheirAccountsByEveryWayIn(t *testing.T) {
 	must(t, other.Carry(issue(stranger, "--calls", "10", "--for", "1h")))
 	refused(other, stranger, protocol.CodeOverPass)
 	must(t, other.Carry(issue(stranger, "--calls", "10000", "--for", "2h")))
-	must(t, sendMany(t, other, stranger, pastFree, 20*time.Second))
+	eventually(t, "the larger pass lifts the allowance", func() bool { return sendMany(t, other, stranger, pastFree, 2*time.Second) == nil })
 
 	// No other operator is shown these passes.
 	eventually(t, "the follower serves", func() bool { _, err := run(t, n.dir, "feed", "--via", follower, "--count", "1"); return err == nil })

@@ -69,7 +69,7 @@ func TestLittleIsFetchedOnTheWordOfALaneThatListsSpam(t *testing.T) {
 	b.hear(1, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, 2)))
 	fetched := func(lister int) (calls int) {
 		run := madeUp(lister)
-		for run.Listers.Add(lister); calls < 10_000 && b.listing.vetting.affordable(run); {
+		for run.Listers.Add(lister); calls < 10_000 && b.listing.affordable(run); {
 			calls += run.Calls()
 		}
 		return calls
