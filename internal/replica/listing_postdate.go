@@ -19,8 +19,6 @@ const (
 	mending    = 4
 	// A short leader offers its seat only so often, since voters that are as late leave it there.
 	offerEvery = 30 * time.Second
-	// No distance parts two lanes in a cut by farApart.
-	farApart = 200 * protocol.Millisecond
 )
 
 // arrears adds up the time for which something is late.
@@ -82,19 +80,14 @@ func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	slices.Sort(others)
 	nth := func(rank int) protocol.Stamp { return others[len(others)-rank] }
 	middle := nth(2*f + 1)
-	needed := nth(n-f) < middle-farApart
+	needed := nth(n-f) < middle-lane.FarApart
 	last := sg.state.leftBehind() || cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
 	switch l := &sg.lateness; {
-	case nth(f) >= middle+farApart:
+	case nth(f) >= middle+lane.FarApart:
 	case needed && last:
 		w.Postdate(sg.now.Clock)
 	case leading && sg.short() && sg.now.Since >= l.nextOffer:
 		w.Postdate(sg.now.Clock)
 		l.nextOffer = sg.now.Since + offerEvery
 	}
-}
-
-// postdating reports whether a lane is well ahead of the clock, and of the other lanes, since that clock may be slow.
-func (c *common) postdating(operator int) bool {
-	return c.lanes.Frontier(operator) > max(c.now.trueClock(), c.lanes.Supported()+farApart)+lane.MaxPostdate/4
 }

@@ -10,9 +10,17 @@ import "tidewater/protocol"
 const (
 	// MaxPostdate leaves room under maxAhead for a peer whose doors trail.
 	MaxPostdate = 800 * protocol.Millisecond
+	// No distance parts two lanes by FarApart.
+	FarApart = 200 * protocol.Millisecond
 	// The time that is added falls by one part in easing of the time that passes, which shortens gaps by as much.
 	easing = 8
 )
+
+// Postdated reports whether a lane is well ahead of a time, and of the other lanes, since the clock may be slow.
+func (l *Lanes) Postdated(lane int, now protocol.Stamp) bool {
+	ahead := l.Frontier(lane) - MaxPostdate/4
+	return ahead > now && ahead > l.reach()+FarApart
+}
 
 // Postdate adds MaxPostdate to what arrives at a time, and ever less to what follows.
 func (w *Writer) Postdate(from protocol.Stamp) { w.truthful = from + easing*MaxPostdate }

@@ -51,3 +51,11 @@ func TestARestartPostdatesNothingTwice(t *testing.T) {
 		t.Errorf("the stamp moved by %v", (got - want).Duration())
 	}
 }
+
+func TestAShortMachineIsAskedLast(t *testing.T) {
+	w := newWorld(t)
+	w.writers[1].Postdate(start)
+	if w.round(nothing, all...); w.lanes.Nearest()[3] != 1 {
+		t.Errorf("peers are asked in the order %v", w.lanes.Nearest())
+	}
+}
