@@ -14,9 +14,10 @@ import (
 const (
 	// A machine is late while it holds its lane back by over lateBy.
 	lateBy = 100 * time.Millisecond
-	// It is short once it has been late for shortAfter more than a part in mending of the rest of the time.
-	shortAfter = 3 * lateBy
-	mending    = 4
+	// It is short once it has been late for shortAfter more than a part in laneMending of the rest of the time. To be late
+	// for a few hundredths of the time sets every p99. A change of leader costs more, so that goes by leaderMending.
+	shortAfter                 = 3 * lateBy
+	laneMending, leaderMending = 32, 8
 	// A short leader offers its seat only so often, since voters that are as late leave it there.
 	offerEvery = 30 * time.Second
 )
@@ -25,7 +26,7 @@ const (
 type arrears time.Duration
 
 // note takes how late it is, some time after the last look. One stall counts for no more than lateBy, since it is over.
-func (a *arrears) note(late, elapsed time.Duration) {
+func (a *arrears) note(late, elapsed, mending time.Duration) {
 	if late > lateBy {
 		*a = min(*a+arrears(min(elapsed, lateBy)), arrears(2*shortAfter))
 	} else {
@@ -37,8 +38,8 @@ func (a *arrears) lasting() bool { return *a >= arrears(shortAfter) }
 
 // lateness follows how late this machine is.
 type lateness struct {
-	// intake is that of the doors and this goroutine, and lane adds the disk, for which a leader's blocks do not wait.
-	intake, lane arrears
+	// leading is that of the doors and this goroutine, and lane adds the disk, for which a leader's blocks do not wait.
+	leading, lane arrears
 
 	passed time.Duration // the time of the last pass
 	// unsynced is the height of a segment that was signed by signedAt, until it is durable.
@@ -56,19 +57,19 @@ func (sg *signer) noteLateness() {
 	}
 	elapsed, doors := now-l.passed, sg.now.Trail.Duration()
 	stall := max(elapsed-sg.period().Duration()/2, 0)
-	l.intake.note(doors+stall, elapsed)
-	l.lane.note(doors+max(stall, now-l.signedAt), elapsed)
+	l.leading.note(doors+stall, elapsed, leaderMending)
+	l.lane.note(doors+max(stall, now-l.signedAt), elapsed, laneMending)
 	l.passed = now
 }
 
-// short reports whether this machine takes in calls late, or cannot follow the others.
-func (sg *signer) short() bool { return sg.lateness.intake.lasting() || sg.state.leftBehind() }
+// short reports whether this machine keeps its lane late, or cannot follow the others.
+func (sg *signer) short() bool { return sg.lateness.lane.lasting() || sg.state.leftBehind() }
 
 // noteCut takes each cut that the leader proposes. A short machine postdates its lane if blocks wait for that, and not
 // for most others. Up to f may, so the others make every key. A short leader does too, which has it replaced.
 func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	n, f, w := sg.Genesis.N(), sg.Genesis.F(), sg.own.writer
-	if !sg.short() && !sg.lateness.lane.lasting() || !sg.finalRules.Postdates || len(cut) != n {
+	if !sg.short() || !sg.finalRules.Postdates || len(cut) != n {
 		return
 	}
 	var others []protocol.Stamp
@@ -86,7 +87,7 @@ func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	case nth(f) >= middle+lane.FarApart:
 	case needed && last:
 		w.Postdate(sg.now.Clock)
-	case leading && sg.short() && sg.now.Since >= l.nextOffer:
+	case leading && (l.leading.lasting() || sg.state.leftBehind()) && sg.now.Since >= l.nextOffer:
 		w.Postdate(sg.now.Clock)
 		l.nextOffer = sg.now.Since + offerEvery
 	}

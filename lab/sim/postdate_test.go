@@ -74,6 +74,20 @@ func TestAShortMachineKeepsNobodyWaitingWhileFAreDead(t *testing.T) {
 	}
 }
 
+func TestAMachineThatStallsEverySecondKeepsNobodyWaiting(t *testing.T) {
+	t.Parallel()
+	thirteen(t, 3, func(w *world, leaders []int) {
+		before := slices.Max(w.waits(500 * ms))
+		for at := range time.Duration(8) {
+			w.after(at*second, func() { w.afflict(Fault{Kind: Pause, Who: leaders[4:5], For: 300 * ms}) })
+		}
+		w.waits(5 * second)
+		if after := slices.Max(w.waits(2 * second)); after > before+100*ms {
+			t.Errorf("the longest wait rose from %v to %v", before, after)
+		}
+	})
+}
+
 func TestNoSpareLaneIsPostdatedAndNeverOverF(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ dead, from, to, most int }{"one is spare": {2, 4, 5, 0}, "most are late": {3, 1, 10, 3}} {
