@@ -66,7 +66,8 @@ func (sg *signer) noteLateness() {
 func (sg *signer) short() bool { return sg.lateness.lane.lasting() || sg.state.leftBehind() }
 
 // noteCut takes each cut that the leader proposes. A short machine postdates its lane if blocks wait for that, and not
-// for most others. Up to f may, so the others make every key. A short leader does too, which has it replaced.
+// for most others. It leaves that to any lane that is ahead already, since each one helps liars a little. One that is
+// left behind lists next to nothing, and need not. A short leader postdates to be replaced. Never do more than f.
 func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	n, f, w := sg.Genesis.N(), sg.Genesis.F(), sg.own.writer
 	if !sg.short() || !sg.finalRules.Postdates || len(cut) != n {
@@ -82,10 +83,10 @@ func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	nth := func(rank int) protocol.Stamp { return others[len(others)-rank] }
 	middle := nth(2*f + 1)
 	needed := nth(n-f) < middle-lane.FarApart
-	last := sg.state.leftBehind() || cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
+	last := cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
 	switch l := &sg.lateness; {
 	case nth(f) >= middle+lane.FarApart:
-	case needed && last:
+	case needed && (sg.state.leftBehind() || last && nth(1) < middle+lane.FarApart):
 		w.Postdate(sg.now.Clock)
 	case leading && (l.leading.lasting() || sg.state.leftBehind()) && sg.now.Since >= l.nextOffer:
 		w.Postdate(sg.now.Clock)
