@@ -84,7 +84,7 @@ func (h host) Nearest() time.Duration {
 func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
 
 func (h host) Short(operator int) bool {
-	return h.lanes.Postdated(operator, h.now.trueClock()) || operator == h.Self && h.listing.short()
+	return h.lanes.Postdated(operator, h.now.trueClock()) || operator == h.Self && !h.listing.prompt()
 }
 
 func (h host) Store(record []byte) {

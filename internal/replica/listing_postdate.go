@@ -19,7 +19,7 @@ const (
 	shortAfter                 = 3 * lateBy
 	laneMending, leaderMending = 32, 8
 	// A short leader offers its seat only so often, since voters that are as late leave it there.
-	offerEvery = 30 * time.Second
+	offerEvery = 15 * time.Second
 )
 
 // arrears adds up the time for which something is late.
@@ -64,6 +64,11 @@ func (sg *signer) noteLateness() {
 
 // short reports whether this machine keeps its lane late, or cannot follow the others.
 func (sg *signer) short() bool { return sg.lateness.lane.lasting() || sg.state.leftBehind() }
+
+// prompt reports whether it would clearly make a better leader than one that offers its seat.
+func (sg *signer) prompt() bool {
+	return sg.lateness.leading < arrears(lateBy) && !sg.state.leftBehind()
+}
 
 // noteCut takes each cut that the leader proposes. A short machine postdates its lane if blocks wait for that, and not
 // for most others. It leaves that to any lane that is ahead already, since each one helps liars a little. One that is
