@@ -126,14 +126,21 @@ func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 // Owner returns the account that key trades for at an entry, or ErrNoGrant, ErrExpired or ErrRevoked.
 // Call it in the feed's order, between the calls of Apply.
 func (t *Table) Owner(entry protocol.Entry, key protocol.PublicKey) (protocol.PublicKey, error) {
+	terms, err := t.Terms(entry, key)
+	return terms.Owner, err
+}
+
+// Terms is Owner with the expiry. The answer holds until then, unless Apply takes a message that names the key,
+// or one of an owner that is opened.
+func (t *Table) Terms(entry protocol.Entry, key protocol.PublicKey) (Terms, error) {
 	terms, known := t.terms(key)
 	if !known {
-		return protocol.PublicKey{}, ErrNoGrant
+		return Terms{}, ErrNoGrant
 	}
 	if err := t.inForce(entry, key, terms); err != nil {
-		return protocol.PublicKey{}, err
+		return Terms{}, err
 	}
-	return terms.Owner, nil
+	return terms, nil
 }
 
 func (t *Table) inForce(entry protocol.Entry, key protocol.PublicKey, terms Terms) error {

@@ -5,12 +5,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
 	"tidewater/client"
+	"tidewater/executor"
+	"tidewater/internal/localnet"
 	"tidewater/protocol"
 )
 
@@ -75,4 +82,52 @@ func TestATakerTradesOnAnIdleNetwork(t *testing.T) {
 		content, _ := os.ReadFile(filepath.Join(n.dir, "book", "events.log"))
 		return strings.Contains(string(content), "1 trade 1 at 9")
 	})
+}
+
+func TestTheManualsVenueTradesAndStreams(t *testing.T) {
+	n := startNetwork(t)
+	c := dial(t, n.Genesis)
+	manual, err := os.ReadFile("../docs/venue.md")
+	must(t, err)
+	source, program := filepath.Join(n.dir, "shop.go"), filepath.Join(n.dir, "shop")
+	must(t, os.WriteFile(source, regexp.MustCompile("(?s)```go\n(.*?)```").FindSubmatch(manual)[1], 0o644))
+	if output, err := exec.Command("go", "build", "-o", program, source).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	port, err := localnet.FreePorts(1)
+	must(t, err)
+	address := fmt.Sprint("127.0.0.1:", port)
+	startBackground(t, n.dir, program, localnet.GenesisPath(n.dir), "shop-data", address)
+
+	var owner protocol.PublicKey
+	for nonce, payload := range []string{"offer 7", "offer 8", "cancel 1", "junk", "take 1", "take 0"} {
+		tx := sign(t, c, uint64(nonce), payload)
+		_, err := c.Submit(within(t), tx)
+		must(t, err)
+		owner = tx.Call().Account
+	}
+	var socket *websocket.Conn
+	eventually(t, "the venue listens", func() bool {
+		socket, _, err = websocket.Dial(within(t), fmt.Sprintf("ws://%s/events?owner=%v&from=0", address, owner), nil) //nolint:bodyclose // Dial closes it
+		return err == nil
+	})
+	defer socket.CloseNow() //nolint:errcheck // nothing is left to send
+	var events []string
+	for ctx := within(t); len(events) < 6; {
+		var message executor.Message[string]
+		must(t, wsjson.Read(ctx, socket, &message))
+		for _, e := range message.Events {
+			events = append(events, fmt.Sprint(e.Position, " ", e.Event))
+		}
+	}
+	if got := strings.Join(events, "|"); got != "0 offered|1 offered|3 rejected: not an order|4 too late|5 sold at 7|5 bought at 7" {
+		t.Errorf("the events are %s", got)
+	}
+}
+
+func TestTheDemoPrintsFills(t *testing.T) {
+	output, err := exec.Command("go", "run", "-buildvcs=false", "tidewater/examples/orderbook/demo", "-fills", "2").CombinedOutput()
+	if err != nil || strings.Count(string(output), "\nfill: ") != 2 {
+		t.Errorf("%v: %s", err, output)
+	}
 }

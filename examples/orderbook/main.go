@@ -1,45 +1,59 @@
-// Command orderbook is a small exchange on a Tidewater feed. It shows what a
-// rollup needs to do: follow the verified feed, execute it by position, delay takers
-// by the settled time, and save its cursor together with its state.
+// Command orderbook runs the example exchange of package book on a Tidewater feed, and prints its events.
 //
-// Payloads are text: "buy 10 at 99", "sell 10 at 101" or "cancel NONCE". It also takes grants
-// for the venue "orderbook", and "cancel NONCE of KEY" from granted keys: see docs/grants.md.
+// Payloads are text, such as "buy 10 at 99", "BT sell 10 at 101", "cancel NONCE" or "cancel all": see docs/venue.md.
+// It also takes grants for the venue "orderbook": see docs/grants.md.
 package main
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
 
 	"tidewater/client"
+	"tidewater/examples/orderbook/book"
+	"tidewater/executor"
 	"tidewater/grant"
 	"tidewater/protocol"
 )
 
+// maxConnections leaves room beside the executor's streams, to refuse more of them with a reason.
+const maxConnections = 12_000
+
+var (
+	genesisPath = flag.String("genesis", "genesis.json", "the network's genesis `file`")
+	dir         = flag.String("dir", "orderbook-data", "the `folder` for the book's state and its events")
+	via         = flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
+	origin      = flag.String("origin", "http://localhost:8000", "the `site` on which passkeys may sign grants; give every copy and every restart the same")
+	keepResults = flag.Bool("keep-results", false, "go on from a folder that an earlier release's rules made")
+	listen      = flag.String("listen", "", "the `address` at which to stream each owner's events, such as 127.0.0.1:7300")
+)
+
 func main() {
-	genesis := flag.String("genesis", "genesis.json", "the network's genesis `file`")
-	dir := flag.String("dir", "orderbook-data", "the `folder` for the book, its cursor and its event log")
-	via := flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
-	origin := flag.String("origin", "http://localhost:8000", "the `site` on which passkeys may sign grants; give every copy and every restart the same")
-	keepResults := flag.Bool("keep-results", false, "go on from a folder that an earlier release's rules made")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *genesis, *dir, *origin, *keepResults, strings.FieldsFunc(*via, func(r rune) bool { return r == ',' }))
-	interrupted := ctx.Err() != nil
-	stop()
-	if !interrupted {
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if err := run(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "orderbook:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, genesisPath, dir, origin string, keepResults bool, relays []string) error {
-	text, err := os.ReadFile(genesisPath)
+func run(ctx context.Context) error {
+	if flag.NArg() > 0 {
+		return fmt.Errorf("it takes only flags, and got %q", flag.Arg(0))
+	}
+	text, err := os.ReadFile(*genesisPath)
 	if err != nil {
 		return err
 	}
@@ -47,44 +61,90 @@ func run(ctx context.Context, genesisPath, dir, origin string, keepResults bool,
 	if err != nil {
 		return err
 	}
-	store, err := openStore(dir, genesis.Network())
-	if err != nil {
-		return err
-	}
-	defer store.close()
-	if err := store.checkRules(keepResults); err != nil {
-		return fmt.Errorf("the state in %s: %w", dir, err)
-	}
-	if err := store.commit(nil); err != nil { // so that the choice is made only once
-		return err
-	}
-	store.Book.Keys.Venue = grant.Venue{Network: genesis.Network(), Name: "orderbook", Origins: []string{origin}}
-	network, err := client.Dial(ctx, client.Config{Genesis: genesis, Relays: relays})
+	relays := strings.FieldsFunc(*via, func(r rune) bool { return r == ',' })
+	network, err := client.New(client.Config{Genesis: genesis, Relays: relays, SkipSignatures: true})
 	if err != nil {
 		return err
 	}
 	defer network.Close()
+	b, err := open(ctx, network)
+	if err != nil {
+		return unlessStopped(ctx, err)
+	}
+	err = unlessStopped(ctx, follow(ctx, b, network))
+	if closing := b.Close(); !errors.Is(closing, err) {
+		return errors.Join(err, closing)
+	}
+	return err
+}
 
-	fmt.Fprintf(os.Stderr, "Following from position %d.\n", store.Next)
-	var events bytes.Buffer
-	publish := func() error {
-		if err := store.commit(events.Bytes()); err != nil {
-			return err
-		}
-		_, err := events.WriteTo(os.Stdout)
+func follow(ctx context.Context, b *book.Book, network *client.Client) error {
+	if err := serve(b); err != nil {
 		return err
 	}
-	return network.FollowSettled(ctx, store.Next, func(page *protocol.Proven) error {
-		store.Book.Keys.VerifyAhead(page.All())
-		for entry, call := range page.All() {
-			store.Book.apply(entry, call, &events)
-		}
-		store.Next = page.End()
-		return publish()
-	}, func(certificate *protocol.Certificate) error {
-		if store.Book.settle(certificate.Result.Settled(), &events); events.Len() == 0 {
+	if err := network.Wait(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Following from position %d.\n", b.Next())
+	return b.Run(ctx, network)
+}
+
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func open(ctx context.Context, network *client.Client) (*book.Book, error) {
+	if err := shareLog(); err != nil {
+		return nil, err
+	}
+	return book.Open(executor.Config{
+		Dir:    *dir,
+		Venue:  grant.Venue{Network: network.Genesis().Network(), Origins: []string{*origin}},
+		Output: os.Stdout,
+		Saved:  func(s executor.Snapshot) { fmt.Fprintf(os.Stderr, "Saved: %v.\n", s) },
+	}, book.Earlier{KeepResults: *keepResults, Follow: func(from uint64, handle func(protocol.Entry, protocol.Call) error) error {
+		fmt.Fprintln(os.Stderr, "Checking the feed for payloads that the earlier book ignored. -keep-results skips this.")
+		return network.Follow(ctx, from, func(page *protocol.Proven) error {
+			for entry, call := range page.All() {
+				if err := handle(entry, call); err != nil {
+					return err
+				}
+			}
 			return nil
-		}
-		return publish()
-	})
+		})
+	}})
+}
+
+// shareLog makes the event log, so that other users' programs can read it. The executor's own files are private.
+func shareLog() error {
+	if err := os.MkdirAll(*dir, 0o755); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(filepath.Join(*dir, "events.log"), os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+// serve streams events until the process ends.
+func serve(b *book.Book) error {
+	if *listen == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", *listen)
+	if err != nil {
+		return err
+	}
+	routes := http.NewServeMux()
+	routes.Handle("GET /events", b)
+	server := http.Server{Handler: routes, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 8 << 10}
+	go func() {
+		fmt.Fprintln(os.Stderr, "orderbook:", server.Serve(netutil.LimitListener(listener, maxConnections)))
+	}()
+	fmt.Fprintf(os.Stderr, "Streaming events at ws://%v/events?owner=ACCOUNT.\n", listener.Addr())
+	return nil
 }

@@ -1,0 +1,89 @@
+package book
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater/executor"
+	"tidewater/protocol"
+)
+
+func freeKey(i int) protocol.PublicKey {
+	return protocol.PublicKey{byte(i), byte(i >> 8), byte(i >> 16), 1}
+}
+
+func TestFreeKeysShutNoAccountOutForGood(t *testing.T) {
+	t.Parallel()
+	const places, start, later = 10_000, 1000 * protocol.Second, 1100 * protocol.Second
+	r := newRig(t, func(r *rig) { r.config.Keys = places })
+	flood := func(now protocol.Stamp, from int) int {
+		r.flood(3*places, protocol.Entry{Time: now}, func(i int) protocol.Call {
+			return protocol.Call{Account: freeKey(from + i), Payload: fmt.Append(nil, "cancel ", nonceAt(now))}
+		})
+		return strings.Count(r.events(), "in advance")
+	}
+	call := func(now protocol.Stamp, nonce uint64, payload string) string {
+		r.apply(protocol.Entry{Time: now, ID: protocol.ID{1}}, maker.Public(), nonce, payload)
+		return r.events()
+	}
+	if kept := flood(start, 0); kept != 2*places {
+		t.Fatalf("it keeps %d keys", kept)
+	}
+	for _, step := range []struct {
+		now, signed protocol.Stamp
+		want        string
+	}{
+		{start, start, executor.ErrTooManyKeys.Error()},
+		{later, later, "resting"},
+		{later + guestTime, later, executor.ErrSpent.Error()},
+		{later + 2*guestTime, later, executor.ErrStaleNonce.Error()},
+		{later + 2*guestTime, later + 4*guestTime, executor.ErrStaleNonce.Error()},
+	} {
+		if got := call(step.now, nonceAt(step.signed), "sell 1 at 9"); !strings.Contains(got, step.want) {
+			t.Errorf("got %q, want %q", got, step.want)
+		}
+	}
+	if kept := flood(later+2*guestTime, 3*places); kept != places {
+		t.Errorf("%d guests are left", places-kept)
+	}
+	if got := call(2*later, 0, fmt.Sprint("cancel ", nonceAt(later))); r.resting > 0 {
+		t.Errorf("a forgotten guest's cancel gives %q", got)
+	}
+}
+
+func TestAForgottenGuestsOrderStillCountsAsAnAccount(t *testing.T) {
+	t.Parallel()
+	const places, start = 10_000, 1000 * protocol.Second
+	venue, key, granted, _ := grantVectors()
+	r := newRig(t, func(r *rig) { r.config.Keys, r.config.Venue = places, venue })
+	r.flood(places, protocol.Entry{Time: start}, func(i int) protocol.Call { return protocol.Call{Account: freeKey(i), Payload: []byte("cancel 1")} })
+	r.apply(protocol.Entry{Time: start, ID: protocol.ID{1}}, key, nonceAt(start), "sell 1 at 9")
+	r.events()
+	r.apply(protocol.Entry{Time: start + 3*guestTime}, key, 0, string(granted))
+	r.expect("10001 ignored 3b6a27bc/0: the key has traded for itself, so grant a fresh one\n")
+}
+
+func TestAFullSideGivesUpItsWorstOrder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	r.flood(maxResting, protocol.Entry{}, func(i int) protocol.Call {
+		return protocol.Call{Account: taker.Public(), Nonce: uint64(i), Payload: []byte("sell 1 at 999")}
+	})
+	r.events()
+	play(t, r, 0, step{maker, 1, "sell 1 at 999", "dropped maker/1: the book is full"},
+		step{maker, 2, "sell 1 at 9", "resting maker/2: sell 1 at 9|dropped taker/9999: the book is full"})
+}
+
+func TestAFloodOfOrdersShutsNoMarket(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	r.resting = crowded // as if other markets had them
+	r.flood(sureResting+1, protocol.Entry{}, func(i int) protocol.Call {
+		return protocol.Call{Account: taker.Public(), Nonce: uint64(i), Payload: []byte("BT sell 1 at 999")}
+	})
+	if events := r.events(); strings.Count(events, "resting") != sureResting || !strings.HasSuffix(events, "dropped taker/500: the book is full\n") {
+		t.Errorf("the events end with %q", events[len(events)-100:])
+	}
+	play(t, r, 0, step{maker, 1, "BT sell 1 at 9", "resting maker/1: sell 1 at 9 in BT|dropped taker/499: the book is full"})
+}

@@ -1,0 +1,6 @@
+package flat
+
+import "unsafe"
+
+//go:noescape
+func prefetch(first, last unsafe.Pointer)

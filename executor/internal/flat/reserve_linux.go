@@ -1,0 +1,19 @@
+package flat
+
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// reserve returns zeroed addresses, which take memory only once they are touched, and last as long as owner.
+// The garbage collector does not count them, or it would let as much garbage gather.
+func reserve[T any](owner *T, size int) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, err
+	}
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // it only saves time
+	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	return memory, nil
+}

@@ -1,0 +1,54 @@
+package executor
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"tidewater/internal/store/disk"
+)
+
+// syncBytes is about the most of the log that one sync covers.
+const syncBytes = 16 << 20
+
+// eventLog is the file of lines. After a kill it is longer than the snapshot says, and the replay writes the same bytes over
+// that tail, which also mends a torn write. So each event stands in it once, and a program that follows the file sees no cut.
+type eventLog struct {
+	file    disk.File
+	size    int64  // of what this state has written
+	printed int64  // the file's size when it was opened
+	lines   []byte // not yet written
+}
+
+func (l *eventLog) open(files disk.FS, path string, size int64) (err error) {
+	if l.file, l.printed, err = openOrCreate(files, path); err == nil && l.printed < size {
+		return errors.New("it has lost its end: restore the folder, or empty it to replay the feed")
+	}
+	l.size = size
+	return err
+}
+
+func (l *eventLog) cutTail() error {
+	l.printed = l.size
+	return errors.Join(l.file.Truncate(l.size), l.file.Sync())
+}
+
+// add makes lines durable, and then prints those that the file did not have whole. If more are coming, it may wait for them.
+func (l *eventLog) add(lines []byte, more bool, output io.Writer) error {
+	if l.lines = append(l.lines, lines...); len(l.lines) == 0 || more && len(l.lines) < syncBytes {
+		return nil
+	}
+	if _, err := l.file.WriteAt(l.lines, l.size); err != nil {
+		return err
+	}
+	if err := errors.Join(l.file.Sync(), l.file.CheckName()); err != nil {
+		return err
+	}
+	old := l.lines[:min(max(l.printed-l.size, 0), int64(len(l.lines)))]
+	news := l.lines[bytes.LastIndexByte(old, '\n')+1:]
+	if l.size, l.lines = l.size+int64(len(l.lines)), l.lines[:0]; output == nil || len(news) == 0 {
+		return nil
+	}
+	_, err := output.Write(news)
+	return err
+}

@@ -1,0 +1,123 @@
+package executor
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater/grant"
+	"tidewater/protocol"
+)
+
+var (
+	wallet  = must(grant.WalletFromHex(strings.Repeat("01", 32)))
+	desk    = protocol.PublicKey{0x3b, 0x6a, 0x27, 0xbc}
+	granted = must(wallet.Grant(testVenue, desk, (today + 1000*protocol.Second).Time()))
+	revoked = must(wallet.Revoke(testVenue, desk))
+)
+
+// runOnce starts a venue, executes one call of the desk, and checks its event.
+func runOnce(t *testing.T, dir string, payload []byte, want string) {
+	t.Helper()
+	s := newSums(dir, nil, func(c *Config) { c.Venue.MaxKeys = 1 })
+	must(0, s.open())
+	events := must(s.send(desk, payload))
+	if must(0, s.Close()); !strings.Contains(events, want) || len(s.grants.Records()) > 0 {
+		t.Fatalf("got %q for %q, with %d records in memory", events, want, len(s.grants.Records()))
+	}
+}
+
+func TestFreeOwnersNeverFillTheGrants(t *testing.T) {
+	t.Parallel()
+	for _, withheld := range []bool{false, true} {
+		dir := t.TempDir()
+		s := openSums(t, dir, nil)
+		s.grants.Revoked = map[string]bool{}
+		for stranger := range 10_000 {
+			s.grants.Revoked[fmt.Sprint("stranger ", stranger)] = true
+		}
+		must(s.send(keyOf(1), nil))
+		if must(0, s.Close()); !withheld {
+			runOnce(t, dir, granted, "granted")
+		}
+		runOnce(t, dir, revoked, "revoked 3b6a27bc")
+		runOnce(t, dir, granted, "the key is revoked")
+	}
+}
+
+func TestAShelfIsMendedAfterACrashAndRefusedAfterDamage(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	path := filepath.Join(dir, shelfFile)
+	runOnce(t, dir, granted, "granted")
+	older := must(os.ReadFile(path))
+	runOnce(t, dir, revoked, "revoked")
+	must(0, os.WriteFile(path, older, 0o644))
+	runOnce(t, dir, []byte("1"), "the key is revoked")
+	flipped := bytes.ReplaceAll(must(os.ReadFile(path)), []byte("/3b6a27bc"), []byte("/3b6a27bb"))
+	for i, damaged := range [][]byte{older, flipped, nil} {
+		must(0, os.WriteFile(path, damaged, 0o644))
+		if err := newSums(dir, nil, nil).open(); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("damage %d gives %v", i, err)
+		}
+	}
+}
+
+func TestDamageToARunningShelfPublishesNothing(t *testing.T) {
+	t.Parallel()
+	for _, other := range []string{"/3b6a27bb", "/3b6a27bd"} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, shelfFile)
+		runOnce(t, dir, granted, "granted")
+		runOnce(t, dir, revoked, "revoked")
+		s, file := openSums(t, dir, nil), must(os.OpenFile(path, os.O_WRONLY, 0))
+		must(file.Write(bytes.ReplaceAll(must(os.ReadFile(path)), []byte("/3b6a27bc"), []byte(other))))
+		must(0, file.Close())
+		_, err := s.send(desk, []byte("1"))
+		if closing := s.Close(); !errors.Is(err, ErrDamaged) || !errors.Is(closing, ErrDamaged) || s.output.Len() > 0 || len(s.saved) > 0 || s.mail.Next != 2 {
+			t.Errorf("a call gives %v, and prints %q", err, s.output)
+		}
+	}
+}
+
+func TestAKeyActsForItsOwnerOnlyWhileItsGrantHolds(t *testing.T) {
+	t.Parallel()
+	s := openSums(t, t.TempDir(), nil)
+	until := func(position protocol.Stamp) []byte {
+		return must(wallet.Grant(testVenue, desk, (today + position*protocol.Second).Time()))
+	}
+	total := func(sum int) string { return fmt.Sprintf(`%v "%d"`, wallet.Account(), sum) }
+	for position, step := range []struct {
+		payload []byte
+		want    string
+	}{
+		{until(3), "granted"}, {[]byte("1"), total(1)}, {[]byte("1"), total(2)}, {[]byte("1"), "has expired"},
+		{until(99), "granted"}, {[]byte("1"), total(3)}, {revoked, "revoked"}, {[]byte("1"), "the key is revoked"},
+	} {
+		if got := must(s.send(desk, step.payload)); !strings.Contains(got, step.want) {
+			t.Errorf("position %d: got %q, want %q", position, got, step.want)
+		}
+	}
+}
+
+func TestTheHashCoversGrantsWhereverTheyAreKept(t *testing.T) {
+	t.Parallel()
+	hash := func(restarts bool, last []byte) protocol.Hash {
+		dir := t.TempDir()
+		s := openSums(t, dir, nil)
+		if must(s.send(desk, granted)); restarts {
+			must(0, s.Close())
+			s = openSums(t, dir, nil)
+		}
+		must(s.send(desk, last))
+		must(0, s.Close())
+		return s.saved[len(s.saved)-1].Hash
+	}
+	if first := hash(false, revoked); first != hash(true, revoked) || first == hash(false, granted) {
+		t.Error("the hash depends on snapshots, or not on the grants")
+	}
+}
