@@ -35,7 +35,7 @@ func (x *Executor) fetchAhead(calls []Call) {
 	for i := range calls {
 		if g := &guesses[i]; g.signer != 0 {
 			s := &signers.Peek(g.signer).Value
-			if x.nonces.prefetch(s); s.Owner != calls[i].Key && s.Owner != (protocol.PublicKey{}) {
+			if x.nonces.prefetch(s); !flat.Same(&s.Owner, &calls[i].Key) && s.Owner != (protocol.PublicKey{}) {
 				g.owner, g.hash = &s.Owner, flat.Hash(&s.Owner)
 			}
 		}
@@ -47,10 +47,12 @@ func (x *Executor) fetchAhead(calls []Call) {
 
 func (n *nonces) prefetch(s *signer) {
 	switch {
+	case s.Count == nonceWindow:
+		flat.Prefetch(&n.many.Peek(s.Block)[s.Oldest])
 	case s.Count > someNonces:
-		flat.Prefetch(n.many.Peek(s.Block))
+		flat.Prefetch(&n.many.Peek(s.Block)[s.Count-1])
 	case s.Count > fewNonces:
-		flat.Prefetch(n.some.Peek(s.Block))
+		flat.Prefetch(&n.some.Peek(s.Block)[s.Count-1])
 	}
 }
 
@@ -80,14 +82,15 @@ func (o *Orders[T]) fetchAhead(calls []Call, guesses []guess) {
 	}
 	for i := range guesses {
 		if ref := guesses[i].order; ref != 0 {
-			o.fetchAround(o.open.Peek(ref))
+			o.Prefetch(o.open.Peek(ref))
 		}
 	}
-	o.open.PrefetchFree(len(calls) / 2)
+	o.open.PrefetchFree(len(calls) / 8)
+	o.accounts.PrefetchFree(len(calls) / 16)
 }
 
-// fetchAround fetches what closing an order touches.
-func (o *Orders[T]) fetchAround(order *Order[T]) {
+// Prefetch starts to fetch what closing an order touches, and calls Near. It only saves time.
+func (o *Orders[T]) Prefetch(order *Order[T]) {
 	if order.id == 0 {
 		return
 	}
@@ -114,6 +117,6 @@ func (o *Orders[T]) fetchTakers() {
 		flat.Prefetch(o.open.Peek(w.Taker))
 	}
 	if w := o.waiting.Peek(4); w != nil && w.Taker != 0 {
-		o.fetchAround(o.open.Peek(w.Taker))
+		o.Prefetch(o.open.Peek(w.Taker))
 	}
 }

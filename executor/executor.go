@@ -108,7 +108,9 @@ type Executor struct {
 	nonces  nonces
 	grants  grant.Table
 	shelf   shelf
-	orders  interface { // or nil
+	// unverified is the page that is being executed, until its grants have been checked on all cores.
+	unverified iter.Seq2[protocol.Entry, protocol.Call]
+	orders     interface { // or nil
 		hasAccount(*protocol.PublicKey) bool
 		settle(protocol.Stamp)
 		forget()
@@ -190,13 +192,13 @@ func (x *Executor) Run(ctx context.Context, network *client.Client) error {
 		func(certificate *protocol.Certificate) error { return x.Settle(certificate.Result.Settled()) })
 }
 
-// Apply executes calls, whose positions must run on from Next. It reads them twice, and their payloads must stay unchanged meanwhile.
+// Apply executes calls, whose positions must run on from Next. It may read them twice, and their payloads must stay unchanged meanwhile.
 // Run calls it for each page, and a venue's tests can instead.
 func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	if err := x.usable(); err != nil {
 		return err
 	}
-	x.grants.VerifyAhead(calls)
+	x.unverified = calls
 	var err error
 	group := x.group[:0]
 	for entry, call := range calls {
@@ -210,6 +212,7 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 		}
 	}
 	x.steps(group)
+	x.unverified = nil
 	x.flush()
 	return cmp.Or(x.usable(), err)
 }

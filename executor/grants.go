@@ -23,7 +23,7 @@ type Call struct {
 }
 
 // Granted reports whether the call's key acts for another owner.
-func (c *Call) Granted() bool { return c.Key != c.Owner }
+func (c *Call) Granted() bool { return !flat.Same(&c.Key, &c.Owner) }
 
 var errTraded = errors.New("the key has traded for itself, so grant a fresh one")
 
@@ -69,6 +69,10 @@ func (x *Executor) findOwner(call *Call) error {
 
 // applyGrant refuses to give an owner a key that has an account, since the key could then no longer cancel that account's orders.
 func (x *Executor) applyGrant(call *Call, m *grant.Message) error {
+	if x.unverified != nil {
+		x.grants.VerifyAhead(x.unverified)
+		x.unverified = nil
+	}
 	key := x.nonces.signers.Find(&m.Key)
 	if !m.Revokes() && (key != 0 || x.orders != nil && x.orders.hasAccount(&m.Key)) {
 		if _, err := x.grants.Owner(call.Entry, m.Key); errors.Is(err, grant.ErrNoGrant) {

@@ -43,7 +43,9 @@ type signer struct {
 	// The key's highest spent nonces are in Few, or in the Block of a pool that fits their Count.
 	Few   [fewNonces]uint64
 	Block flat.Ref
-	Count uint16
+	Count uint8
+	// A full window is a ring that begins at Oldest, so the usual nonce costs one write.
+	Oldest uint8
 	// Filled says that all below those count as spent too. So a replacement is recognised however late it is signed.
 	Filled bool
 	// Guest says that the key came once the lasting places were gone. Keys cost nothing, so those can run out.
@@ -84,19 +86,25 @@ func (n *nonces) window(s *signer) []uint64 {
 	case s.Count <= someNonces:
 		return n.some.At(s.Block)[:s.Count]
 	}
-	return n.many.At(s.Block)[:s.Count]
+	ring := n.many.At(s.Block)
+	if s.Oldest > 0 {
+		turned := *ring
+		copy(ring[copy(ring[:], turned[s.Oldest:]):], turned[:])
+		s.Oldest = 0
+	}
+	return ring[:s.Count]
 }
 
 // move gives a key's nonces a place that fits them.
 func (n *nonces) move(s *signer, spent []uint64) {
-	spent = append(make([]uint64, 0, nonceWindow), spent...)
+	spent, s.Oldest = append(make([]uint64, 0, nonceWindow), spent...), 0
 	switch {
 	case s.Count > someNonces:
 		n.many.Remove(s.Block)
 	case s.Count > fewNonces:
 		n.some.Remove(s.Block)
 	}
-	switch s.Count, s.Block = uint16(len(spent)), 0; {
+	switch s.Count, s.Block = uint8(len(spent)), 0; {
 	case s.Count > someNonces:
 		s.Block, _ = n.many.Add()
 	case s.Count > fewNonces:
@@ -106,6 +114,8 @@ func (n *nonces) move(s *signer, spent []uint64) {
 }
 
 func (n *nonces) isStale(nonce uint64) bool { return timeOf(nonce) < *n.now-freshTime }
+
+func (n *nonces) isStaleDefault(nonce uint64) bool { return isDefault(nonce) && n.isStale(nonce) }
 
 func (n *nonces) isFresh(nonce uint64) bool {
 	return !n.isStale(nonce) && timeOf(nonce) <= *n.now+freshTime
@@ -117,7 +127,16 @@ func (n *nonces) check(key flat.Ref, nonce uint64) error {
 		return nil
 	}
 	s := n.signers.Value(key)
-	_, err := s.find(n.window(s), nonce)
+	if s.Oldest == 0 {
+		_, err := s.find(n.window(s), nonce)
+		return err
+	}
+	ring := n.many.Peek(s.Block)
+	if nonce < ring[0] {
+		_, err := s.find(ring[s.Oldest:], nonce)
+		return err
+	}
+	_, err := s.find(ring[:s.Oldest], nonce)
 	return err
 }
 
@@ -144,7 +163,7 @@ func (n *nonces) spend(call *Call, nonce uint64) error {
 		guest, later = n.signers.Value(call.signer).Guest, call.signer > firstKeys
 	}
 	switch {
-	case guest && !n.isFresh(nonce), later && isDefault(nonce) && n.isStale(nonce):
+	case guest && !n.isFresh(nonce), later && n.isStaleDefault(nonce):
 		return ErrStaleNonce
 	case call.signer != 0:
 	case guest && n.guests.Len() >= n.places:
@@ -160,6 +179,18 @@ func (n *nonces) spend(call *Call, nonce uint64) error {
 
 func (n *nonces) add(key flat.Ref, nonce uint64) error {
 	s := n.signers.Value(key)
+	if s.Count == nonceWindow {
+		ring := n.many.At(s.Block)
+		if nonce > ring[(s.Oldest-1)%nonceWindow] && (key <= firstKeys || !n.isStaleDefault(ring[(s.Oldest+1)%nonceWindow])) {
+			ring[s.Oldest], s.Oldest = nonce, (s.Oldest+1)%nonceWindow
+			return nil
+		}
+	}
+	if s.Oldest > 0 { // a spent nonce need not turn the ring
+		if err := n.check(key, nonce); err != nil {
+			return err
+		}
+	}
 	spent := n.window(s)
 	if len(spent) == cap(spent) && key > firstKeys {
 		spent = n.dropStale(s, spent)
@@ -174,7 +205,7 @@ func (n *nonces) add(key flat.Ref, nonce uint64) error {
 	case len(spent) == cap(spent):
 		n.move(s, slices.Insert(append(make([]uint64, 0, nonceWindow), spent...), at, nonce))
 	default:
-		s.Count = uint16(len(slices.Insert(spent, at, nonce)))
+		s.Count = uint8(len(slices.Insert(spent, at, nonce)))
 	}
 	s.Filled = s.Filled || s.Count == nonceWindow
 	return nil

@@ -27,7 +27,7 @@ type Name struct {
 
 // means reports whether two names of one owner and nonce may mean one order.
 func (n *Name) means(other *Name) bool {
-	return n.Key == other.Key || n.Key == protocol.PublicKey{} || other.Key == protocol.PublicKey{}
+	return flat.Same(&n.Key, &other.Key) || n.Key == protocol.PublicKey{} || other.Key == protocol.PublicKey{}
 }
 
 // OrderID stands for an open order in a venue's own links and tables. It is never zero, and is reused once the order is closed.
@@ -129,7 +129,7 @@ func nonceHash(owner *protocol.PublicKey, nonce uint64) uint32 { return flat.Has
 // withNonce returns an owner's oldest order with a nonce, or zero.
 func (o *Orders[T]) withNonce(name *Name) flat.Ref {
 	for ref := range o.byNonce.Candidates(nonceHash(&name.Owner, name.Nonce)) {
-		if order := o.open.Peek(ref); order.Nonce == name.Nonce && order.Owner == name.Owner {
+		if order := o.open.Peek(ref); order.Nonce == name.Nonce && flat.Same(&order.Owner, &name.Owner) {
 			return ref
 		}
 	}

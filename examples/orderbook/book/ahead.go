@@ -43,7 +43,9 @@ func (b *Book) fetchAround(o *order) {
 	if t.Before != 0 {
 		executor.Prefetch(&b.orders.Get(t.Before).Data.After)
 	}
-	if t.After != 0 {
+	if t.After != 0 && t.Before == 0 { // the next taker may want all of it
+		executor.Prefetch(b.orders.Get(t.After))
+	} else if t.After != 0 {
 		executor.Prefetch(&b.orders.Get(t.After).Data.Before)
 	}
 	if t.Arrival == 0 && b.crosses(o) { // it is a held taker

@@ -4,8 +4,8 @@ import "math"
 
 // crosses reports whether an order would trade.
 func (b *Book) crosses(o *order) bool {
-	makers := b.side(o.Data.Market, !o.Data.Sells).levels
-	return len(makers) > 0 && makers[len(makers)-1].rank >= rankOf(o.Data.Price, !o.Data.Sells)
+	makers := b.side(o.Data.Market, !o.Data.Sells)
+	return makers.count > 0 && makers.best >= rankOf(o.Data.Price, !o.Data.Sells)
 }
 
 // take executes a taker whose delay has ended.
@@ -44,6 +44,9 @@ func (b *Book) firstMaker(l *level, upTo uint64) *order {
 }
 
 func (b *Book) fill(taker, maker *order) {
+	if maker.Data.Quantity <= taker.Data.Quantity {
+		b.orders.Prefetch(maker)
+	}
 	quantity := min(taker.Data.Quantity, maker.Data.Quantity)
 	taker.Data.Quantity -= quantity
 	maker.Data.Quantity -= quantity

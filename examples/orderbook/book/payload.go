@@ -1,9 +1,10 @@
 package book
 
 import (
-	"bytes"
-	"strconv"
+	"math"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"tidewater/protocol"
 )
@@ -61,14 +62,7 @@ func parse(payload []byte) (r request) {
 		}
 	}
 	var words [4][]byte
-	count := 0
-	for word := range bytes.FieldsSeq(payload) {
-		if count == len(words) {
-			return r
-		}
-		words[count] = word
-		count++
-	}
+	count := split(payload, &words)
 	is := func(i int, word string) bool { return string(words[i]) == word }
 	switch all := is(1, "all") && r.terms.Market == 0; {
 	case count == 4 && (is(0, "buy") || is(0, "sell")):
@@ -95,8 +89,40 @@ func parseKey(word []byte, into *protocol.PublicKey) bool {
 	return err == nil
 }
 
+// split is bytes.Fields for up to four words, and returns 0 for more. It and parseNumber
+// do without the library, which took a tenth of the book's time.
+func split(text []byte, words *[4][]byte) (count int) {
+	for start, at := 0, 0; at <= len(text); {
+		for at < len(text) && text[at]-'!' < utf8.RuneSelf-'!' {
+			at++
+		}
+		next, size := ' ', 1
+		if at < len(text) && text[at] != ' ' {
+			if next, size = utf8.DecodeRune(text[at:]); !unicode.IsSpace(next) {
+				at += size
+				continue
+			}
+		}
+		if at > start {
+			if count == len(words) {
+				return 0
+			}
+			words[count], count = text[start:at], count+1
+		}
+		start, at = at+size, at+size
+	}
+	return count
+}
+
 func parseNumber(word []byte, into *uint64) bool {
-	value, err := strconv.ParseUint(string(word), 10, 64)
+	const surelyFits = 19
+	var value uint64
+	for i, digit := range word {
+		if digit -= '0'; digit > 9 || i >= surelyFits && value > (math.MaxUint64-uint64(digit))/10 {
+			return false
+		}
+		value = 10*value + uint64(digit)
+	}
 	*into = value
-	return err == nil
+	return len(word) > 0
 }

@@ -35,6 +35,14 @@ type level struct {
 type side struct {
 	levels []level // by rank, so the best is last
 	count  int
+	// worst and best repeat the ranks at its ends, which saves reading them.
+	worst, best uint64
+}
+
+func (s *side) setLevels(levels []level) {
+	if s.levels = levels; len(levels) > 0 {
+		s.worst, s.best = levels[0].rank, levels[len(levels)-1].rank
+	}
 }
 
 // rankOf is higher for the better price.
@@ -57,7 +65,7 @@ func (b *Book) side(market Market, sells bool) *side {
 // guess returns where a rank's level would be if the side's prices were evenly spread. The side must have a level.
 func (s *side) guess(rank uint64) int {
 	last := len(s.levels) - 1
-	worst, best := s.levels[0].rank, s.levels[last].rank
+	worst, best := s.worst, s.best
 	switch {
 	case rank >= best:
 		return last
@@ -84,7 +92,7 @@ func (s *side) levelOf(rank uint64) int {
 	}
 	at, found := slices.BinarySearchFunc(s.levels[low:high], rank, func(l level, rank uint64) int { return cmp.Compare(l.rank, rank) })
 	if at += low; !found {
-		s.levels = slices.Insert(s.levels, at, level{rank: rank})
+		s.setLevels(slices.Insert(s.levels, at, level{rank: rank}))
 	}
 	return at
 }
@@ -93,7 +101,7 @@ func (s *side) levelOf(rank uint64) int {
 func (b *Book) rest(o *order, kind uint8) {
 	s := b.side(o.Data.Market, o.Data.Sells)
 	full := s.count >= maxResting || s.count >= sureResting && b.resting >= crowded
-	if full && o.Data.rank() <= s.levels[0].rank {
+	if full && o.Data.rank() <= s.worst {
 		b.drop(o, errSideFull)
 		return
 	}
@@ -146,7 +154,7 @@ func (b *Book) unrest(o *order) {
 		l.queues[t.Queue].last = t.Before
 	}
 	if l.queues == [2]queue{} {
-		if s.levels = slices.Delete(s.levels, at, at+1); 4*len(s.levels)+64 < cap(s.levels) {
+		if s.setLevels(slices.Delete(s.levels, at, at+1)); 4*len(s.levels)+64 < cap(s.levels) {
 			s.levels = slices.Clone(s.levels)
 		}
 	}

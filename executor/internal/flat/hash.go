@@ -34,3 +34,8 @@ func fold(a, b uint64) uint64 {
 	high, low := bits.Mul64(a, b)
 	return high ^ low
 }
+
+// Same is == for accounts, without the call that the compiler makes for 32 bytes.
+func Same(a, b *protocol.PublicKey) bool {
+	return [16]byte(a[:]) == [16]byte(b[:]) && [16]byte(a[16:]) == [16]byte(b[16:])
+}
