@@ -5,43 +5,45 @@ import (
 	"tidewater/protocol"
 )
 
-// A call follows about ten links through memory, and a large venue waits 100 to 300 ns for each. So the executor takes
-// calls in groups, and fetches one link of each at a time, which overlaps the waits. Nothing in this file changes a result.
-const groupCalls = 64
+// A call follows about ten links through memory, and a large venue waits 100 to 300 ns for each. So calls pass through a
+// short line, and each step in it fetches one more link while an earlier call executes. Nothing in this file changes a result.
+const lineSteps = 5
+
+// lineCall is a call in the line, with what it will probably touch.
+type lineCall struct {
+	Call
+	owner               *protocol.PublicKey
+	ownerHash, nameHash uint32
+	key, account, order flat.Ref
+}
+
+// line has its calls by position. It is zero between pages.
+type line [8]lineCall
+
+func (l *line) at(position uint64) *lineCall { return &l[position%uint64(len(l))] }
 
 // Prefetch starts to bring a value into the processor's cache. It is for [OrdersConfig.Ahead] and Near.
 func Prefetch[T any](value *T) { flat.Prefetch(value) }
 
-// guess is what a call will probably touch.
-type guess struct {
-	owner                  *protocol.PublicKey
-	hash                   uint32
-	signer, account, order flat.Ref
-	nonce                  uint64
-}
+// fetchAhead takes each call in the line one step further, up to the newest.
+func (x *Executor) fetchAhead(newest uint64) {
+	signers := x.nonces.signers
+	c := x.line.at(newest)
+	c.owner, c.ownerHash, c.key, c.account, c.order = &c.Key, flat.HashWith(&c.Key, 0), 0, 0, 0
+	signers.Index.Prefetch(c.ownerHash)
 
-func (x *Executor) fetchAhead(calls []Call) {
-	guesses, signers := x.guesses[:len(calls)], x.nonces.signers
-	for i := range calls {
-		guesses[i] = guess{owner: &calls[i].Key, hash: flat.Hash(&calls[i].Key)}
-		signers.Index.Prefetch(guesses[i].hash)
+	c = x.line.at(newest - 1)
+	if c.key = signers.Index.Guess(c.ownerHash); c.key != 0 {
+		flat.Prefetch(signers.Peek(c.key))
 	}
-	for i := range calls {
-		g := &guesses[i]
-		if g.signer = signers.Index.Guess(g.hash); g.signer != 0 {
-			flat.Prefetch(signers.Peek(g.signer))
-		}
-	}
-	for i := range calls {
-		if g := &guesses[i]; g.signer != 0 {
-			s := &signers.Peek(g.signer).Value
-			if x.nonces.prefetch(s); !flat.Same(&s.Owner, &calls[i].Key) && s.Owner != (protocol.PublicKey{}) {
-				g.owner, g.hash = &s.Owner, flat.Hash(&s.Owner)
-			}
+	if c = x.line.at(newest - 2); c.key != 0 {
+		s := &signers.Peek(c.key).Value
+		if x.nonces.prefetch(s); s.Until != 0 && !flat.Same(&s.Owner, &c.Key) {
+			c.owner, c.ownerHash = &s.Owner, flat.HashWith(&s.Owner, 0)
 		}
 	}
 	if x.orders != nil {
-		x.orders.fetchAhead(calls, guesses)
+		x.orders.fetchAhead(&x.line, newest-2)
 	}
 }
 
@@ -56,37 +58,33 @@ func (n *nonces) prefetch(s *signer) {
 	}
 }
 
-func (o *Orders[T]) fetchAhead(calls []Call, guesses []guess) {
-	for i := range guesses {
-		o.accounts.Index.Prefetch(guesses[i].hash)
-		if guesses[i].nonce = calls[i].Nonce; o.config.Ahead != nil {
-			guesses[i].nonce = o.config.Ahead(&calls[i])
+func (o *Orders[T]) fetchAhead(l *line, newest uint64) {
+	if c := l.at(newest); c.Payload != nil {
+		nonce := c.Nonce
+		if o.config.Ahead != nil {
+			nonce = o.config.Ahead(&c.Call)
+		}
+		if c.nameHash = nonceHash(c.owner, nonce); nonce == c.Nonce { // it may place an order
+			o.accounts.Index.Prefetch(c.ownerHash)
+		} else {
+			c.ownerHash = 0
+		}
+		o.byNonce.Prefetch(c.nameHash)
+	}
+	if c := l.at(newest - 1); c.ownerHash == 0 {
+		if c.order = o.byNonce.Guess(c.nameHash); c.order != 0 {
+			flat.Prefetch(o.open.Peek(c.order))
+		}
+	} else if c.account = o.accounts.Index.Guess(c.ownerHash); c.account != 0 {
+		flat.Prefetch(o.accounts.Peek(c.account))
+	}
+	if c := l.at(newest - 2); c.order != 0 {
+		o.Prefetch(o.open.Peek(c.order))
+	} else if c.account != 0 {
+		if ref := o.accounts.Peek(c.account).Value.Newest; ref != 0 {
+			flat.Prefetch(&o.open.Peek(ref).newer)
 		}
 	}
-	for i := range guesses {
-		g := &guesses[i]
-		if g.account = o.accounts.Index.Guess(g.hash); g.account != 0 {
-			flat.Prefetch(o.accounts.Peek(g.account))
-		}
-		g.hash = nonceHash(g.owner, g.nonce)
-		o.byNonce.Prefetch(g.hash)
-	}
-	for i := range guesses {
-		if g := &guesses[i]; g.account != 0 {
-			if g.order = o.byNonce.Guess(g.hash); g.order != 0 {
-				flat.Prefetch(o.open.Peek(g.order))
-			} else if newest := o.accounts.Peek(g.account).Value.Newest; newest != 0 {
-				flat.Prefetch(&o.open.Peek(newest).newer)
-			}
-		}
-	}
-	for i := range guesses {
-		if ref := guesses[i].order; ref != 0 {
-			o.Prefetch(o.open.Peek(ref))
-		}
-	}
-	o.open.PrefetchFree(len(calls) / 8)
-	o.accounts.PrefetchFree(len(calls) / 16)
 }
 
 // Prefetch starts to fetch what closing an order touches, and calls Near. It only saves time.
@@ -110,13 +108,13 @@ func (o *Orders[T]) Prefetch(order *Order[T]) {
 
 // fetchTakers fetches the takers that are a few releases away.
 func (o *Orders[T]) fetchTakers() {
-	if w := o.waiting.Peek(24); w != nil {
+	if w := o.waiting.Peek(12); w != nil {
 		flat.Prefetch(w)
 	}
-	if w := o.waiting.Peek(12); w != nil && w.Taker != 0 {
+	if w := o.waiting.Peek(6); w != nil && w.Taker != 0 {
 		flat.Prefetch(o.open.Peek(w.Taker))
 	}
-	if w := o.waiting.Peek(4); w != nil && w.Taker != 0 {
+	if w := o.waiting.Peek(2); w != nil && w.Taker != 0 {
 		o.Prefetch(o.open.Peek(w.Taker))
 	}
 }

@@ -100,8 +100,7 @@ type Executor struct {
 	execute func(*Call)
 	state   state
 	cause   cause
-	group   [groupCalls]Call
-	guesses [groupCalls]guess
+	line    line
 	busy    bool       // the venue's functions may be running
 	tables  sync.Mutex // held while the store is in use
 	store   flat.Store
@@ -114,7 +113,7 @@ type Executor struct {
 		hasAccount(*protocol.PublicKey) bool
 		settle(protocol.Stamp)
 		forget()
-		fetchAhead([]Call, []guess)
+		fetchAhead(*line, uint64)
 	}
 	batch []byte // events that the publisher has yet to get
 	saver saver
@@ -198,34 +197,29 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	if err := x.usable(); err != nil {
 		return err
 	}
-	x.unverified = calls
-	var err error
-	group := x.group[:0]
-	for entry, call := range calls {
-		if next := x.state.Next + uint64(len(group)); entry.Position != next {
-			err = fmt.Errorf("position %d was given, and %d is next", entry.Position, next)
-			break
-		}
-		if group = append(group, Call{Entry: entry, Key: call.Account, Nonce: call.Nonce, Payload: call.Payload}); len(group) == groupCalls {
-			x.steps(group)
-			group = group[:0]
-		}
-	}
-	x.steps(group)
-	x.unverified = nil
-	x.flush()
-	return cmp.Or(x.usable(), err)
-}
-
-func (x *Executor) steps(calls []Call) {
 	x.tables.Lock()
 	defer x.tables.Unlock()
-	x.busy = true
-	x.fetchAhead(calls)
-	for i := range calls {
-		x.step(&calls[i])
+	var err error
+	x.unverified, x.busy = calls, true
+	end := x.state.Next
+	for entry, call := range calls {
+		if entry.Position != end {
+			err = fmt.Errorf("position %d was given, and %d is next", entry.Position, end)
+			break
+		}
+		c := &x.line.at(end).Call
+		c.Entry, c.Key, c.Nonce, c.Payload, c.signer = entry, call.Account, call.Nonce, call.Payload, 0
+		x.fetchAhead(end)
+		if end++; end-x.state.Next > lineSteps {
+			x.step(&x.line.at(x.state.Next).Call)
+		}
 	}
-	x.busy = false
+	for x.state.Next < end {
+		x.step(&x.line.at(x.state.Next).Call)
+	}
+	x.unverified, x.busy, x.line = nil, false, line{}
+	x.flush()
+	return cmp.Or(x.usable(), err)
 }
 
 func (x *Executor) step(call *Call) {

@@ -78,7 +78,7 @@ type OrdersConfig[T any] struct {
 	Tripped func(owner protocol.PublicKey)
 
 	// These two only save time, in a venue that outgrows the processor's cache. They may Prefetch, and must change no table.
-	// Ahead sees each call a little early, without its Owner, and returns the nonce of the order that it places or cancels.
+	// Ahead sees most calls a little early, without its Owner, and returns the nonce of the order that it places or cancels.
 	// Near sees an order that may soon be cancelled or released.
 	Ahead func(*Call) (nonce uint64)
 	Near  func(*Order[T])

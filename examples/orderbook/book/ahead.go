@@ -14,7 +14,8 @@ func (b *Book) requestOf(call *executor.Call) *request {
 	position := call.Entry.Position
 	p := &b.requests[position%uint64(len(b.requests))]
 	if p.next != position+1 {
-		p.next, p.request = position+1, parse(call.Payload)
+		p.next = position + 1
+		p.parse(call.Payload)
 	}
 	return &p.request
 }

@@ -40,7 +40,7 @@ type Book struct {
 	sides   [markets][2]side
 	resting int
 
-	requests [64]parsed // by position
+	requests [8]parsed // by position
 	scratch  []byte
 }
 

@@ -189,7 +189,8 @@ func (s *earlierState) differsFromReplay(dir string, earlier Earlier) (bool, err
 	}
 	// Anybody could send today's payloads before they had a meaning. A plain key's "cancel NONCE of KEY" still has none.
 	err = earlier.Follow(first, func(entry protocol.Entry, call protocol.Call) error {
-		if r := parse(call.Payload); r.verb >= cancelAll || r.terms.Market != 0 && r.verb != junk && r.verb != cancelOf {
+		var r request
+		if r.parse(call.Payload); r.verb >= cancelAll || r.terms.Market != 0 && r.verb != junk && r.verb != cancelOf {
 			return errFoundNew
 		} else if entry.Position >= last {
 			return errNoneNew

@@ -55,7 +55,8 @@ type request struct {
 	key    protocol.PublicKey
 }
 
-func parse(payload []byte) (r request) {
+func (r *request) parse(payload []byte) {
+	*r = request{}
 	if len(payload) > 2 && payload[2] == ' ' {
 		if r.terms.Market = marketOf(payload[:2]); r.terms.Market != 0 {
 			payload = payload[3:]
@@ -79,7 +80,6 @@ func parse(payload []byte) (r request) {
 	case count == 4 && is(2, "of") && parseNumber(words[1], &r.number) && parseKey(words[3], &r.key):
 		r.verb = cancelOf
 	}
-	return r
 }
 
 func parseKey(word []byte, into *protocol.PublicKey) bool {

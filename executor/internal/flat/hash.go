@@ -39,3 +39,10 @@ func fold(a, b uint64) uint64 {
 func Same(a, b *protocol.PublicKey) bool {
 	return [16]byte(a[:]) == [16]byte(b[:]) && [16]byte(a[16:]) == [16]byte(b[16:])
 }
+
+func equal[K comparable](a, b *K) bool {
+	if account, ok := any(a).(*protocol.PublicKey); ok {
+		return Same(account, any(b).(*protocol.PublicKey))
+	}
+	return *a == *b
+}

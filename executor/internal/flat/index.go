@@ -137,7 +137,7 @@ func NewMap[K comparable, V any](s *Store, name string, limit int) *Map[K, V] {
 // Find returns a key's Ref, or zero.
 func (m *Map[K, V]) Find(key *K) Ref {
 	for ref := range m.Index.Candidates(Hash(key)) {
-		if m.Peek(ref).Key == *key {
+		if equal(&m.Peek(ref).Key, key) {
 			return ref
 		}
 	}

@@ -28,7 +28,9 @@ func (p *Pool[T]) Full() bool { return p.Len() == p.values.limit }
 func (p *Pool[T]) Add() (Ref, *T) {
 	var ref Ref
 	if p.free.Cells > 0 {
-		ref = p.free.pop()
+		if ref = p.free.pop(); p.free.Cells > 0 {
+			Prefetch(p.Peek(p.free.cells[p.free.Cells-1]))
+		}
 	} else {
 		p.values.Cells++
 		ref = Ref(p.values.Cells)
@@ -60,12 +62,5 @@ func (p *Pool[T]) Refs() iter.Seq[Ref] {
 				return
 			}
 		}
-	}
-}
-
-// PrefetchFree starts to fetch the values that the next few calls of Add will give.
-func (p *Pool[T]) PrefetchFree(count int) {
-	for _, ref := range p.free.cells[max(p.free.Cells-count, 0):p.free.Cells] {
-		Prefetch(p.Peek(ref))
 	}
 }
