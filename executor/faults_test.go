@@ -232,3 +232,20 @@ func FuzzASnapshotThatOpensIsSound(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryCopySavesAtTheSamePositions(t *testing.T) {
+	t.Parallel()
+	var s *sums
+	s = newSums(t.TempDir(), nil, func(c *Config) { c.Begin = func() error { return s.Import(Past{Next: mustSaveEvery - 1, Time: today}) } })
+	must(0, s.open())
+	s.save() // it is busy when the position comes
+	must(0, s.feed(mustSaveEvery+2, usualCall))
+	s.Read(func() {
+		if s.totals.Len() != 3 {
+			t.Errorf("it has %d totals", s.totals.Len())
+		}
+	})
+	if must(0, s.Close()); !slices.ContainsFunc(s.saved, func(s Snapshot) bool { return s.Position == mustSaveEvery }) {
+		t.Errorf("it saved %v", s.saved)
+	}
+}

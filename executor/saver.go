@@ -12,6 +12,8 @@ const (
 	saveEvery = 1 << 22
 	// mustSaveEvery bounds them even then, since execution waits. So all copies have these snapshots.
 	mustSaveEvery = 4 * saveEvery
+	// maxUnshelved bounds the grants and revocations in memory, since only a snapshot moves them to the shelf.
+	maxUnshelved = 1 << 17
 	// saveMinute and idleTime bring snapshots on a slower feed, which together take at most 1/restFactor of the time.
 	saveMinute = 60 * protocol.Second
 	idleTime   = protocol.Second
@@ -66,10 +68,11 @@ func (x *Executor) progress() Snapshot {
 func (x *Executor) hasChanged() bool { return x.progress() != x.saver.at }
 
 func (x *Executor) saveBefore(entry *protocol.Entry) {
-	if entry.Position%mustSaveEvery == 0 {
+	must := entry.Position%mustSaveEvery == 0 || len(x.grants.Grants)+len(x.grants.Revoked) >= maxUnshelved
+	if must {
 		x.saver.wait()
 	}
-	due := entry.Position%saveEvery == 0 && x.saver.isFree() || entry.Time/saveMinute > x.state.Time/saveMinute && x.saver.isRested()
+	due := must || entry.Position%saveEvery == 0 && x.saver.isFree() || entry.Time/saveMinute > x.state.Time/saveMinute && x.saver.isRested()
 	if due && x.hasChanged() {
 		x.save()
 	}

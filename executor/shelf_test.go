@@ -121,3 +121,16 @@ func TestTheHashCoversGrantsWhereverTheyAreKept(t *testing.T) {
 		t.Error("the hash depends on snapshots, or not on the grants")
 	}
 }
+
+func TestAFloodOfGrantsLeavesTheMemory(t *testing.T) {
+	t.Parallel()
+	s := openSums(t, t.TempDir(), nil)
+	s.grants.Revoked, s.saver.rested = map[string]bool{}, today.Time().AddDate(100, 0, 0)
+	for stranger := range maxUnshelved - 1 {
+		s.grants.Revoked[fmt.Sprint(stranger)] = true
+	}
+	must(s.send(desk, revoked))
+	if got := must(s.send(desk, granted)); len(s.grants.Revoked) > 0 || !strings.Contains(got, "the key is revoked") {
+		t.Errorf("it keeps %d revocations, and says %q", len(s.grants.Revoked), got)
+	}
+}
