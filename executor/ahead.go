@@ -106,6 +106,13 @@ func (o *Orders[T]) Prefetch(order *Order[T]) {
 	}
 }
 
+// PrefetchData starts to fetch an order's Data, unless the ID is zero. Unlike Get, it does not wait for the memory.
+func (o *Orders[T]) PrefetchData(id OrderID) {
+	if id != 0 {
+		flat.Prefetch(&o.open.Peek(flat.Ref(id)).Data)
+	}
+}
+
 // fetchTakers fetches the takers that are a few releases away.
 func (o *Orders[T]) fetchTakers() {
 	if w := o.waiting.Peek(12); w != nil {

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"tidewater/protocol"
@@ -94,16 +95,19 @@ func (x *Executor) save() {
 	for _, region := range x.store.Regions {
 		state.Tables = append(state.Tables, region.Freeze())
 	}
+	var thaw sync.WaitGroup
+	thaw.Go(func() {
+		for _, region := range x.store.Regions {
+			region.Thaw()
+		}
+	})
 	records := x.grants.Records()
 	x.grants.Shelved()
 	done, snapshot := make(chan struct{}), x.progress()
 	x.shelf.saving, s.done, s.at = records, done, snapshot
 	x.publisher.send(job{then: func(logged int64, mail mailState) {
 		defer close(done)
-		for _, region := range x.store.Regions {
-			region.Thaw()
-		}
-		if x.sound.Err() != nil {
+		if thaw.Wait(); x.sound.Err() != nil {
 			return
 		}
 		s.kept = kept{Logged: logged, Mail: mail, Records: records, Shelved: s.kept.Shelved}

@@ -21,6 +21,11 @@ func (b *Book) requestOf(call *executor.Call) *request {
 }
 
 func (b *Book) readAhead(call *executor.Call) uint64 {
+	if earlier := &b.requests[(call.Entry.Position-1)%uint64(len(b.requests))]; earlier.verb == place { // its level has come by now
+		if t, s := &earlier.terms, b.side(earlier.terms.Market, earlier.terms.Sells); s.count > 0 && !b.crosses(t) {
+			b.orders.PrefetchData(s.levels[min(s.search(t.rank()), len(s.levels)-1)].queues[direct].last)
+		}
+	}
 	switch r := b.requestOf(call); r.verb {
 	case place:
 		b.fetchLevel(&r.terms)
@@ -41,20 +46,12 @@ func (b *Book) fetchAround(o *order) {
 	if t.Before == 0 || t.After == 0 {
 		b.fetchLevel(t)
 	}
-	if t.Before != 0 {
-		executor.Prefetch(&b.orders.Get(t.Before).Data.After)
-	}
-	if t.After != 0 && t.Before == 0 { // the next taker may want all of it
-		executor.Prefetch(b.orders.Get(t.After))
-	} else if t.After != 0 {
-		executor.Prefetch(&b.orders.Get(t.After).Data.Before)
-	}
-	if t.Arrival == 0 && b.crosses(o) { // it is a held taker
+	b.orders.PrefetchData(t.Before)
+	b.orders.PrefetchData(t.After)
+	if t.Arrival == 0 && b.crosses(t) { // it is a held taker
 		makers := b.side(t.Market, !t.Sells).levels
 		for _, q := range makers[len(makers)-1].queues {
-			if q.first != 0 {
-				executor.Prefetch(b.orders.Get(q.first))
-			}
+			b.orders.PrefetchData(q.first)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (b *Book) place(call *executor.Call, t terms) error {
 	switch {
 	case err != nil:
 		return err
-	case !b.crosses(o):
+	case !b.crosses(&t):
 		b.rest(o, direct)
 	default:
 		placed := *o // a failed Hold closes it

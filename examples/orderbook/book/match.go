@@ -3,9 +3,9 @@ package book
 import "math"
 
 // crosses reports whether an order would trade.
-func (b *Book) crosses(o *order) bool {
-	makers := b.side(o.Data.Market, !o.Data.Sells)
-	return makers.count > 0 && makers.best >= rankOf(o.Data.Price, !o.Data.Sells)
+func (b *Book) crosses(t *terms) bool {
+	makers := b.side(t.Market, !t.Sells)
+	return makers.count > 0 && makers.best >= rankOf(t.Price, !t.Sells)
 }
 
 // take executes a taker whose delay has ended.

@@ -75,8 +75,8 @@ func (s *side) guess(rank uint64) int {
 	return int(float64(rank-worst)/float64(best-worst)*float64(last) + 0.5)
 }
 
-// levelOf returns the index of a rank's level, which it adds if there is none. It searches outwards from a guess, which touches less memory.
-func (s *side) levelOf(rank uint64) int {
+// search returns where a rank's level is or belongs. It goes outwards from a guess, which touches less memory.
+func (s *side) search(rank uint64) int {
 	low, high := 0, 0
 	if len(s.levels) > 0 {
 		if low = s.guess(rank); s.levels[low].rank == rank {
@@ -90,8 +90,14 @@ func (s *side) levelOf(rank uint64) int {
 	for step := 1; high < len(s.levels) && s.levels[high-1].rank < rank; step *= 2 {
 		low, high = high, min(high+step, len(s.levels))
 	}
-	at, found := slices.BinarySearchFunc(s.levels[low:high], rank, func(l level, rank uint64) int { return cmp.Compare(l.rank, rank) })
-	if at += low; !found {
+	at, _ := slices.BinarySearchFunc(s.levels[low:high], rank, func(l level, rank uint64) int { return cmp.Compare(l.rank, rank) })
+	return low + at
+}
+
+// levelOf returns the index of a rank's level, which it adds if there is none.
+func (s *side) levelOf(rank uint64) int {
+	at := s.search(rank)
+	if at == len(s.levels) || s.levels[at].rank != rank {
 		s.setLevels(slices.Insert(s.levels, at, level{rank: rank}))
 	}
 	return at
