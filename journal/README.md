@@ -144,6 +144,7 @@ Start here. The later sections list the other entries by subject.
 | [The feed filtered by account](account-filter.md) | A long poll on followers, its index, and 10,000 readers. |
 | [The page for support staff](support-page.md) | What the browser verifies, and what the follower does. |
 | [Grants](grants.md) | How wallets and passkeys trade, and why a revocation is permanent. |
+| [A package for executors](executor.md) | Snapshots, hashes and owners' events for any venue, and what limits the book's speed. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
 | [Holding the settled time](holding-the-settled-time.md) | Why a leader can no longer choose its taker, and what takers pay for it. |
 | [What a cut owes](what-a-cut-owes.md) | Two cures for a hidden lane, and what each leaves open. |

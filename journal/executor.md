@@ -1,0 +1,56 @@
+# A package for executors
+
+## The problem
+
+The example book ran 7,000 calls a second, since it wrote its whole state as JSON after each page. It took 20,000 accounts and told no trader anything. The rules on nonces, cancels and takers had cost [several bugs](nonces-for-each-key.md) in that one example, and every venue had to copy them. The target was 1,000,000 calls a second on 4 cores with 2 million accounts, and a restart within 10 s.
+
+## Who owns the state
+
+| Option (all but the last only argued) | Verdict |
+|---|---|
+| The venue gives Save and Load | A background save needs copy-on-write in every venue, and a forgotten field shows only after a kill. |
+| A second replica that stops to save | Twice the work of the busiest core. |
+| A key-value store on disk | Microseconds for each call. |
+| Tables of values without pointers, which the executor owns | Chosen. Saving, loading and hashing need no code in a venue, and the garbage collector sees none of it. |
+
+A snapshot marks all tables frozen. A goroutine copies them aside, and execution copies any 4 KiB that it reaches first. So pointers into tables never move, and memory doubles. Go leaves any bytes in a struct's padding, so that is zeroed before hashing.
+
+The hash covers the tables' bytes, with their free lists. That is cheap, but a converted folder has other hashes than a replay with the same results. A sum over records would avoid that, but then no record could link to another by its index.
+
+A live copy releases takers at certificates, and a replay at the next entry. So a snapshot is named by its position and its count of releases, and those in mid-feed are taken just after an entry's releases.
+
+## Events
+
+Repeating calls after a kill writes the same bytes over the log's tail, and prints only what is new. That holds only while the rules stay the same. So a file marks a running folder, and other rules are refused until a clean stop.
+
+A queue for each reader needs a limit, and a second path for readers past it. A chain of events for each owner needs a table that junk can fill. So events go into blocks of 4 MiB with 1,024 buckets by owner, and a reader is only a place in them. An owner who shares a bucket with a busy maker scans that maker's events too.
+
+## Rules that changed
+
+- **Nonces.** 128 nonces for each of 2 million keys are 2 GB in every snapshot. Keys after the first 10,000 already had to use fresh default nonces. They may now use counters too, and their stale default nonces are dropped, since those are refused anyway.
+- **The switch** is a taker that was placed one delay before its deadline. So it obeys [the limits of the settled time](takers-after-a-stall.md), and live copies and replays merge the two in one order. After a stall an entry's time may be only 10 s old, which can trip a switch that the true settled time would not.
+- **No `cancel all` for one market.** It would walk all of an owner's orders for free, or need another table on every order's path.
+- **Old folders.** Anybody could send `cancel all` to a book of 0.6.0, which ignored it, and [a replay would then disagree](bug-book-cancels-of-other-keys.md). Asking for `-keep-results` after any junk would have stopped nearly every folder. So the conversion reads the feed between the first and last ignored payload.
+
+On 60 random feeds with grants, counters, default nonces and full sides, the new book printed exactly the lines of the one that it replaced. Folders that 0.6.0 wrote on a real network are in the tests. The snapshot's format is version 1, from e44244a5, and its tables took their present layout in the commit that made the window of nonces a ring.
+
+On five real operators, one copy was killed 20 times during 120,000 calls, and another ran into a limit on file size. Their logs and hashes equalled those of a steady copy and a replay. A reader that reconnected through the kills got the same 148,009 events as one that did not.
+
+## Speed
+
+A read that misses the cache takes 235 ns on these virtual machines, and 13 ns if many overlap. A call follows about ten links, so the floor is about 130 ns with perfect overlap, and 2.3 µs for a call that misses every time.
+
+| Change | 2 million accounts, medians of three |
+|---|---|
+| No fetching ahead | 575,000 (355,000 to 615,000), on a busy host |
+| Fetching one link of each of 64 calls at a time | 689,000 (463,000 to 725,000), alternating with the row above |
+| A ring for a full window of nonces, a parser of its own, and the sides' end prices kept apart | 893,000 (820,000 to 925,000), on a quieter host, so the gain is not known |
+| A line of six calls in place of groups, to overlap fetching with work | 888,000 (808,000 to 911,000), alternating with the row above |
+
+I expected the line to gain a fifth, since a fifth of the profile was in the prefetch instruction. It gained nothing, and that share stayed. The instruction seems to wait for the page walk, which is slow under virtualisation. Every variant gave the same hashes.
+
+**What stands in the way.** With 2,000 accounts a call still takes 0.9 µs, and no function has a tenth of it. So the limit is now one goroutine's instructions more than memory, and the target is missed by 11%, or 20% with the feed. Parsing and encoding events are a fifth of that goroutine, and could move to the idle cores. Splitting by market would need nonces for each market.
+
+## The rollup
+
+`evm/` shares nothing with this but `FollowSettled`. Its nonces are Ethereum's, it has no grants or takers, and its state is go-ethereum's database, committed with each block. Using the executor would change what it stores and delete no rule, so it stays as it is.
