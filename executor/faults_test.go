@@ -236,7 +236,9 @@ func FuzzASnapshotThatOpensIsSound(f *testing.F) {
 func TestEveryCopySavesAtTheSamePositions(t *testing.T) {
 	t.Parallel()
 	var s *sums
-	s = newSums(t.TempDir(), nil, func(c *Config) { c.Begin = func() error { return s.Import(Past{Next: mustSaveEvery - 1, Time: today}) } })
+	s = newSums(t.TempDir(), nil, func(c *Config) {
+		c.Begin = func() error { return s.Import(Past{Next: mustSaveEvery - 1, Time: today}) }
+	})
 	must(0, s.open())
 	s.save() // it is busy when the position comes
 	must(0, s.feed(mustSaveEvery+2, usualCall))

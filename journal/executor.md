@@ -43,7 +43,7 @@ A read that misses the cache takes 235 ns on these virtual machines, and 13 ns i
 | Change | 2 million accounts, medians of three |
 |---|---|
 | No fetching ahead | 575,000 (355,000 to 615,000), on a busy host |
-| Fetching one link of each of 64 calls at a time | 689,000 (463,000 to 725,000), alternating with the row above |
+| Fetching one link of each of 64 calls at a time (287e2275) | 689,000 (463,000 to 725,000), alternating with the row above |
 | A ring for a full window of nonces, a parser of its own, and the sides' end prices kept apart | 893,000 (820,000 to 925,000), on a quieter host, so the gain is not known |
 | A line of six calls in place of groups, to overlap fetching with work | 888,000 (808,000 to 911,000), alternating with the row above |
 

@@ -96,8 +96,9 @@ func split(text []byte, words *[4][]byte) (count int) {
 		for at < len(text) && text[at]-'!' < utf8.RuneSelf-'!' {
 			at++
 		}
-		next, size := ' ', 1
+		size := 1
 		if at < len(text) && text[at] != ' ' {
+			var next rune
 			if next, size = utf8.DecodeRune(text[at:]); !unicode.IsSpace(next) {
 				at += size
 				continue
