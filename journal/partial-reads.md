@@ -52,6 +52,36 @@ A call takes about seven blocks of SHA-256, which is some 200 ns there. So the w
 On a Zen 4 whose other cores were all busy, the first version took 658 ns. Reading into reused memory and keeping no call made that 581 in one run, and cut garbage from 290 bytes a call to 21.
 Fetching rows ahead of their use then took it from 550 to 609 ns down to 474 to 503, in three alternate runs.
 
+### Readers
+
+`go run ./test/timings select` trades on 64 Streams with uneven topics, reads some at a follower, and fails unless the calls are exactly those with receipts. These are single runs over loopback, on nine cores of a busy Zen 4. Bytes include HTTP.
+
+| Network | Reader | After its receipt, p50 / p99 | Bytes beyond a call |
+|---|---|---|---|
+| 5 operators, 100,000 tx/s | 23,000 calls a second | 71 / 132 ms | 57 |
+| The same | 374 a second | 66 / 126 ms | 86 |
+| The same | None | | 5.5 kB a second |
+| The same, with 2,000 idle readers, which cost the follower about 0.7 core | 23,000 a second | 62 / 254 ms | 57 |
+| 5 operators, 300,000 tx/s | 13,000 a second | 30 / 144 ms | 57 |
+| 21 operators, 5,000 tx/s, too many for those cores | 1,139 a second | 141 / 576 ms | 66 |
+| The same, while five hang | 1,141 a second | 81 / 397 ms | 67 |
+| The same | 213 a second | 75 / 404 ms | 108 |
+
+With 21 on nine cores, receipts themselves took 600 to 800 ms. Votes were late, so the follower asked all 21, and all did the work.
+
+**At 1,000,000 tx/s the trail is not shown to be under 500 ms.** Six runs offered that to five operators and a follower on one 32-core Zen 3, for 8 s with no reader and then for 8 s with three. Every selection was right.
+With readers the median call came between 209 ms before its receipt and 19 ms after it, but the p99 was 53 to 1,603 ms, and over 500 ms in four runs. The load got 70 to 88% through with readers, and 87 to 100% without.
+One process both sent and read, and its receipts came later than its selections, so it may have been the limit. The runs with readers also always came second. So these do not show what readers cost the network.
+
+| Client | 92,000 calls among 400,000, in three runs | 3 calls |
+|---|---|---|
+| `tidewater feed`, with its start | 0.22 to 0.25 s | 35 ms, for one |
+| TypeScript | 0.81 to 0.98 s | 22 ms |
+| Python | 0.84 to 0.86 s | 3 ms |
+
+An idle reader passed over 3 million positions in 2.9 s, which cost the follower and each of two operators about 3 s of a core.
+Against real programs, readers also got every call through a follower's kill, through an upgrade from 0.6.0 one operator at a time, and after all operators had pruned 2.3 million positions.
+
 ## Wrong guesses
 
 - A follower and the node that it asked both waited 4 s for signatures. So with hung operators, the answer `not_enabled` came just too late, and the reader waited for ever. Each wait is now shorter than the one round it.
