@@ -203,11 +203,12 @@ func (ex *execution) followJoin(status consensus.Status) {
 	ex.exchange.skipBefore(func(int) protocol.Stamp { return j.landing - landingSlack })
 }
 
-// prefersNext reports whether to wait for the checkpoint after one. That costs far less than
-// a second of the calls that the doors have missed, but it must be on its way: a network that stops may need this node.
+// prefersNext reports whether to wait for the checkpoint after one that was final before the join began. That costs far less
+// than the calls that the doors have missed since, but it must be on its way: a network that stops may need this node.
 func (ex *execution) prefersNext(checkpoint protocol.Stamp) bool {
 	coming := ex.now.Since-ex.joining.headMoved < nearHead && ex.now.Clock-checkpoint < ledger.CheckpointInterval+maxLag
-	return coming && ex.joining.beganAt-checkpoint > protocol.Second && ex.busySpan(ex.chain.result, ex.head, 0)
+	stale := ex.joining.beganAt-checkpoint > min(max(ex.now.Clock-ex.head.Time, landingSlack), protocol.Second)
+	return coming && stale && ex.busySpan(ex.chain.result, ex.head, 0)
 }
 
 // needlessUntil is Status.NeedlessUntil.

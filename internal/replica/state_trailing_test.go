@@ -175,6 +175,9 @@ func TestAJoinerAwaitsTheNextCheckpointOnlyWhileTheNetworkGoesOn(t *testing.T) {
 	if ex.tickJoining(); !ex.prefersNext(10*protocol.Second) || ex.prefersNext(11*protocol.Second) {
 		t.Error("it should wait unless the checkpoint is fresh")
 	}
+	if !ex.prefersNext(10900 * protocol.Millisecond) {
+		t.Error("it takes a checkpoint that was final before it began")
+	}
 	ex.now.Since += nearHead
 	if ex.tickJoining(); ex.prefersNext(10 * protocol.Second) {
 		t.Error("it waits though nothing becomes final")

@@ -54,7 +54,7 @@ func (l Legacy) Restore(config Config, c *Checkpoint, window Window, resolve Res
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	for next := from; next < c.Size; {
-		entries, err := c.readPage(window, next)
+		entries, err := c.readPages(window, next)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -98,6 +98,22 @@ func PendingAt(config Config, c *Checkpoint, resolve Resolver) (pending []*pool.
 // Remembered returns the expiry below which Restore keeps nothing of an entry.
 func (c *Checkpoint) Remembered() protocol.Stamp {
 	return min(c.oldest/bucketSpan*bucketSpan, c.Horizon)
+}
+
+// readPages joins short pages, since each wait for the tables is long on a full machine.
+func (c *Checkpoint) readPages(window Window, from uint64) ([]protocol.Entry, error) {
+	var pages [][]protocol.Entry
+	for count := 0; count < windowPage && from < c.Size; {
+		page, err := c.readPage(window, from)
+		if err != nil {
+			return nil, err
+		}
+		pages, count, from = append(pages, page), count+len(page), page[len(page)-1].Position+1
+	}
+	if len(pages) == 1 {
+		return pages[0], nil
+	}
+	return slices.Concat(pages...), nil
 }
 
 // readPage returns the window's next entries, from a position on.
