@@ -18,9 +18,6 @@ var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
 // A flood can keep the doors late for good, so no segment waits for them for over doorsPatience.
 const doorsPatience = time.Second
 
-// Doors that are backedUpTrail late have stopped reading, so more waits in their sockets, for nobody knows how long.
-const backedUpTrail = 4 * grace
-
 // sampled is how many of the runs that a segment lacks stand for the rest.
 const sampled = 32
 
@@ -49,17 +46,9 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 // must read and check that in any case, and to fetch it too would cost as much again. If no block waits for this operator, nor is what they are checking fetched.
 func (xc *exchange) noteDoors(unread time.Duration) {
 	if xc.state.leftBehind() {
-		if unread = max(unread, xc.now.Trail.Duration()); xc.now.Trail.Duration() > backedUpTrail {
-			xc.wants.backedUpUntil = xc.now.Since + nearHead/2
-		}
+		unread = max(unread, xc.now.Trail.Duration())
 	}
 	xc.wants.doorsDue = max(xc.wants.doorsDue, xc.now.Since+min(unread, doorsPatience))
-}
-
-// awaitsDoors reports whether the doors of a node that is left behind may have yet to come to a segment's frames.
-// To fetch those takes more processor time than to read them, and would keep the doors behind for good.
-func (xc *exchange) awaitsDoors(w *waiting) bool {
-	return xc.now.Since < xc.wants.backedUpUntil && xc.now.Since < w.since+maxLag.Duration() && w.Frontier > xc.execution.missedUntil()
 }
 
 // askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.
@@ -73,14 +62,10 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 	var names []pool.Name
 	var txs int
 	var fair bool
-	early := xc.awaitsDoors(w)
 	xc.lend(w, Serve, func() {
 		fair = !w.LacksNamed() // a false name with a true key would make whoever gave that run seem late
-		sample := w.Sample(xc.pool, sampled)
-		// Doors that have come to it leave only a few runs lacking.
-		early = early && 4*len(sample)*lacks > sampled*w.Len()
 		// All but one lane lack only what is on its way. Anything else of theirs can wait until that is due.
-		if early || len(sample) > sampled/2 && bulk.Covers(round, sample) {
+		if sample := w.Sample(xc.pool, sampled); len(sample) > sampled/2 && bulk.Covers(round, sample) {
 			return
 		}
 		w.GuessAll(xc.pool)
@@ -92,11 +77,7 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 		if fair {
 			xc.wants.End(round)
 		}
-		if early {
-			w.wantAt = xc.now.Since + backedUpTrail
-		} else {
-			w.sought(xc.now.Since, round.Next, txs)
-		}
+		w.sought(xc.now.Since, round.Next, txs)
 	})
 }
 

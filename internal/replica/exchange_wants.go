@@ -36,12 +36,11 @@ const maxOwed = 1 << 20
 // wants is all that the node is asking its peers for, but for segments and blocks.
 type wants struct {
 	*fetch.Fetcher[lack]
-	bulk          *fetch.Bulk   // belongs to the Serve stage, and lasts while any segment waits
-	outputs       fetch.Bulk    // of bodies that blocks output
-	outputsUntil  time.Duration // when it has nothing left to remember
-	doorsDue      time.Duration // when the doors should have read their backlog
-	backedUpUntil time.Duration // see backedUpTrail
-	suppliers     [protocol.MaxOperators]supplier
+	bulk         *fetch.Bulk   // belongs to the Serve stage, and lasts while any segment waits
+	outputs      fetch.Bulk    // of bodies that blocks output
+	outputsUntil time.Duration // when it has nothing left to remember
+	doorsDue     time.Duration // when the doors should have read their backlog
+	suppliers    [protocol.MaxOperators]supplier
 }
 
 // supplier is what one peer has been asked for.

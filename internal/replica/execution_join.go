@@ -72,8 +72,6 @@ func (ex *execution) stuck() bool { return ex.joining.searching && !ex.joining.f
 
 func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
 
-func (ex *execution) missedUntil() protocol.Stamp { return ex.joining.beganAt }
-
 func (ex *execution) pause() catchup.Pause {
 	switch {
 	case ex.now.Since < startYield && ex.state != InStep:
