@@ -32,7 +32,7 @@ A queue for each reader needs a limit, and a second path for readers past it. A 
 - **No `cancel all` for one market.** It would walk all of an owner's orders for free, or need another table on every order's path.
 - **Old folders.** Anybody could send `cancel all` to a book of 0.6.0, which ignored it, and [a replay would then disagree](bug-book-cancels-of-other-keys.md). Asking for `-keep-results` after any junk would have stopped nearly every folder. So the conversion reads the feed between the first and last ignored payload.
 
-On 60 random feeds with grants, counters, default nonces and full sides, the new book printed exactly the lines of the one that it replaced. Folders that 0.6.0 wrote on a real network are in the tests. The snapshot's format is version 1, from e44244a5, and its tables took their present layout in the commit that made the window of nonces a ring.
+On 60 random feeds with grants, counters, default nonces and full sides, the new book printed exactly the lines of the one that it replaced. Folders that 0.6.0 wrote on a real network are in the tests. The snapshot's format is version 1, from e44244a5, and its tables took their present layout in e62712e0.
 
 On five real operators, one copy was killed 20 times during 120,000 calls, and another ran into a limit on file size. Their logs and hashes equalled those of a steady copy and a replay. A reader that reconnected through the kills got the same 148,009 events as one that did not.
 
@@ -46,6 +46,7 @@ A read that misses the cache takes 235 ns on these virtual machines, and 13 ns i
 | Fetching one link of each of 64 calls at a time (287e2275) | 689,000 (463,000 to 725,000), alternating with the row above |
 | A ring for a full window of nonces, a parser of its own, and the sides' end prices kept apart | 893,000 (820,000 to 925,000), on a quieter host, so the gain is not known |
 | A line of six calls in place of groups, to overlap fetching with work | 888,000 (808,000 to 911,000), alternating with the row above |
+| Fetching neighbours without Go's check for nil, which waited for them, and thawing before the log's sync | 7 to 9% more in each of three pairs, side by side on single busy cores. The manual's figures are from before it. |
 
 I expected the line to gain a fifth, since a fifth of the profile was in the prefetch instruction. It gained nothing, and that share stayed. The instruction seems to wait for the page walk, which is slow under virtualisation. Every variant gave the same hashes.
 
