@@ -104,7 +104,7 @@ func TestInAnOverloadALightHolderHasAsMuchOfItsPassAsABusyOne(t *testing.T) {
 	t.Parallel()
 	quotas, traders := map[uint64]uint32{0: 50_000}, []*trader{{accounts: []uint64{0}, wants: 50_000}}
 	for account := range uint64(500) {
-		quotas[1+account], traders = 50_000, append(traders, &trader{accounts: []uint64{1 + account}, wants: 4, posts: true})
+		quotas[1+account], traders = 50_000, append(traders, &trader{accounts: []uint64{1 + account}, wants: 4, owed: float64(account%50) / 5, posts: true})
 	}
 	playPasses(5000, quotas, traders...)
 	for _, light := range traders[1:] {
