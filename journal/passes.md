@@ -63,3 +63,37 @@ A pass has two meters. One counts what this operator takes, and the other what t
 A pass's quota is one more term of a connection's allowance, after its usual rate. Passes can add up to far more than the capacity, so the level has a factor for them. A connection that meets a limit gets a grant with no overload, and the door's Meter then refuses its excess unchecked.
 
 A follower is the exception. Its strangers would bring a grant on its holders, since a Meter cannot tell them apart. So it keeps a Book too, and operators limit a mixed connection only for more strangers than that lets through.
+
+## Measurements
+
+`workloads/spam.json` is a flood of fresh keys with payloads of 4,000 bytes, at five times the capacity by weight. A sixth of it sends each operator other calls, and half is marked urgent. f liars admit all of it, and invent more. Every run below was checked, and every promise held.
+
+These are on nine shared cores of a Zen 4, with `--time-scale 0.6`. The wait is the p99 of the holders, before the flood and in it.
+
+| Operators | Calls a second | Holders' calls lost | Wait, ms | The feed's spam, of the free part |
+|---|---|---|---|---|
+| 5, on a core each | 9,000 | None | 487 to 539, 513 to 555, 573 to 647 | 19, 20, 20% |
+| The same, with no liar | 9,000 | None | 547 to 563 | 13% |
+| No liar, and 60 spammers that connect anew every 0.9 s | 9,000 | None | 547 to 612 | 21% |
+| One dead, and no flood | 9,000 | None | 592 to 735, 594 to 741 | |
+| 9, on all the cores | 6,000 | None | 627 to **811** | 14% |
+| 21, with a tick of 50 ms | 1,500 | **8%** | 573 to over 2,000 | 14% |
+| 21, with a tick of 100 ms | 1,500 | None | 674 to 756 | 14% |
+
+The aim was under 0.1% and 100 ms more. The bound on the feed held each time, but two runs missed that aim. In those the liars and the flood's generator took their processors from the honest operators, which used 60 to 70% of the cores before the flood. That is the likely cause, and was not proved. A liar that drowns in its own spam also counts as dead, which costs 140 ms by itself.
+
+A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`).
+
+## What failed on the way
+
+1. **Doors read the flood for as long as they could afford to,** as they do in an overload. That took a quarter of a core for ever, and 620 ms more at the p99 on a busy machine. A door now stops reading a connection that is far past a limit on passes.
+2. **The desk then heard nothing of that connection, and lifted its limit** after 3 s. So the flood came back in waves of 90 MB. The door now keeps a limit while it still refuses for it.
+3. **Honest operators fetched the liar's spam** only to decline it, and logged 30 MB a second. Fining the lane's relays did little, since the sweep and segments fetch too. It also let a client cut off all that an honest operator forwards, by showing a pass only there. Now only fetches are slowed, operators share the passes of what their peers lack, and the log gains 2 to 7 MB a second.
+4. **Putting such a lane out** was not built. An honest lane can look the same to a peer that has just restarted.
+5. **One greedy holder at a follower brought a grant on all its holders,** which lost 1 to 3% of their calls. With the rule for mixed connections, they lost none in five runs.
+6. **A follower let through more strangers than operators gave it,** and those refused at random. A light stranger there lost 10 or 11 of 25 calls. The follower now takes less after refusals, and it loses 2 or 3.
+7. **A client showed all its passes again after any `no_pass`.** A follower's strangers would have caused that every second.
+
+## What is left
+
+[The known issues](../docs/known-issues.md#passes) have the limits. The flood that marks all its bundles urgent is confined by passes, and unchanged without them. Operators of 0.6.0 were upgraded only on a network with no issuer. Among issuers they count as faulty for the bound.
