@@ -76,13 +76,14 @@ These are on nine shared cores of a Zen 4, with `--time-scale 0.6`. The wait is 
 | The same, with no liar | 9,000 | None | 547 to 563 | 13% |
 | No liar, and 60 spammers that connect anew every 0.9 s | 9,000 | None | 547 to 612 | 21% |
 | One dead, and no flood | 9,000 | None | 592 to 735, 594 to 741 | |
+| 5, with three times the calls at 1,000 bytes, a quarter of the time stolen, and a profile running | 7,500 | None | 539 to **854** | |
 | 9, on all the cores | 6,000 | None | 627 to **811** | 14% |
 | 21, with a tick of 50 ms | 1,500 | **8%** | 573 to over 2,000 | 14% |
 | 21, with a tick of 100 ms | 1,500 | None | 674 to 756 | 14% |
 
-The aim was under 0.1% and 100 ms more. The bound on the feed held each time, but two runs missed that aim. In those the liars and the flood's generator took their processors from the honest operators, which used 60 to 70% of the cores before the flood. That is the likely cause, and was not proved. A liar that drowns in its own spam also counts as dead, which costs 140 ms by itself.
+The aim was under 0.1% and 100 ms more. The bound on the feed held each time, but three runs missed that aim. In the two larger ones the liars and the flood's generator took their processors from the honest operators, which used half of the cores or more before the flood. That is the likely cause, and was not proved. A liar that drowns in its own spam also counts as dead, which costs 140 ms by itself.
 
-A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`).
+A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`). Verifying passes one by one took 7% of an operator, at 60 µs each. Doors now verify them together, at 20 µs among 4 and 3.3 µs among 64 (`BenchmarkPass`, three runs). The table is from before that.
 
 ## What failed on the way
 

@@ -99,6 +99,15 @@ func (p Pass) Verify(network Hash) error {
 	return nil
 }
 
+// AddPass puts a pass that Reader.Pass has read in the batch, which then gives the verdict of its Verify.
+func (v *TxVerifier) AddPass(p *Pass) {
+	if v.counts = append(v.counts, 1); p.Network != [8]byte(v.network[:]) {
+		v.batch.AddVerdict(false)
+		return
+	}
+	v.batch.Add((*[32]byte)(&p.Issuer), p.message(v.network), (*[64]byte)(&p.Signature))
+}
+
 // String returns the pass in hex, as tidewater pass prints it.
 func (p Pass) String() string { return hex.EncodeToString(p.Append(nil)) }
 

@@ -91,3 +91,42 @@ func TestLiarsChangeNothingOfTheIssuersThatTheRestName(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchJudgesPassesAsEachDoesAlone(t *testing.T) {
+	network, random := Hash{7}, rand.New(rand.NewPCG(3, 4))
+	verifier := NewTxVerifier(network)
+	var want []bool
+	for i := range 200 {
+		p := SignPass(network, sampleIssuer, PublicKey{byte(i)}, sampleFree, Second)
+		if spoilt := []*byte{&p.Network[0], &p.Issuer[1], &p.Account[2], &p.Signature[3], &p.Signature[40]}; random.IntN(8) == 0 {
+			*spoilt[random.IntN(len(spoilt))]++
+		}
+		verifier.AddPass(&p)
+		want = append(want, p.Verify(network) == nil)
+	}
+	if got := verifier.Verify(); !slices.Equal(got, want) || !slices.Contains(want, false) {
+		t.Errorf("together they give %v, and alone %v", got, want)
+	}
+}
+
+func BenchmarkPass(b *testing.B) {
+	var passes []Pass
+	for i := range 64 {
+		passes = append(passes, SignPass(Hash{}, sampleIssuer, PublicKey{byte(i)}, sampleFree, Second))
+	}
+	b.Run("alone", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			_ = passes[i%len(passes)].Verify(Hash{})
+		}
+	})
+	for _, size := range []int{4, len(passes)} {
+		b.Run(fmt.Sprint("among ", size), func(b *testing.B) {
+			verifier := NewTxVerifier(Hash{})
+			for i := 1; b.Loop(); i++ {
+				if verifier.AddPass(&passes[i%len(passes)]); i%size == 0 {
+					verifier.Verify()
+				}
+			}
+		})
+	}
+}

@@ -36,7 +36,7 @@ func (v *TxVerifier) AddBundle(b Bundle, id ID) {
 	v.counts = append(v.counts, count)
 }
 
-// Verify returns a verdict for each Add and AddBundle, in order, and empties the batch.
+// Verify returns a verdict for each Add, AddBundle and AddPass, in order, and empties the batch.
 func (v *TxVerifier) Verify() []bool {
 	valid, verdicts := v.batch.Verify(), make([]bool, len(v.counts))
 	for i, count := range v.counts {

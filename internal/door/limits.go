@@ -91,7 +91,7 @@ const (
 	siftCost   = 1  // of a transaction that is refused unchecked
 	excessCost = 8  // of reading a frame that is past its allowance
 	followCost = 200
-	passCost   = 50
+	passCost   = 20
 	openCost   = 500 // of a stream, with its handshake
 	// receiptCost is for each call of a bundle that an address posts again.
 	receiptCost = 80

@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"tidewater/internal/door/admit"
-	"tidewater/internal/door/answer"
 	"tidewater/protocol"
 )
 
 // A door only verifies the passes that it is shown. Its desk keeps them, and charges them.
 
-// passChecks is the work of verifying a pass, which has no batch to join, in format 1 transactions.
-const passChecks = 4
+// errFalsePass has no final code, which would say that the client's call can never be ordered.
+var errFalsePass = protocol.Errorf(protocol.CodeNoPass, "the pass was not signed by its issuer for this network")
 
 // passOf returns the pass of a post, or nil.
 func passOf(r *http.Request) (*protocol.Pass, error) {
@@ -34,7 +33,7 @@ func (s *Stream) show(f *frame, pass *protocol.Pass) bool {
 	if issuers == nil || !issuers.Names(pass.Issuer) {
 		return false
 	}
-	f.pass, f.checks, f.weight = pass, passChecks, f.weight+passChecks
+	f.pass, f.checks, f.weight = pass, 1, f.weight+1
 	d.meters.charge(s, f.read, passCost, 0)
 	s.allowance.exceeded.Store(0)
 	return !d.sightings.note(new(fingerprintOf(pass)), uint64(s.address)+1)
@@ -44,31 +43,29 @@ func fingerprintOf(pass *protocol.Pass) protocol.Ref {
 	return sha256.Sum256(pass.Append(make([]byte, 0, protocol.PassSize)))
 }
 
-// checkPasses gives a failure to each frame whose pass is false. It spends no more on a stream that has shown one.
+// checkPasses gives a failure to each frame whose pass is false. A crowd shows many, so they are verified together.
 func (d *Door) checkPasses(b *Batch) {
-	var forgers map[*Stream]*protocol.Error
+	var frames []*frame
+	var fingerprints []protocol.Ref
 	for i := range b.frames {
-		f := &b.frames[i]
-		if f.pass == nil || f.stream.dropped.Load() {
-			continue
+		if f := &b.frames[i]; f.pass != nil && !f.stream.dropped.Load() {
+			if fingerprint := fingerprintOf(f.pass); !d.sightings.isGood(&fingerprint) {
+				b.verifier.AddPass(f.pass)
+				frames, fingerprints = append(frames, f), append(fingerprints, fingerprint)
+			}
 		}
-		fingerprint := fingerprintOf(f.pass)
-		if f.failure = forgers[f.stream]; f.failure != nil || d.sightings.isGood(&fingerprint) {
-			continue
-		}
-		err := f.pass.Verify(d.network)
-		if err == nil {
-			d.sightings.noteGood([]protocol.Ref{fingerprint}, []protocol.Code{0})
-			continue
-		}
-		if forgers == nil {
-			forgers = map[*Stream]*protocol.Error{}
-		}
-		// A final code would say that the client's call can never be ordered.
-		f.failure = protocol.Errorf(protocol.CodeNoPass, "%s", answer.Coded(err).Message)
-		forgers[f.stream] = f.failure
-		d.meters.charge(f.stream, b.claimed, 0, forgeryCost*passChecks)
 	}
+	if frames == nil {
+		return
+	}
+	codes := make([]protocol.Code, len(frames))
+	for i, good := range b.verifier.Verify() {
+		if f := frames[i]; !good {
+			f.failure, codes[i] = errFalsePass, errFalsePass.Code
+			d.meters.charge(f.stream, b.claimed, 0, forgeryCost*len(frames))
+		}
+	}
+	d.sightings.noteGood(fingerprints, codes)
 }
 
 // handPass gives the desk a frame's pass, or ends the stream that showed a false one.
