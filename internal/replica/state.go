@@ -46,6 +46,7 @@ func (s State) timely() bool { return s == InStep || s == Trailing }
 // signs are all that the next state depends on.
 type signs struct {
 	joining bool // a peer's checkpoint is being fetched or restored
+	stuck   bool // it cannot order what is final, and has found no checkpoint
 	// unmoved says that few blocks have been certified since the start, and rejoined that the peers have vouched for the disk.
 	unmoved, rejoined bool
 	hearsMost         bool // 2f+1 lanes are up to date here, so a long wait for a block is theirs too
@@ -66,6 +67,9 @@ func (s State) next(now signs) State {
 		return Joining
 	case max(now.waited, now.published-now.final) > near && now.final <= limit:
 		return Trailing
+	// A network that lags may need its relays. But from so far back they are mostly final, and take the time from its vote.
+	case s.leftBehind() && now.published-now.final > limit/2 && !now.stuck:
+		return Trailing
 	case now.unmoved && (!now.rejoined || now.published > limit):
 		return Resuming
 	case now.published <= limit:
@@ -83,7 +87,7 @@ func (r *Replica) noteState() {
 		r.resumeUntil = 0
 	}
 	r.head = r.machine.Head()
-	now := signs{joining: r.execution.hasCheckpoint(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
+	now := signs{joining: r.execution.hasCheckpoint(), stuck: r.execution.stuck(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
 		final: min(r.finalLag().Duration(), age(r.head.Time)), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
 	r.state = r.state.next(now)
 }

@@ -22,6 +22,8 @@ func TestTransitions(t *testing.T) {
 		{"the checkpoint is a second old", Joining, Trailing, signs{final: 400 * ms, published: 1400 * ms}},
 		{"the whole network lags", InStep, Late, signs{final: 2100 * ms, published: 2150 * ms}},
 		{"it trails a network that lags, which may need its relays", Trailing, Late, signs{final: 2100 * ms, published: 3000 * ms, waited: 900 * ms}},
+		{"it is seconds behind a network that lags", Trailing, Trailing, signs{final: 2100 * ms, published: 4400 * ms, waited: 900 * ms}},
+		{"and cannot get on", Trailing, Late, signs{stuck: true, final: 2100 * ms, published: 4400 * ms, waited: 900 * ms}},
 		{"no block comes", Late, Stalled, signs{final: 3000 * ms, published: 3000 * ms, silence: 2500 * ms}},
 		{"no block comes to anyone", Late, Late, signs{final: 3000 * ms, published: 3000 * ms, silence: 2500 * ms, hearsMost: true}},
 		{"it has just started", InStep, Resuming, signs{unmoved: true}},
