@@ -50,6 +50,24 @@ func dial(config client.Config, timeout C.int64_t) (*client.Client, error) {
 	return c, nil
 }
 
+//export tw_carry
+func tw_carry(handle C.tw_client, text *C.const_char, out *C.tw_error) C.tw_status {
+	return answer(out, func() error {
+		c, err := find[*client.Client]("client", handle.id)
+		if err != nil {
+			return err
+		}
+		pass, err := protocol.ParsePass(C.GoString(text))
+		if err == nil {
+			err = c.Carry(pass)
+		}
+		if err != nil {
+			return invalidError{err}
+		}
+		return nil
+	})
+}
+
 //export tw_allowance
 func tw_allowance(handle C.tw_client, rate *C.double, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {

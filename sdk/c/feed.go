@@ -59,6 +59,27 @@ func tw_follow(handle C.tw_client, from C.uint64_t, to *C.tw_feed, out *C.tw_err
 	})
 }
 
+//export tw_follow_account
+func tw_follow_account(handle C.tw_client, account *C.const_hash, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+	return answer(out, func() error {
+		if err := needed("account", account); err != nil {
+			return err
+		}
+		return openSelection(handle, protocol.ByAccount(*bytesOf(account)), from, to)
+	})
+}
+
+//export tw_follow_topic
+func tw_follow_topic(handle C.tw_client, topic C.uint16_t, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+	return answer(out, func() error { return openSelection(handle, protocol.ByTopic(uint16(topic)), from, to) })
+}
+
+func openSelection(handle C.tw_client, selector protocol.Selector, from C.uint64_t, to *C.tw_feed) error {
+	return openFeed(handle, to, func(c *client.Client, f *feed) error {
+		return c.Select(f.ctx, selector, uint64(from), func(s *protocol.Selection) error { return f.offer(page{s.All(), s.Next}) })
+	})
+}
+
 //export tw_feed_next
 func tw_feed_next(handle C.tw_feed, timeout C.int64_t, to **C.tw_page, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {

@@ -65,6 +65,10 @@ tw_status tw_key_account(tw_key key, tw_hash *account, tw_error *error);
  * of the operators. With none, each call goes to every operator, as a fair position needs. */
 tw_status tw_connect(const char *genesis, const char *const *relays, size_t relay_count, int64_t timeout_ms, tw_client *client, tw_error *error);
 
+/* Carries a pass, which a network with issuers asks for. pass is the text that `tidewater pass issue` printed.
+ * To renew it, carry its successor at any time. */
+tw_status tw_carry(tw_client client, const char *pass, tw_error *error);
+
 /* Gives the calls a second that the nodes allow this client, or 0 if there is no limit. */
 tw_status tw_allowance(tw_client client, double *rate, tw_error *error);
 
@@ -131,6 +135,11 @@ typedef struct {
 
 /* Reads every position from one on, with no gap or repeat, through failures and outages. It reads only a few pages ahead of you. */
 tw_status tw_follow(tw_client client, uint64_t from, tw_feed *feed, tw_error *error);
+
+/* These read only the calls of one account, or those whose payloads begin with a topic's two bytes, big-endian.
+ * They prove that none is missing. The client's relays must be followers. A page may have no items, and only move next. */
+tw_status tw_follow_account(tw_client client, const tw_hash *account, uint64_t from, tw_feed *feed, tw_error *error);
+tw_status tw_follow_topic(tw_client client, uint16_t topic, uint64_t from, tw_feed *feed, tw_error *error);
 
 /* Gives the next page. After TW_TIMEOUT, ask again. After TW_FAILED, the feed has ended. */
 tw_status tw_feed_next(tw_feed feed, int64_t timeout_ms, tw_page **page, tw_error *error);

@@ -38,6 +38,13 @@ impl Client {
         Ok(Stream(Arc::new(Handle::open(Some(&self.0), |id, error| ffi::tw_stream_open(self.0.id, lifetime_ms, id, error))?)))
     }
 
+    /// Carries a pass, as `tidewater pass issue` printed it. To renew it, carry its successor at any time.
+    pub fn carry(&self, pass: &str) -> Result<()> {
+        let pass = c_text("the pass", pass)?;
+        // SAFETY: the text ends with a zero byte.
+        ask((), |(), error| unsafe { ffi::tw_carry(self.0.id, pass.as_ptr(), error) })
+    }
+
     /// Gives the calls a second that the nodes allow this client, if they limit it.
     pub fn allowance(&self) -> Option<f64> {
         ask(0.0, |rate, error| ffi::tw_allowance(self.0.id, rate, error)).ok().filter(|rate| *rate > 0.0)
@@ -53,6 +60,16 @@ impl Client {
     /// Reads every position from one on, with no gap or repeat, through failures and outages.
     pub fn follow(&self, from: u64) -> Result<Feed> {
         Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_follow(self.0.id, from, id, error))?))
+    }
+
+    /// Reads the calls of one account, with proof that none is missing. Use [`connect_via`](Self::connect_via), with followers.
+    pub fn follow_account(&self, account: &[u8; 32], from: u64) -> Result<Feed> {
+        Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_follow_account(self.0.id, account, from, id, error))?))
+    }
+
+    /// Reads in the same way the calls whose payloads begin with a topic's two bytes, big-endian.
+    pub fn follow_topic(&self, topic: u16, from: u64) -> Result<Feed> {
+        Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_follow_topic(self.0.id, topic, from, id, error))?))
     }
 
     /// Drops every connection now, which ends all waits.

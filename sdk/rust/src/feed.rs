@@ -21,7 +21,7 @@ impl Feed {
     }
 }
 
-/// Verified calls, in order.
+/// Verified calls, in order. One of an account or a topic may have none.
 #[derive(Debug)]
 pub struct Page(*mut ffi::Page);
 

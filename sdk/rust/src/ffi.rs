@@ -50,6 +50,7 @@ unsafe extern "C" {
     pub fn tw_key_from_pem(text: Text, key: &mut Id, error: &mut Error) -> c_int;
     pub safe fn tw_key_account(key: Id, account: &mut Hash, error: &mut Error) -> c_int;
     pub fn tw_connect(genesis: Text, relays: *const Text, relay_count: usize, timeout_ms: i64, client: &mut Id, error: &mut Error) -> c_int;
+    pub fn tw_carry(client: Id, pass: Text, error: &mut Error) -> c_int;
     pub safe fn tw_allowance(client: Id, rate: &mut f64, error: &mut Error) -> c_int;
     pub safe fn tw_stream_open(client: Id, lifetime_ms: u32, stream: &mut Id, error: &mut Error) -> c_int;
     pub fn tw_send(stream: Id, calls: *const Call, count: usize, ticket: &mut Id, error: &mut Error) -> c_int;
@@ -61,6 +62,8 @@ unsafe extern "C" {
     pub safe fn tw_await(client: Id, id: &Hash, timeout_ms: i64, entry: &mut Entry, json: &mut *mut c_char, error: &mut Error) -> c_int;
     pub fn tw_verify_receipt(genesis: Text, json: Text, entry: &mut Entry, error: &mut Error) -> c_int;
     pub safe fn tw_follow(client: Id, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
+    pub safe fn tw_follow_account(client: Id, account: &Hash, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
+    pub safe fn tw_follow_topic(client: Id, topic: u16, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
     pub safe fn tw_feed_next(feed: Id, timeout_ms: i64, page: &mut *mut Page, error: &mut Error) -> c_int;
 }
 

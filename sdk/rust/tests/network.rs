@@ -3,52 +3,73 @@
 use std::io::{self, BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{self, Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use tidewater::{Call, Client, ErrorKind, Key, Receipt, Result, Stream};
 
 const HANG: Duration = Duration::from_secs(120);
 
-struct Localnet {
-    process: Child,
-    folder: PathBuf,
-    genesis: String,
-}
-
 fn tidewater() -> Command {
     Command::new(env::var("TIDEWATER").expect("TIDEWATER must name the program; sdk/c/check sets it"))
 }
 
+/// A process that is interrupted when it is dropped.
+struct Daemon(Child);
+
+impl Daemon {
+    fn start(command: &mut Command) -> Daemon {
+        Daemon(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        Command::new("kill").args(["-INT", &self.0.id().to_string()]).status().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+struct Folder(PathBuf);
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.0).ok(); // it is missing after a failed start
+    }
+}
+
+struct Localnet {
+    _operators: Daemon,
+    folder: Folder,
+    genesis: String,
+}
+
 impl Localnet {
     fn start() -> Localnet {
-        let folder = env::temp_dir().join(format!("tidewater-rust-{}", process::id()));
-        let process = tidewater()
-            .args(["localnet", "-n", "5", "--port", "0", "--dir"])
-            .arg(&folder)
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap();
-        let mut network = Localnet { process, folder, genesis: String::new() };
-        let ready = BufReader::new(network.process.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ready:"));
-        assert!(ready, "localnet ended: {}", io::read_to_string(network.process.stderr.take().unwrap()).unwrap());
-        network.genesis = fs::read_to_string(network.folder.join("genesis.json")).unwrap();
-        network
+        let folder = Folder(env::temp_dir().join(format!("tidewater-rust-{}", process::id())));
+        let mut operators = Daemon::start(tidewater().args(["localnet", "-n", "5", "--port", "0", "--dir"]).arg(&folder.0));
+        let ready = BufReader::new(operators.0.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ready:"));
+        assert!(ready, "localnet ended: {}", io::read_to_string(operators.0.stderr.take().unwrap()).unwrap());
+        Localnet { _operators: operators, genesis: fs::read_to_string(folder.0.join("genesis.json")).unwrap(), folder }
+    }
+
+    fn run(&self, words: &[&str]) -> String {
+        let output = tidewater().args(words).current_dir(&self.folder.0).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn follower(&self) -> (Daemon, String) {
+        let mut follower = Daemon::start(tidewater().args(["follow", "--listen", "127.0.0.1:0"]).current_dir(&self.folder.0));
+        let line = BufReader::new(follower.0.stderr.as_mut().unwrap()).lines().map(|it| it.unwrap()).find(|it| it.contains("\"following\"")).unwrap();
+        let address = line.split('"').skip_while(|word| *word != "listen").nth(2).unwrap();
+        (follower, format!("http://{address}"))
     }
 
     fn connect(&self) -> (Client, Stream) {
         let client = Client::connect(&self.genesis, HANG).unwrap();
         let stream = client.stream_with_lifetime(Duration::from_secs(25)).unwrap();
         (client, stream)
-    }
-}
-
-impl Drop for Localnet {
-    fn drop(&mut self) {
-        Command::new("kill").args(["-INT", &self.process.id().to_string()]).status().unwrap();
-        self.process.wait().unwrap();
-        fs::remove_dir_all(&self.folder).ok(); // it is missing after a failed start
     }
 }
 
@@ -85,8 +106,8 @@ fn calls_keep_their_order_from_many_threads_and_the_feed_has_them(network: &Loca
 }
 
 fn a_cancel_follows_its_order_and_receipts_verify_offline(network: &Localnet) {
-    let file = network.folder.join("trader.key");
-    assert!(tidewater().arg("keygen").arg(&file).output().unwrap().status.success());
+    network.run(&["keygen", "trader.key"]);
+    let file = network.folder.0.join("trader.key");
     let (key, (client, stream)) = (Key::from_pem(&fs::read_to_string(file).unwrap()).unwrap(), network.connect());
     let order = stream.send(&[Call { nonce: u64::MAX, ..Call::new(&key, "buy") }]).unwrap();
     let cancel = stream.send_after(&order, &[Call::new(&key, "cancel"), Call::new(&key, "buy again")]).unwrap();
@@ -128,6 +149,46 @@ fn a_ticket_keeps_its_client_open(network: &Localnet) {
     assert_eq!(ticket.wait_timeout(HANG).unwrap().len(), 1);
 }
 
+fn a_follower_gives_one_account_or_topic(network: &Localnet) {
+    let ((_follower, url), keys) = (network.follower(), [(); 2].map(|()| Key::generate().unwrap()));
+    let calls = [Call::new(&keys[0], "AB one"), Call::new(&keys[1], "AB two"), Call::new(&keys[0], "BA three")];
+    let first = network.connect().1.send(&calls).unwrap().wait_timeout(HANG).unwrap()[0].position;
+    let reader = Client::connect_via(&network.genesis, &[&url], HANG).unwrap();
+    let (account, topic) = (reader.follow_account(&keys[0].account(), 0), reader.follow_topic(u16::from_be_bytes(*b"AB"), 0));
+    for (feed, want) in [(account.unwrap(), [b"AB one".as_slice(), b"BA three"]), (topic.unwrap(), [b"AB one", b"AB two"])] {
+        let (mut read, mut next) = (vec![], 0);
+        while next < first + 3 {
+            let page = feed.page_timeout(HANG).unwrap();
+            read.extend(page.items().map(|item| item.payload.to_vec()));
+            next = page.next();
+        }
+        assert_eq!(read, want);
+    }
+}
+
+/// The free part is too small for this send.
+fn a_pass_is_shown(network: &Localnet) {
+    let hex = |key: &Key| key.account().map(|byte| format!("{byte:02x}")).concat();
+    network.run(&["keygen", "issuer.key"]);
+    let issuer = Key::from_pem(&fs::read_to_string(network.folder.0.join("issuer.key")).unwrap()).unwrap();
+    for operator in 0..5 {
+        let file = network.folder.0.join(format!("operator-0{operator}/issuers.toml"));
+        fs::write(file, format!("free_calls = 500\n[[issuer]]\nkey = '{}'\ncalls = 100000\n", hex(&issuer))).unwrap();
+    }
+    let (key, client) = (Key::generate().unwrap(), network.connect().0);
+    let calls = [Call::new(&key, "quote"); 1000];
+    let send = || client.stream().unwrap().send(&calls).and_then(|ticket| ticket.wait_timeout(HANG));
+    let began = Instant::now();
+    while !send().is_err_and(|error| error.code == "no_pass") {
+        assert!(began.elapsed() < HANG);
+        thread::sleep(Duration::from_millis(200));
+    }
+    assert_eq!(kind(client.carry("no pass")), ErrorKind::Invalid);
+    let (client, stream) = network.connect();
+    client.carry(&network.run(&["pass", "issue", "--calls", "10000", "--for", "1h", &hex(&key)])).unwrap();
+    assert_eq!(stream.send(&calls).unwrap().wait_timeout(HANG).unwrap().len(), calls.len());
+}
+
 /// The cases share one network, in turn.
 #[test]
 fn on_a_real_network() {
@@ -136,4 +197,6 @@ fn on_a_real_network() {
     a_cancel_follows_its_order_and_receipts_verify_offline(&network);
     each_error_has_its_kind(&network);
     a_ticket_keeps_its_client_open(&network);
+    a_follower_gives_one_account_or_topic(&network);
+    a_pass_is_shown(&network);
 }
