@@ -83,6 +83,16 @@ These are on nine shared cores of a Zen 4, with `--time-scale 0.6`. The wait is 
 
 The aim was under 0.1% and 100 ms more. The bound on the feed held each time, but three runs missed that aim. In the two larger ones the liars and the flood's generator took their processors from the honest operators, which used half of the cores or more before the flood. That is the likely cause, and was not proved. A liar that drowns in its own spam also counts as dead, which costs 140 ms by itself.
 
+**Among 21 the aim is missed.** The bound on the feed and every promise held in each of these runs too.
+
+| Where | Calls a second | Holders' calls lost | Wait, ms |
+|---|---|---|---|
+| 32 cores, one for each operator, at 17c8b411 | 7,500 | None in three runs | p99 495 to 1,008, 473 to 907, 606 to 606 |
+| The same, alternately, at eb59162e, before items 2 and 5 below | 7,500 | 0, 17 and 6% | p99 543 to 1,290, and no p99 |
+| 21 machines, at 79fa7a02, one run | 150,000 | **12%** | p50 602 to **1,483** |
+
+On the 21 machines the feed gained 308 calls of spam. Honest operators asked their peers for 10,000 to 45,000 runs a second, against about 2,000 before, and their voters went from 24% to 60% busy. The liars list their spam by short names, so every operator must fetch it just to store their segments, and cuts wait for that. That is the likely cause, and the host also stole up to half of some machines. The cure would be to stop waiting for such a lane: see item 4.
+
 A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`). Verifying passes one by one took 7% of an operator, at 60 µs each. Doors now verify them together, at 20 µs among 4 and 3.3 µs among 64 (`BenchmarkPass`, three runs). The table is from before that.
 
 ## What failed on the way
