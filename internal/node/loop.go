@@ -70,7 +70,7 @@ func (n *node) runReplica(ctx context.Context) {
 		now.Clock = n.desk.Take(n.clock.Now)
 		now.Trail, now.OpenFor = n.clock.Now()-now.Clock, n.desk.OpenFor()
 		arrivals := n.intake.Arrivals
-		replica.VoterTrial.Run(n.Logger, 0, func() int { n.replica.Pass(now, arrivals, events); return 1 })
+		n.replica.Pass(now, arrivals, events)
 		if next := n.replica.NextTick(); tick || next < due {
 			due = next
 			ticker.Reset(Until(due, now)-(time.Since(began)-now.Since), n.Genesis.Latest().Params.Tick.Duration()/20)

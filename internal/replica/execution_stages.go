@@ -2,12 +2,10 @@ package replica
 
 import (
 	"fmt"
-	"math/rand/v2"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -95,22 +93,7 @@ func (ex *execution) order(s *step, parent *consensus.Block) bool {
 	lane.Keep(segments, s.block.Cut)
 	orderer, epoch := ex.chain.orderer, ex.chain.epoch
 	ex.Env.Go(Order, func() Event {
-		var ordered *ledger.Ordered
-		simd.Mode = rand.IntN(5)
-		orderTrial.Run(ex.Logger, simd.Mode, func() int {
-			ordered = orderer.Order(ledger.Input{Block: s.block, Segments: segments})
-			reports := 0
-			for _, path := range segments {
-				for _, s := range path {
-					reports += s.Entries.Len()
-				}
-			}
-			if reports < 21*1400 {
-				return 0
-			}
-			return reports / 21
-		})
-		lonely := orderer.Lonely(ex.Self)
+		ordered, lonely := orderer.Order(ledger.Input{Block: s.block, Segments: segments}), orderer.Lonely(ex.Self)
 		return ex.inEpoch(epoch, func() {
 			ex.chain.takeOrdered(ordered)
 			ex.tell(s, func() { ex.listing.noteOrdered(ordered, segments[ex.Self], lonely) })
@@ -135,14 +118,7 @@ func (ex *execution) seal(s *step) bool {
 	sealer, epoch, ordered := ex.sealer.Load(), ex.chain.epoch, s.ordered
 	ex.Env.Go(Seal, func() Event {
 		ex.checker.Settle(txs)
-		var sealed *ledger.Sealed
-		simd.SealMode = rand.IntN(4)
-		sealTrial.Run(ex.Logger, simd.SealMode, func() int {
-			if sealed = sealer.Seal(ordered); len(sealed.Entries) < 4500 {
-				return 0
-			}
-			return len(sealed.Entries)
-		})
+		sealed := sealer.Seal(ordered)
 		return ex.inEpoch(epoch, func() {
 			if ex.chain.takeSealed(sealed, ex.now.Clock); ex.chain.sealed == ex.chain.published { // the sealer has made up for a rewind
 				ex.listing.reviewHeld()

@@ -94,13 +94,13 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 
 // readBatch reports some of the first entries, and returns how many.
 func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
-	entries := all[:o.drawListings(all[:min(len(all), readSpan>>(2*oneIf(simd.Mode == 3)))], o.frontiers[lane])]
+	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
 	o.rule.WarmListings(o.listings[:len(entries)])
 	if len(o.strange) > 0 {
 		entries = entries[:o.warmStrangers(len(entries))]
 	}
 	listings := o.listings[:len(entries)]
-	simd.TouchAll(all[len(entries):min(len(all), 2*len(entries))])
+	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
 	for _, i := range o.several {
 		if i >= len(entries) {
 			break
@@ -197,14 +197,6 @@ func (o *Orderer) warmStrangers(kept int) int {
 	}
 	pool.WarmTxs(txs)
 	o.sights, o.guesses = slices.Grow(o.sights[:0], len(txs))[:len(txs)], o.guesses[:0]
-	if simd.Mode == 2 {
-		for _, tx := range txs {
-			if len(tx.Body) >= protocol.BundleHeaderSize {
-				simd.Load(&tx.Body[16])
-				simd.Load(&tx.Body[80])
-			}
-		}
-	}
 	for i, tx := range txs {
 		warmHeader(tx)
 		l := &o.sights[i].lookup
@@ -216,13 +208,6 @@ func (o *Orderer) warmStrangers(kept int) int {
 		s := &o.sights[i]
 		if s.read(tx); s.linked {
 			o.pending.warm(s.after.hash)
-		}
-	}
-	if simd.Mode == 2 {
-		for i := range o.sights {
-			s := &o.sights[i]
-			simd.Load(&o.pending.cells[s.hash&o.pending.mask()])
-			o.ordered.load(&s.place)
 		}
 	}
 	for i := range o.sights {

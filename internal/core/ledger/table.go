@@ -222,32 +222,3 @@ func (t *table) least(oldest protocol.Stamp, limit uint64) uint64 {
 	}
 	return limit
 }
-
-func (t *table) load(p *place) {
-	if b := t.bucket(p.bucket()); b != nil {
-		simd.Load(&b.cells[b.home(&p.fingerprint)])
-	}
-}
-
-func (t *table) loadAll(places []place) {
-	var room [128]*uint32
-	for len(places) > 0 {
-		count, cells := min(len(places), len(room)), room[:0]
-		for i := range places[:count] {
-			if b := t.bucket(places[i].bucket()); b != nil {
-				cells = append(cells, &b.cells[b.home(&places[i].fingerprint)])
-			}
-		}
-		for _, cell := range cells {
-			simd.Load(cell)
-		}
-		places = places[count:]
-	}
-}
-
-func oneIf(is bool) int {
-	if is {
-		return 1
-	}
-	return 0
-}

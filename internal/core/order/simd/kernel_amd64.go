@@ -122,12 +122,7 @@ func TouchRing[T, I any](ring []T, items []I, offset uintptr) {
 }
 
 func touchMasked[T, I any](table []T, items []I, offset uintptr, mask uint32) {
-	if len(items) > 0 && Mode == 4 {
-		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items), mask)
-	}
-	if len(items) > 16 && (Mode == 1 || Mode == 4) {
-		loadNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), uintptr(len(table)), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items), mask)
-	} else if len(items) > 0 {
+	if len(items) > 0 {
 		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items), mask)
 	}
 }
