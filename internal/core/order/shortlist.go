@@ -5,6 +5,9 @@ import "math/bits"
 // listRest is the visits that go without a shortlist, after one was too long. It only trades time.
 const listRest = 4
 
+// One search in tighteningGap takes minima again. More would save few tiles, since another entry soon leaves each.
+const tighteningGap = 3
+
 // A shortlist holds exactly an entry's blockers, however weak. An open valve or a weighed walk
 // asks up to ten questions about an entry, and only the first has to search the index.
 type shortlist struct {
@@ -85,7 +88,7 @@ func (s *searcher) listBelow(depth, first int, which uint16) {
 	o := s.o
 	passed := s.scanWith(s.query, o.f, &hits, depth, first, which)
 	// The target's own tiles are loosened again as soon as it is output.
-	if vain := which &^ passed &^ (1 << uint(s.own>>(4*depth)-first)); vain != 0 {
+	if vain := which &^ passed &^ (1 << uint(s.own>>(4*depth)-first)); vain != 0 && s.searches%tighteningGap == 0 {
 		o.index.tighten(o.kernel, depth, first, vain)
 	}
 	for ; passed != 0 && !s.stopped; passed &= passed - 1 {
