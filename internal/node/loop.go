@@ -95,9 +95,9 @@ func Until(due protocol.Stamp, pass replica.Moment) time.Duration {
 // waiting for. It returns a channel that should start the next pass even
 // without an event, or nil.
 func AwaitDoors(r *replica.Replica, own *door.Door, d *desk.Desk) <-chan struct{} {
-	if age, awaits := r.AwaitsDoors(); awaits {
+	if age, further, awaits := r.AwaitsDoors(); awaits {
 		own.Hurry(age)
-		return d.Handed()
+		return d.Handed(further)
 	}
 	if r.Dozing() {
 		return d.Framed()

@@ -79,10 +79,10 @@ func (r *Replica) NextTick() protocol.Stamp {
 }
 
 // AwaitsDoors reports whether the own lane is due to seal, and waits for the frames
-// that were read over age ago. A Pass should then follow whatever a door hands over.
-func (r *Replica) AwaitsDoors() (age time.Duration, awaits bool) {
-	now := r.now.trueClock()
-	return (now % r.period()).Duration(), !r.sameTick(now, r.sealTime())
+// that were read over age ago. A Pass should then follow as soon as the doors let the frontier go so much further.
+func (r *Replica) AwaitsDoors() (age, further time.Duration, awaits bool) {
+	now, period := r.now.trueClock(), r.period()
+	return (now % period).Duration(), (period - r.now.Clock%period).Duration(), !r.sameTick(now, r.sealTime())
 }
 
 // lead is the timing of this operator's proposals.

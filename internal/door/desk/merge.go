@@ -38,6 +38,10 @@ type merge struct {
 	frontier protocol.Stamp // the last given
 	taken    time.Duration  // when that was
 	awake    time.Duration  // when the core has caught up with its last stall
+	reached  time.Duration  // the frontier, by the stopwatch
+	awaited  time.Duration  // see Handed
+	sent     time.Duration  // when the latest batch was
+	stirred  bool           // one has come since the last Take
 
 	handed, framed chan struct{} // see Handed and Framed
 
@@ -113,17 +117,33 @@ func (m *merge) add(q *queue, offset time.Duration, batch *deskapi.Batch, entrie
 	sortEntries(entries)
 	lease, late := m.enqueue(q, offset, batch, entries, spent, news)
 	q.door.Renew(lease)
-	wait.Wake(m.handed)
+	m.noteHanded()
 	if m.holdsFrames() {
 		wait.Wake(m.framed)
 	}
 	return late
 }
 
-// Handed is ready once a door has been heard since the last Take.
-func (d *Desk) Handed() <-chan struct{} { return d.merge.handed }
+// Handed is ready once the doors would let Take go so much further than it last did, or a little sooner.
+func (d *Desk) Handed(further time.Duration) <-chan struct{} {
+	m := &d.merge
+	m.mu.Lock()
+	m.awaited = m.reached + further - further/32 - pairing // the steered clock may run 1% fast
+	wait.Clear(m.handed)
+	m.mu.Unlock()
+	m.noteHanded()
+	return m.handed
+}
 
-// Framed is Handed, but only while frames wait for Take.
+func (m *merge) noteHanded() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.stirred && m.until(max(m.taken, m.sent)) >= m.awaited {
+		wait.Wake(m.handed)
+	}
+}
+
+// Framed is ready once a door has been heard since the last Take, while frames wait for it.
 func (d *Desk) Framed() <-chan struct{} { return d.merge.framed }
 
 func (m *merge) holdsFrames() bool {
@@ -142,6 +162,7 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 		q.passed = max(q.passed-offset, 0)
 	}
 	q.heard, q.sent, q.offset = true, batch.Sent, offset
+	m.sent, m.stirred = max(m.sent, batch.Sent+offset), true
 	if batch.Lapsed {
 		q.refusing = batch.Sent + offset + deskapi.LeaseTerm // so that even a short lapse is seen
 	}
@@ -190,7 +211,6 @@ func mergeEntries(all, added []entry) []entry {
 // taken or refused what it lists before the next call.
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	m := &d.merge
-	wait.Clear(m.handed)
 	wait.Clear(m.framed)
 	now, stamp := paired(d.config.Now, clock)
 	frontier := m.take(now, stamp)
@@ -207,12 +227,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	if now-m.taken >= stall {
 		m.awake = now + catchUp
 	}
-	until := now
-	for _, q := range m.queues {
-		if !q.left {
-			until = min(until, q.holds(now, now >= m.awake))
-		}
-	}
+	until := m.until(now)
 	floor := min(m.frontier, clock) // the clock may have been set back at start-up
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
@@ -225,6 +240,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		q.next++
 	}
 	m.taken, m.frontier = now, max(floor, clock-protocol.SpanOf(now-until))
+	m.reached, m.stirred = now-(clock-m.frontier).Duration(), false
 	for _, q := range m.queues {
 		news := deskapi.Delivery{Undecided: q.tally.take(q.entries, q.next)}
 		var freed deskapi.Credit
@@ -241,6 +257,17 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	}
 	m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return q.left && len(q.entries) == 0 })
 	return m.frontier
+}
+
+// until returns the time up to which all doors let the lane advance.
+func (m *merge) until(now time.Duration) time.Duration {
+	until := now
+	for _, q := range m.queues {
+		if !q.left {
+			until = min(until, q.holds(now, now >= m.awake))
+		}
+	}
+	return until
 }
 
 // holds returns the time up to which a door lets the lane advance. A door that
