@@ -4,7 +4,6 @@ import (
 	"iter"
 
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 )
 
@@ -46,7 +45,8 @@ func (p *pendingSet) slots() iter.Seq[order.Slot] {
 
 func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
-func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
+// firstCell returns where the search for a name begins.
+func (p *pendingSet) firstCell(hash uint32) *uint32 { return &p.cells[hash&p.mask()].hash }
 
 // guess returns the slot that find is likely to.
 func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {

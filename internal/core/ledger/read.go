@@ -197,19 +197,20 @@ func (o *Orderer) warmStrangers(kept int) int {
 	}
 	pool.WarmTxs(txs)
 	o.sights, o.guesses = slices.Grow(o.sights[:0], len(txs))[:len(txs)], o.guesses[:0]
-	for i, tx := range txs {
+	for _, tx := range txs {
 		warmHeader(tx)
-		l := &o.sights[i].lookup
-		l.set(o.naming.Of(tx))
-		o.pending.warm(l.hash)
-		o.ordered.warm(&l.place)
 	}
+	var cellRoom [3 * readSpan]*uint32
+	cells := cellRoom[:0]
 	for i, tx := range txs {
 		s := &o.sights[i]
+		s.set(o.naming.Of(tx))
+		cells = append(cells, o.pending.firstCell(s.hash), o.ordered.firstCell(&s.place))
 		if s.read(tx); s.linked {
-			o.pending.warm(s.after.hash)
+			cells = append(cells, o.pending.firstCell(s.after.hash))
 		}
 	}
+	loadEach(cells)
 	for i := range o.sights {
 		s := &o.sights[i]
 		if slot, found := o.pending.guess(s.hash); found {
@@ -222,7 +223,7 @@ func (o *Orderer) warmStrangers(kept int) int {
 		if slot, found := o.pending.guess(s.after.hash); found {
 			o.guesses = append(o.guesses, order.Name(slot))
 		} else {
-			o.ordered.warm(&s.after.place)
+			simd.Touch(o.ordered.firstCell(&s.after.place))
 		}
 	}
 	o.rule.Warm(o.guesses)
@@ -232,9 +233,9 @@ func (o *Orderer) warmStrangers(kept int) int {
 
 func warmHeader(tx *pool.Tx) {
 	if header := tx.Header(); header != nil {
-		simd.Touch(&header[0])
-		simd.Touch(&header[len(header)/2])
-		simd.Touch(&header[len(header)-1])
+		simd.Load(&header[0])
+		simd.Load(&header[len(header)/2])
+		simd.Load(&header[len(header)-4])
 	}
 }
 

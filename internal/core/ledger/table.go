@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"math/bits"
+	"slices"
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
@@ -57,10 +58,32 @@ func newTable() *table {
 	return &table{buckets: map[uint64]*bucket{}}
 }
 
-// warm starts to load the cell where the search for a name begins.
-func (t *table) warm(p *place) {
+// noCell stands for the cells of a span that has none.
+var noCell uint32
+
+// firstCell returns where the search for a name begins.
+func (t *table) firstCell(p *place) *uint32 {
 	if b := t.bucket(p.bucket()); b != nil {
-		simd.Touch(&b.cells[b.home(&p.fingerprint)])
+		return &b.cells[b.home(&p.fingerprint)]
+	}
+	return &noCell
+}
+
+// warm loads the first cells of some names.
+func (t *table) warm(places []place) {
+	var cells [2 * warmSpan]*uint32
+	for part := range slices.Chunk(places, len(cells)) {
+		for i := range part {
+			cells[i] = t.firstCell(&part[i])
+		}
+		loadEach(cells[:len(part)])
+	}
+}
+
+// loadEach has nothing else in its loop, so that the most misses overlap.
+func loadEach(cells []*uint32) {
+	for _, cell := range cells {
+		simd.Load(cell)
 	}
 }
 

@@ -15,9 +15,3 @@ func store32(to *atomic.Uint32, value uint32) { *(*uint32)(unsafe.Pointer(to)) =
 func store64(to *atomic.Uint64, value uint64) { *(*uint64)(unsafe.Pointer(to)) = value }
 
 func storePointer[T any](to *atomic.Pointer[T], value *T) { *(**T)(unsafe.Pointer(to)) = value }
-
-// load reads the cache line of p, and ignores what it has. Many in a row overlap their misses.
-// So would prefetches, but the processor drops those that also miss its page tables' cache.
-//
-//go:nocheckptr
-func load[T any](p *T) { atomic.LoadUint32((*uint32)(unsafe.Pointer(p))) }

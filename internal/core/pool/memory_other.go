@@ -2,16 +2,10 @@
 
 package pool
 
-import (
-	"sync/atomic"
-
-	"tidewater/internal/core/order/simd"
-)
+import "sync/atomic"
 
 func store32(to *atomic.Uint32, value uint32) { to.Store(value) }
 
 func store64(to *atomic.Uint64, value uint64) { to.Store(value) }
 
 func storePointer[T any](to *atomic.Pointer[T], value *T) { to.Store(value) }
-
-func load[T any](p *T) { simd.Touch(p) }

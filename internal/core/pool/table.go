@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
 )
 
@@ -96,7 +97,7 @@ func (t *table[T]) bucketOf(m mixed) *bucket {
 func (t *table[T]) warm(keys []Key) {
 	bs := *t.buckets.Load()
 	for _, key := range keys {
-		load(&bs[bs.numberOf(t.mix(key))])
+		simd.Load(&bs[bs.numberOf(t.mix(key))])
 	}
 }
 
@@ -105,7 +106,7 @@ func (t *table[T]) warmLaps(keys []Key) {
 	for _, key := range keys {
 		b := t.bucketOf(t.mix(key))
 		for i := range bucketLoad {
-			load(&t.lap[place(b[i].Load()).page()&^3])
+			simd.Load(&t.lap[place(b[i].Load()).page()&^3])
 		}
 	}
 }
@@ -120,7 +121,7 @@ func (t *table[T]) findEach(keys []Key, values []*T) {
 		numbers[i] = bs.numberOf(mixes[i])
 	}
 	for _, number := range numbers[:len(keys)] {
-		load(&bs[number])
+		simd.Load(&bs[number])
 	}
 	for i, m := range mixes[:len(keys)] {
 		cells[i] = bs[numbers[i]].place(m).cell()

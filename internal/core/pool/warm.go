@@ -64,7 +64,7 @@ func (p *Pool) Expect(drafts ...*Run) {
 	keys = keys[:0]
 	for _, draft := range drafts {
 		if draft.Source != nil {
-			load(draft.Source)
+			simd.Load(draft.Source)
 		}
 		if !draft.IsBundle() {
 			keys = appendKeys(keys, draft.Txs[:min(len(draft.Txs), warmSpan)])
@@ -90,8 +90,8 @@ func runAt[I any](item *I, offset uintptr) *Run {
 func WarmRuns[I any](items []I, offset uintptr) {
 	for i := range items {
 		r := runAt(&items[i], offset)
-		load(&r.state)
-		load(&r.Txs)
+		simd.Load(&r.state)
+		simd.Load(&r.Txs)
 	}
 }
 
@@ -99,7 +99,7 @@ func WarmRuns[I any](items []I, offset uintptr) {
 func WarmNames(runs []*Run) {
 	for _, r := range runs {
 		if r != nil {
-			load(&r.state)
+			simd.Load(&r.state)
 		}
 	}
 }
@@ -115,9 +115,9 @@ func WarmUnits(runs []*Run) {
 func WarmHeaders(runs []*Run) {
 	for _, r := range runs {
 		if body := r.Txs[0].Body; len(body) >= protocol.BundleHeaderSize && r.IsBundle() {
-			load(&body[0])
-			load(&body[protocol.BundleHeaderSize-len(protocol.ID{})])
-			load(&body[protocol.BundleHeaderSize-4])
+			simd.Load(&body[0])
+			simd.Load(&body[protocol.BundleHeaderSize-len(protocol.ID{})])
+			simd.Load(&body[protocol.BundleHeaderSize-4])
 		}
 	}
 }
@@ -126,8 +126,8 @@ func WarmHeaders(runs []*Run) {
 func WarmTxs(txs []*Tx) {
 	for _, tx := range txs {
 		if tx != nil {
-			load(&tx.Ref)
-			load(&tx.ID)
+			simd.Load(&tx.Ref)
+			simd.Load(&tx.ID)
 		}
 	}
 }
@@ -144,7 +144,7 @@ func WarmBodyAhead(txs []*Tx, at int) {
 	if WarmAhead(txs, at); at%warmSpan == 0 {
 		for _, tx := range txs[at:min(at+warmSpan, len(txs))] {
 			if len(tx.Body) >= 4 {
-				load(&tx.Body[0])
+				simd.Load(&tx.Body[0])
 			}
 		}
 	}
