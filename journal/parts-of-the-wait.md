@@ -25,7 +25,7 @@ Three alternating runs gave p50s of 22.9, 22.7 and 21.4 before the changes to th
 | **Record a final block without a sync of its own** | Kept. That was a fourth sync in each tick, and the next vote queued behind it. In the simulator, a proof of never now meets its 3 s through pauses of 400 ms. |
 | Send a prepare before its sync | Not built. A restarted operator never votes in its old view, so it could not vote twice. But a certificate could then outlive every copy of its block, and each crash would look like an old disk. |
 | Begin the commit's sync while the block is ordered | Not built. It hides at most the 0.3 ms that ordering takes here. |
-| Order a block when it is proposed | Not built. It saves 11 ms at 400,000, and lets a lying leader make every operator rewind. |
+| Order a block when it is proposed | Not built then. It saves 11 ms at 400,000, and lets a lying leader make every operator rewind. [Savepoints later made that cheap](ordering-before-the-certificate.md). |
 | Let the stages feed each other, without the voter | Not built. At 400,000 each pass between them took 0.4 to 0.9 ms. |
 
 ## The world, under load
