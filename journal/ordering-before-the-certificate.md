@@ -6,7 +6,7 @@
 
 ## The design
 
-- **A block goes to the ledger when this operator prepares it.** Its step is *foreseen*. What the stages find of it waits for the certificate, so agreement and the lane learn the same things as before, in the same order.
+- **A block goes to the ledger when this operator finds it valid,** unless it is the leader. Its step is *foreseen*. What the stages find of it waits for the certificate, so agreement and the lane learn the same things as before, in the same order.
 - **Savepoints make a rewind short.** The order freezes what is pending once it has output four units for each slot that it has, and the seal copies its few fields. Nothing is encoded unless a rewind needs it. A rule by work, and not by time, keeps a million lonely IDs from being copied four times a second.
 - **A leader that shows operators different blocks costs each one rewind.** After a foreseen block has lost to another of its view, nothing more of that view is foreseen.
 - **A new leader's other block starts the rewind** as soon as it is voted for, so the rewind runs during that block's votes.
@@ -23,7 +23,7 @@ These are the legs' mean lags in the step to 400,000, in ms, one unchecked run e
 | The same, at the 16th of 21 | 55 | -32 |
 | It is final, at the median | 138 | 121 |
 
-The map alone takes 88 for the last row. The step's p99 was 778 and 782, on sets whose hosts took 9% and 16% of the median machine's time, so **no gain in the p99 is shown.** In the second run the leader did not yet foresee its own blocks.
+The map alone takes 88 for the last row. The step's p99 was 778 and 782, on sets whose hosts took 9% and 16% of the median machine's time, so **no gain in the p99 is shown.**
 
 ## What it costs
 
@@ -38,6 +38,7 @@ The map alone takes 88 for the last row. The step's p99 was 778 and 782, on sets
 | Wait for 2f+1 prepares, so that a block hardly ever loses | On the map the 11th vote comes only 5 ms before the 16th |
 | Foresee only under a leader that has led for a while | A liar can wait, and honest changes of view would still rewind to a checkpoint |
 | A copy of the order's state at every block | About 2 ms a block at 1,000,000 |
+| Have the leader foresee its own blocks too | It was written, and is not in. The leader is central, so a quorum seldom waits for its commit, and with it a proof of never took 3.28 s against a limit of 3 in the simulator's test of saturated processors. The cause was not traced |
 | Build a block's page before it is final too | It would save about 2 ms at 400,000 and 5 at 1,000,000, and a body may be logged again meanwhile |
 
 ## Late frames were a wrong guess
