@@ -9,7 +9,6 @@
 - **A block goes to the ledger when this operator finds it valid,** unless it is the leader. Its step is *foreseen*. What the stages find of it waits for the certificate, so agreement and the lane learn the same things as before, in the same order.
 - **Savepoints make a rewind short.** The order freezes what is pending once it has output four units for each slot that it has, and the seal copies its few fields. Nothing is encoded unless a rewind needs it. A rule by work, and not by time, keeps a million lonely IDs from being copied four times a second.
 - **A leader that shows operators different blocks costs each one rewind.** After a foreseen block has lost to another of its view, nothing more of that view is foreseen.
-- **A new leader's other block starts the rewind** as soon as it is voted for, so the rewind runs during that block's votes.
 
 No format or agreed rule changes.
 
@@ -28,16 +27,17 @@ The map alone takes 88 for the last row. The step's p99 was 778 and 782, on sets
 ## What it costs
 
 - A savepoint is about 2% of the order's time, by its profile in `BenchmarkCrowd`.
-- In 200 seeds of the simulator, with 2,700 entries into a new view, rewinds rose from 5 to 219. Receipts resumed after a storm in 400 ms at the median, both before and after. The longest was 2.8 s before and 3.6 after. With the earlier rewind it was 2.8 again, in the first 150 of them.
+- In 200 seeds of the simulator, with 2,700 entries into a new view, rewinds rose from 5 to 219. Receipts resumed after a storm in 400 ms at the median, both before and after. The longest was 2.8 s before and 3.6 after. In 150 other seeds, with changes of committee, it was 2.8.
 - A rewind under a full burst was not timed on real machines. By arithmetic it loads for 25 ms, and orders 300 ms of blocks again in the mean.
 
-## Options that were not built
+## Other options
 
 | Option | Why not |
 |---|---|
 | Wait for 2f+1 prepares, so that a block hardly ever loses | On the map the 11th vote comes only 5 ms before the 16th |
 | Foresee only under a leader that has led for a while | A liar can wait, and honest changes of view would still rewind to a checkpoint |
 | A copy of the order's state at every block | About 2 ms a block at 1,000,000 |
+| Rewind as soon as a new leader's other block is voted for | It was written, and is not in. It would hide a round of votes of each rewind, and passed 150 seeds. But with it one fixed seed with changes of committee carried its usual load again too late after a surge. The cause was not traced |
 | Have the leader foresee its own blocks too | It was written, and is not in. The leader is central, so a quorum seldom waits for its commit, and with it a proof of never took 3.28 s against a limit of 3 in the simulator's test of saturated processors. The cause was not traced |
 | Build a block's page before it is final too | It would save about 2 ms at 400,000 and 5 at 1,000,000, and a body may be logged again meanwhile |
 
