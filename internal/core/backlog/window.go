@@ -29,6 +29,8 @@ type State struct {
 	// Waiting is the weight that is not final, and Units the frames and bundles that have it.
 	Waiting float64
 	Units   int
+	// Final is the weight that has become final since the start.
+	Final float64
 	// Rate is what has lately become final in a second. It leaves stalls out.
 	Rate float64
 	// Wait is the age of the oldest entry that waits, and Took what the last to become final needed.
@@ -106,7 +108,7 @@ func (w *Window) Shallow() bool { return w.listed.weight-w.final.weight < w.late
 
 // State returns the present one.
 func (w *Window) State() State {
-	s := State{Waiting: w.listed.weight - w.final.weight, Units: w.listed.units - w.final.units, Took: w.took.Duration(),
+	s := State{Waiting: w.listed.weight - w.final.weight, Units: w.listed.units - w.final.units, Final: w.final.weight, Took: w.took.Duration(),
 		Rate: (w.final.weight - w.before.weight) / max(w.worked-w.before.at, span).Duration().Seconds()}
 	if oldest := w.waiting.First(); oldest != nil {
 		s.Wait, s.Stalled = max(w.now-oldest.at, 0).Duration(), w.now-w.block > w.longestGap()

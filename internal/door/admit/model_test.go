@@ -45,12 +45,14 @@ type network struct {
 	farther  time.Duration // how much longer than grantDelay a grant takes
 	doorWait time.Duration
 	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
+	doorsUse float64 // the share of a call's cost that is paid as it is admitted, and so ahead of the queue
 	lumpy    bool    // makes the feed show nothing of a backlog until all of it is done
 
 	now      time.Duration
 	arriving []*batch // the latest last
 	queue    []*batch
 	finished []*batch
+	owed     float64       // by the doors
 	stalled  time.Duration // when there last was no capacity
 	lumpEnd  time.Duration
 	shown    []int     // how many batches were finished, as the feed showed it at each step
@@ -376,6 +378,11 @@ func (b *batch) meter(now, wait time.Duration, operator int) (frames []Frame) {
 
 func (n *network) order(part float64) {
 	budget := n.capacity * step.Seconds()
+	if n.doorsUse > 0 && len(n.queue) > 0 {
+		n.owed += n.doorsUse * n.queue[len(n.queue)-1].left
+		paid := min(n.owed, budget)
+		n.owed, budget = n.owed-paid, (budget-paid)/(1-n.doorsUse)
+	}
 	for len(n.queue) > 0 && budget > 0 {
 		b := n.queue[0]
 		taken := min(budget, b.left)
@@ -423,7 +430,7 @@ func (n *network) observe() {
 		}
 		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
 		if g := &o.governor; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
-			fmt.Printf("%v lag %v usual %.2f rate %.0f capacity %.0f budget %.0f level %.2f offered %.0f W %.0f\n", n.now, load.Lag, g.usual, load.Window.Rate, g.capacity, o.budget, o.level, o.demand.at(o.level), load.Window.Waiting)
+			fmt.Printf("%v lag %v usual %.2f rate %.0f best %.2f capacity %.0f budget %.0f level %.2f offered %.0f W %.0f\n", n.now, load.Lag, g.usual, load.Window.Rate, g.best, g.capacity, o.budget, o.level, o.demand.at(o.level), load.Window.Waiting)
 		}
 	}
 }
