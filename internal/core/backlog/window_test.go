@@ -53,7 +53,7 @@ func (l *lane) run(length protocol.Stamp, offer, capacity float64) {
 
 func TestASteadyLoadIsMeasured(t *testing.T) {
 	const wait = 400 * time.Millisecond
-	want := State{Waiting: 40_000, Units: 20, Rate: 100_000, Wait: wait - step.Duration(), Took: wait}
+	want := State{Waiting: 40_000, Units: 20, Final: 360_000, Rate: 100_000, Wait: wait - step.Duration(), Took: wait}
 	if got := newLane(100_000).State(); got != want {
 		t.Errorf("the state is %+v", got)
 	}

@@ -308,7 +308,7 @@ func TestTheLevelIsSteadyWhenTheRoomIsTheLimit(t *testing.T) {
 // After a surge, a queue stands until what waited at the gate has been ordered. The usual load must not be shed for that.
 func TestTheCapacityIsNeverLessThanWhatBecomesFinal(t *testing.T) {
 	const usual, final = 1300, 1600
-	g, rate := governor{limits: true, capacity: 1150, usual: 0.45}, 0.0
+	g, rate := governor{limits: true, estimate: estimate{capacity: 1150}, queues: queues{usual: 0.45}}, 0.0
 	for look := range second / Interval {
 		rate = g.step(Interval, backlog.State{Waiting: 0.8 * usual, Rate: final, Final: final * float64(look) * Interval.Seconds(), Wait: 800 * time.Millisecond, Took: 800 * time.Millisecond}, traffic{offered: usual})
 	}

@@ -3,7 +3,6 @@ package admit
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"tidewater/internal/knownbug"
 )
@@ -24,27 +23,6 @@ func TestPulsesOfBundlesThatIgnoreTheirAllowancesCostSteadyMakersLittle(t *testi
 	var seen error
 	if lost := wanted - admitted; lost > wanted/50 {
 		seen = fmt.Errorf("the makers lose %d calls of %d", lost, wanted)
-	}
-	knownbug.Always(t, seen)
-}
-
-// Slow syncs make work wait whatever the load. On busy processors that wait wavers too much to be excused.
-func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
-	n := newNetwork(t)
-	n.run(4*second, 1.0/3)
-	wanted, lost := 0, 0
-	for part := range 40 {
-		syncs := time.Duration(300+n.random.IntN(450)) * time.Millisecond
-		for range 10 {
-			n.delay += min(max(800*time.Millisecond+syncs-n.delay, -Interval/2), Interval/2)
-			if during := n.run(Interval, 1.0/3); part >= 20 {
-				wanted, lost = wanted+during.wanted, lost+during.lost()
-			}
-		}
-	}
-	var seen error
-	if lost > 0 {
-		seen = fmt.Errorf("%d calls of %d were refused, from 10 s after the syncs slowed", lost, wanted)
 	}
 	knownbug.Always(t, seen)
 }

@@ -20,7 +20,6 @@ const (
 // missed has the tests that now fall short of each.
 var missed = map[string][]string{
 	prompt: {
-		"TestACapacityThatHasGoneIsForgotten",
 		"TestASurgeThatHidesInTheSocketsIsMetAtOnce/2",
 		"TestASurgeThatHidesInTheSocketsIsMetAtOnce/5",
 		"TestAWatermarkAheadOfTheFeedIsNotTakenForCapacity",
@@ -30,7 +29,6 @@ var missed = map[string][]string{
 	shortQueue: {
 		"TestBytesCount",
 		"TestChainsCutBackToTheCapacityAndNoneIsRefused/{1.3_0}",
-		"TestChainsCutBackToTheCapacityAndNoneIsRefused/{2_0}",
 		"TestChainsCutBackToTheCapacityAndNoneIsRefused/{4_0}",
 		"TestField08OverloadIsShedAlikeAndRecovers/{1.2_0}",
 		"TestRetriesThatMeetSlowOperatorsKeepPromise4/0.3",

@@ -49,3 +49,22 @@ func TestTheCapacityIsSoonRegainedAfterASlowSpell(t *testing.T) {
 	o := n.run(3*second, 0.9)
 	n.require(o.lost() == 0, "nothing is lost 3 s later", o)
 }
+
+// Slow syncs make work wait whatever the load. On busy processors that wait wavers.
+func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
+	n := newNetwork(t)
+	n.run(4*second, 1.0/3)
+	wanted, lost := 0, 0
+	for part := range 40 {
+		syncs := time.Duration(300+n.random.IntN(450)) * time.Millisecond
+		for range 10 {
+			n.delay += min(max(800*time.Millisecond+syncs-n.delay, -Interval/2), Interval/2)
+			if during := n.run(Interval, 1.0/3); part >= 20 {
+				wanted, lost = wanted+during.wanted, lost+during.lost()
+			}
+		}
+	}
+	if lost > 0 {
+		t.Errorf("%d calls of %d were refused, from 10 s after the syncs slowed", lost, wanted)
+	}
+}

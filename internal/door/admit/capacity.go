@@ -1,0 +1,97 @@
+package admit
+
+import (
+	"math"
+	"time"
+
+	"tidewater/internal/core/backlog"
+)
+
+// These times are in seconds.
+const (
+	// The capacity fades over half the time since it was guessed, and over at most longestFade.
+	longestFade = 8
+	// It may be the load that shuts the doors, and operators then have much to make up. So the capacity fades over outageFade
+	// while they are shut. The backlog's own rate brings it back to reopening times the usual load.
+	outageFade = 6
+	reopening  = 2
+	// Doors do about doorsPart of a call's work before it is listed. So a backlog that shrinks becomes final faster than any load could.
+	// A guess is too unsure to be spared that, until it has lasted for trustTime.
+	doorsPart = 0.4
+	trustTime = 4
+	// A feed that catches up by itself in half a second will fall behind again. For about lumpTime, a backlog is then excused
+	// for lumpTimes what it gained beyond smooth, up to longestLump.
+	lumpTime    = 10
+	lumpTimes   = 5.5
+	smooth      = 0.08
+	longestLump = 1
+)
+
+// estimate is what the feed has shown that the network carries.
+//
+// Its capacity rises at once to the best rate of a second, and falls only slowly, while a queue proves it too high.
+// A stall proves nothing.
+type estimate struct {
+	capacity float64
+	mean     float64 // the final rate over about a second
+	lumps    float64 // the seconds of backlog that come and go by themselves
+	loaded   bool    // something has been final at over minRate
+
+	now, guessed float64
+	looks        []look // of the last 2 s
+}
+
+type look struct {
+	at float64
+	backlog.State
+}
+
+// guess starts again from a capacity.
+func (e *estimate) guess(capacity float64) { e.capacity, e.guessed = capacity, e.now }
+
+// add takes the latest look. A backlog that takes longer than proves to become final shows that the capacity is too high.
+func (e *estimate) add(dt float64, w backlog.State, in traffic, proves float64) {
+	e.now += dt
+	e.looks = append(e.looks[max(len(e.looks)-int(2*time.Second/Interval), 0):], look{e.now, w})
+	e.mean, e.capacity = max(e.mean, minRate), max(e.capacity, minRate)
+	follow(&e.lumps, 0, dt, lumpTime)
+	age := e.now - e.guessed
+	if !w.Stalled {
+		follow(&e.mean, w.Rate, dt, 1)
+	}
+	if w.Wait > MaxLag {
+		e.capacity = max(e.capacity*math.Exp(-dt/outageFade), min(w.Rate, reopening*in.usual))
+	} else if !w.Stalled && e.standing() >= e.mean*proves {
+		follow(&e.capacity, min(e.mean, e.capacity), dt, min((1+age)/2, longestFade))
+	}
+	if then := e.ago(time.Second / 2); then.Wait <= MaxLag {
+		gained := min((then.Wait - w.Wait).Seconds(), (w.Final-then.Final)/e.capacity-(e.now-then.at))
+		e.lumps = max(e.lumps, min(lumpTimes*(gained-smooth), longestLump))
+	}
+	// Entries that catch up show no more than the rate at which they came.
+	then := e.ago(time.Second)
+	done := w.Final - then.Final - doorsPart*min(age/trustTime, 1)*max(then.Waiting-w.Waiting, 0)
+	e.capacity = max(e.capacity, done/max(e.now-then.at+max(then.Wait-w.Wait, 0).Seconds(), 1))
+	if e.loaded = e.loaded || w.Rate > minRate; !e.loaded { // a first load is taken to fit
+		e.capacity = max(e.capacity, in.offered)
+	}
+}
+
+func (e *estimate) ago(span time.Duration) look {
+	return e.looks[max(len(e.looks)-1-int(span/Interval), 0)]
+}
+
+// standing returns the backlog without its lumps. What has stood through all the looks is no lump.
+func (e *estimate) standing() float64 {
+	latest := e.ago(0).Waiting
+	least := latest
+	for _, l := range e.looks {
+		if l.at >= e.guessed {
+			least = min(least, l.Waiting)
+		}
+	}
+	return max(least, latest-e.lumps*e.capacity)
+}
+
+// follow moves a mean over a span of seconds towards its latest value.
+func follow(mean *float64, to, dt, span float64) { *mean += (to - *mean) * -math.Expm1(-dt/span) }
