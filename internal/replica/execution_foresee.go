@@ -52,7 +52,8 @@ func (c *chain) confirm(b *consensus.Block, now protocol.Stamp) bool {
 
 // foresee gives the chain the blocks that this operator has voted for.
 func (ex *execution) foresee() {
-	for c := &ex.chain; c.foresee(ex.machine.Voted(c.parentOf(len(c.steps)).Height + 1)); {
+	for c, more := &ex.chain, true; more; {
+		more = c.foresee(ex.machine.Voted(c.parentOf(len(c.steps)).Height + 1))
 	}
 }
 
