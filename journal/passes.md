@@ -100,7 +100,7 @@ A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`). Veri
 1. **Doors read the flood for as long as they could afford to,** as they do in an overload. That took a quarter of a core for ever, and 620 ms more at the p99 on a busy machine. A door now stops reading a connection that is far past a limit on passes.
 2. **The desk then heard nothing of that connection, and lifted its limit** after 3 s. So the flood came back in waves of 90 MB. The door now keeps a limit while it still refuses for it.
 3. **Honest operators fetched the liar's spam** only to decline it, and logged 30 MB a second. Fining the lane's relays did little, since the sweep and segments fetch too. It also let a client cut off all that an honest operator forwards, by showing a pass only there. Now only fetches are slowed, operators share the passes of what their peers lack, and the log gains 2 to 7 MB a second.
-4. **Putting such a lane out** was not built. An honest lane can look the same to a peer that has just restarted.
+4. **Putting such a lane out** was tried once, among nine at 4,500 calls a second, and not kept. Just the two liars went out, no call was lost, and the p99 went from 468 to 602 ms, about as with f dead. But an honest lane can look the same to a peer that has just restarted, or when a holder sends each operator other calls. To be safe it must count only accounts with no known pass, and operators must send a pass ahead of every body that needs it.
 5. **One greedy holder at a follower brought a grant on all its holders,** which lost 1 to 3% of their calls. With the rule for mixed connections, they lost none in five runs.
 6. **A follower let through more strangers than operators gave it,** and those refused at random. A light stranger there lost 10 or 11 of 25 calls. The follower now takes less after refusals, and it loses 2 or 3.
 7. **A client showed all its passes again after any `no_pass`.** A follower's strangers would have caused that every second.
