@@ -63,6 +63,13 @@ type joining struct {
 // hasCheckpoint reports whether a peer's is being fetched or restored.
 func (ex *execution) hasCheckpoint() bool { return ex.joining.fetching || ex.joining.restoring }
 
+// worthParking reports whether the log ends in a busy network that was making blocks final. After a halt the
+// work must not wait: the lane's restart drops own segments that the certified blocks need, and they are slow to fetch back.
+func (ex *execution) worthParking() bool {
+	halted := ex.machine.Status().Certified.Height > ex.head.Height+uint64(maxLag/ex.tick())
+	return !halted && ex.busySpan(ex.chain.result, ex.head, 0)
+}
+
 // mayJump reports whether it has one, or is about to look for one.
 func (ex *execution) mayJump() bool {
 	return ex.hasCheckpoint() || !ex.joining.searching && ex.whyJoin(ex.machine.Status()) != ""
@@ -191,7 +198,7 @@ func (ex *execution) followJoin(status consensus.Status) {
 	}
 	awaits := ex.prefersNext(latest)
 	j.service.Expect(catchup.Outlook{Size: ex.head.Size, AwaitNext: awaits && chosen.Vouched})
-	if !j.fetching || ex.state != Joining {
+	if !chosen.Vouched && !awaits || ex.state != Joining {
 		return
 	}
 	if j.landing = latest; awaits {

@@ -99,12 +99,13 @@ func (sg *signer) awaitsLedger() bool {
 
 // mayKeepTime says whether the lane can go on through a join, with nothing new in it. With f operators dead the watermark
 // waits for it, though the quorum may do without its vote. A new key must wait for the ledger. So must
-// a restart, until the final cuts show that they have left little of the old chain to list again.
+// a restart, until the cuts of a network that goes on have left little of the old chain to list again.
 func (sg *signer) mayKeepTime() bool {
 	last := sg.lanes.Latest(sg.Self)
 	if !sg.own.maySign() || sg.rekey || last == nil {
 		return false
 	}
 	_, untaken := sg.lanes.Open()
-	return !sg.mustRestart || sg.lanes.Watermark() >= last.Frontier+protocol.SpanOf(nearHead) && untaken <= lane.MaxSegmentTxs
+	passed := sg.lanes.Watermark() >= last.Frontier+protocol.SpanOf(nearHead) && sg.finalLag() <= maxLag
+	return !sg.mustRestart || passed && untaken <= lane.MaxSegmentTxs
 }

@@ -48,12 +48,15 @@ func (r *Replica) Start() {
 	r.listing.leaveChain(!r.machine.Status().WasStale)
 	base := r.execution.start()
 	r.machine.Start(r.now.Since, base)
-	r.started, r.parked = true, true
+	r.started = true
 	r.succeed()
 	r.askKeyNote()
 	r.resumeUntil = r.machine.Status().Certified.Height + uint64(maxLag/r.tick())
 	r.noteState()
 	r.listing.recoverLane(base)
+	if r.parked = r.execution.worthParking(); !r.parked {
+		r.listing.resume(r.execution.restored())
+	}
 }
 
 // unpark takes up the blocks and relays that the log had under way, unless a join passes over them.

@@ -60,19 +60,7 @@ func TestALaggardIsNeededAfterALiarSpoilsEveryCheckpoint(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		direct(t, story(45*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 44 * second}), func(w *world) {
-			w.runUntil(9 * second)
-			w.network.loses = func(from, _ int, message []byte) bool {
-				m, _ := consensus.Decode(message[1:])
-				commit, ok := m.(*consensus.Commit)
-				return from == 0 && (ok && commit.Result.HasCheckpoint() || carries[*consensus.Finalized](message))
-			}
-			w.runUntil(w.Storm - 100*ms)
-			w.network.loses = nil
-			if w.machines[0].lose(); restart {
-				for _, m := range w.honest() {
-					m.end(Kill, 0)
-				}
-			}
+			w.spoilCheckpoints(restart)
 		})
 	}
 }
@@ -207,4 +195,28 @@ func TestADeadLeaderIsReplacedWhileAnOperatorThatTheQuorumNeedsIsJoining(t *test
 		}
 		release()
 	})
+}
+
+// Operators that put off ordering their logs once dropped own segments first, and fetched them back one by one.
+func TestOperatorsThatRestartInALongHaltOrderTheirCertifiedBlocksAtOnce(t *testing.T) {
+	t.Parallel()
+	s := story(45*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 44 * second})
+	s.Seed += 2
+	direct(t, s, func(w *world) { w.spoilCheckpoints(true) })
+}
+
+func (w *world) spoilCheckpoints(restart bool) {
+	w.runUntil(9 * second)
+	w.network.loses = func(from, _ int, message []byte) bool {
+		m, _ := consensus.Decode(message[1:])
+		commit, ok := m.(*consensus.Commit)
+		return from == 0 && (ok && commit.Result.HasCheckpoint() || carries[*consensus.Finalized](message))
+	}
+	w.runUntil(w.Storm - 100*ms)
+	w.network.loses = nil
+	if w.machines[0].lose(); restart {
+		for _, m := range w.honest() {
+			m.end(Kill, 0)
+		}
+	}
 }
