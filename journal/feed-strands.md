@@ -67,7 +67,8 @@ it has seen strides come in three round trips. That needs no trial and no verdic
 | 4,000 bytes, 4 MB/s | 56 to 63% | 32% | 86% |
 | 4,000 bytes, 10 MB/s | 44 to 47% | 46% | 78% |
 
-WIDE
+The wide line keeps its gain. In `BenchmarkLiveFeed` at 300,000 calls a second, the worst age was 0.58 to 0.64 s, against 0.55 to 0.77, in three alternate runs.
+A new reader was current 3 s later, as it split twice. It now splits only once its one connection has reached its speed (0470d584), and was then current after 8 s, against 7 to 8, with a worst age of 0.50 s in two runs.
 
 Credit in bytes was not built. It would let the count stay fixed, but needs a new frame through the door and its link, and a message to each strand several times a round trip.
 

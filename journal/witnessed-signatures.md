@@ -21,6 +21,12 @@ An honest operator stores only good signatures. So once an answer's proofs hold,
 | Checking a sample | One bad signature would be stored, and readers would blame this node for it. |
 | Charging digests to the rate of serving | That rate is the limit during a refill, so witnesses would have refused just then. They have a budget of their own. |
 
+## What it gained
+
+After a restart among 21 at 150,000 tx/s, a million positions took 3.1 processor seconds and came in 2 s. Before, on a slower processor, they took 8.3 and came in 6 s. Each is one run.
+A third of the 3.1 was still signatures, so many answers were not witnessed. That is not traced. The nearest witnesses may have reached their budget.
+**The aim of 400 MB/s for an empty disk has not been measured again.** Storing alone is bound to about that.
+
 ## What it costs
 
 The peers read each range f more times, which takes about half a microsecond a call in a profile. Among 21 that is spread over 20 machines.
