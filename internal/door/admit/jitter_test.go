@@ -89,3 +89,15 @@ func TestANewNetworkWithASlowStartLosesNothing(t *testing.T) {
 	o := n.run(5*second, 0.4)
 	n.require(lost+o.lost() == 0, "nothing is lost", o)
 }
+
+// When f die beside a slow operator, blocks trickle until it has caught up. A limit would make it fetch what its door refused.
+func TestATrickleAtTheUsualLoadBeginsNoLimit(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(8*second, 0.375)
+	n.capacity /= 20
+	lost := n.run(1500*time.Millisecond, 0.375).lost()
+	n.capacity *= 20
+	o := n.run(5*second, 0.375)
+	n.require(lost+o.lost() == 0, "nothing is lost", o)
+}
