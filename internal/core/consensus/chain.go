@@ -13,7 +13,8 @@ import (
 // entry is a block and what this node has done with it.
 type entry struct {
 	*Block
-	hash protocol.Hash
+	heardAt time.Duration // when it came from its leader, or zero once the next view has ended
+	hash    protocol.Hash
 
 	verdict   Verdict // Wait until the host has decided
 	certified bool    // it or a descendant has a certificate

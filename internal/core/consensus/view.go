@@ -61,7 +61,10 @@ func (m *Machine) renewal() uint64 { return m.view.number + uint64(m.genesis.N()
 func (m *Machine) enter(number uint64) {
 	// The last view's blocks stay for the new leader to inherit.
 	for hash, e := range m.chain.open {
-		if e.View < m.view.number && !e.stored && !e.certified {
+		if e.View >= m.view.number {
+			continue
+		}
+		if e.heardAt = 0; !e.stored && !e.certified {
 			delete(m.chain.open, hash)
 		}
 	}

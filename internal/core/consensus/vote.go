@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"tidewater/protocol"
@@ -25,7 +26,8 @@ func (m *Machine) admit(b *Block, hash protocol.Hash) bool {
 	if held := m.view.proposed[b.Height]; held != nil && held.hash != hash {
 		return false
 	}
-	m.view.proposed[b.Height] = m.chain.insert(b, hash)
+	e := m.chain.insert(b, hash)
+	m.view.proposed[b.Height], e.heardAt = e, cmp.Or(e.heardAt, m.now)
 	if b.Height > m.view.top {
 		m.view.top, m.view.topAt = b.Height, m.now
 	}
@@ -224,9 +226,13 @@ func (m *Machine) inherit(parent *entry) *entry {
 }
 
 // forsaken reports whether so many operators left a block's view without preparing
-// it that nobody can have ordered it. Building on it would only make them fetch it.
+// it that it cannot be certified. Building on it would only make them fetch it.
 // Once they have voted in a later view, no vote for it is still in flight.
+// One that has just come was only on its way to them, and those who had it sooner have begun to order it.
 func (m *Machine) forsaken(e *entry) bool {
+	if e.heardAt > 0 && m.now-e.heardAt < baseSilence {
+		return false
+	}
 	left := 0
 	for operator := range m.peers {
 		peer := &m.peers[operator]
