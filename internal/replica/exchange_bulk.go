@@ -45,23 +45,10 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 // noteDoors takes how far the links are unread. Whatever has held them up has left as much in the clients' sockets. The doors
 // must read and check that in any case, and to fetch it too would cost as much again. If no block waits for this operator, nor is what they are checking fetched.
 func (xc *exchange) noteDoors(unread time.Duration) {
-	if unread > 0 {
-		xc.wants.stalledAt = xc.now.Since
-	}
 	if xc.state.leftBehind() {
 		unread = max(unread, xc.now.Trail.Duration())
 	}
 	xc.wants.doorsDue = max(xc.wants.doorsDue, xc.now.Since+min(unread, doorsPatience))
-}
-
-// inSockets reports whether what a segment lacks is most likely among the frames that a stall has left for the doors. Nothing
-// tells how many those are. But a lost packet or a refusal takes a small part of a segment, and a backlog takes most of it.
-func (xc *exchange) inSockets(w *waiting) bool {
-	now, stalled := xc.now.Since, xc.wants.stalledAt
-	if stalled == 0 || now-stalled > doorsPatience || now-w.since > doorsPatience || xc.now.Trail.Duration() <= 2*grace {
-		return false
-	}
-	return 4*len(w.Sample(xc.pool, sampled))*w.Lacks() > min(sampled, w.Lacks())*w.Len()
 }
 
 // askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.

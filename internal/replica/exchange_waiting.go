@@ -143,8 +143,6 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 			xc.refuseHints(from)
 		}
 		return true
-	case xc.inSockets(w):
-		w.wantAt = xc.now.Since + 2*grace
 	case !w.bulk && xc.wants.mayState(from, xc.now.Since, w.Lacks()):
 		return !xc.wantRuns(from, w)
 	case !w.bulk:

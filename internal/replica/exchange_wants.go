@@ -40,7 +40,6 @@ type wants struct {
 	outputs      fetch.Bulk    // of bodies that blocks output
 	outputsUntil time.Duration // when it has nothing left to remember
 	doorsDue     time.Duration // when the doors should have read their backlog
-	stalledAt    time.Duration // when the links were last found unread, or zero
 	suppliers    [protocol.MaxOperators]supplier
 }
 
