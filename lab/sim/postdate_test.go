@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/lane"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 
@@ -103,6 +105,34 @@ func TestNoSpareLaneIsPostdatedAndNeverOverF(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A lane that is postdated and very late seems prompt, so the next may postdate too. The last must not follow.
+func TestTheWatermarkNeverPassesTheClock(t *testing.T) {
+	t.Parallel()
+	s := story(time.Hour)
+	s.Tick = 20 * ms
+	w := newWorld(s, nil)
+	w.begin()
+	w.runUntil(2 * second)
+	live := w.genesis.Leaders[:4]
+	w.afflict(Fault{Kind: Kill, Who: w.genesis.Leaders[4:], For: time.Hour})
+	for _, operator := range live[1:] {
+		w.machines[operator].process.replica.Author = postdater{}
+	}
+	for w.jerk(3*second, live[0]); w.now < 6*second; w.runUntil(w.now + 20*ms) {
+		if ahead := w.judge.finalTime() - w.trueTime(); ahead > 0 {
+			t.Fatalf("a final block is %v ahead", ahead.Duration())
+		}
+	}
+}
+
+// postdater is an author that always postdates.
+type postdater struct{ replica.Faithful }
+
+func (postdater) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
+	w.Postdate(now)
+	return w.Seal(now, acks)
 }
 
 func TestTakersAreReleasedBesideAPostdatedLane(t *testing.T) {
