@@ -88,11 +88,12 @@ func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
 	nth := func(rank int) protocol.Stamp { return others[len(others)-rank] }
 	middle := nth(2*f + 1)
 	needed := nth(n-f) < middle-lane.FarApart
+	timely := sg.now.trueClock()-middle < 2*lane.FarApart+sg.tick() // or else all are late, and a postdated lane would not show
 	last := cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
 	ahead := min(middle+lane.FarApart, sg.now.trueClock()+protocol.SpanOf(lateBy/2)) // the middle may be postdated itself
 	switch l := &sg.lateness; {
 	case nth(f) >= ahead:
-	case needed && (sg.state.leftBehind() || last && nth(1) < ahead):
+	case needed && timely && (sg.state.leftBehind() || last && nth(1) < ahead):
 		w.Postdate(sg.now.Clock)
 	case leading && (l.leading.lasting() || sg.state.leftBehind()) && sg.now.Since >= l.nextOffer:
 		w.Postdate(sg.now.Clock)

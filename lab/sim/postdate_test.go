@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -105,6 +106,37 @@ func TestNoSpareLaneIsPostdatedAndNeverOverF(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoLaneIsPostdatedWhileAllAreLate(t *testing.T) {
+	t.Parallel()
+	thirteen(t, 3, func(w *world, leaders []int) {
+		for _, operator := range leaders[:10] {
+			w.machines[operator].process.replica.Author = laggingLane{by: 450 * protocol.Millisecond}
+		}
+		w.waits(second)
+		w.jerk(3*second, leaders[9])
+		for range 8 {
+			w.waits(100 * ms)
+			if lanes := w.status(leaders[0]).Frontiers; lanes[leaders[9]] > lanes[leaders[0]] {
+				t.Fatal("the last lane has become the first")
+			}
+		}
+	})
+}
+
+// laggingLane is an author whose frontier trails the clock.
+type laggingLane struct {
+	replica.Faithful
+	by protocol.Stamp
+}
+
+func (l laggingLane) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
+	w.List(run, stamp-l.by)
+}
+
+func (l laggingLane) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
+	return w.Seal(now-l.by, acks)
 }
 
 // A lane that is postdated and very late seems prompt, so the next may postdate too. The last must not follow.
