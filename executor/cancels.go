@@ -61,8 +61,10 @@ func (o *Orders[T]) sweep(account flat.Ref) {
 	}
 }
 
-// withdraw cancels the orders that a name means, and reports whether there were any.
+// withdraw cancels the orders that a name means, and reports whether there were any. Besides each taker's
+// first cancel it queues at most one, or a few calls that name many keys' takers could fill the queue.
 func (o *Orders[T]) withdraw(name *Name, heldToo bool) (found bool) {
+	mayRepeat := o.waiting.Len() < maxWaiting
 	for ref := o.withNonce(name); ref != 0; {
 		order := o.open.At(ref)
 		if ref = order.twin; !name.means(&order.Name) || order.held && !heldToo {
@@ -70,8 +72,9 @@ func (o *Orders[T]) withdraw(name *Name, heldToo bool) (found bool) {
 		}
 		if found = true; !order.held {
 			o.cancel(order)
-		} else if o.waiting.Len() < maxWaiting || !order.doomed {
+		} else if mayRepeat || !order.doomed {
 			o.doom(order)
+			mayRepeat = false
 		}
 	}
 	return found

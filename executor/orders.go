@@ -64,7 +64,7 @@ type account struct {
 
 // OrdersConfig has a venue's part in the life of its orders. Its functions may Emit, and are optional.
 type OrdersConfig[T any] struct {
-	// Limit bounds the open orders, and the owners that have orders or deadlines. The default is 4,194,304.
+	// Limit bounds the open orders, and the switches of keys past Config.Keys. The default is 4,194,304.
 	Limit int
 	// Delay is how long Hold holds a taker, on the settled time. The default is 200 ms.
 	Delay time.Duration
@@ -104,7 +104,7 @@ func NewOrders[T any](x *Executor, config OrdersConfig[T]) *Orders[T] {
 	o := &Orders[T]{
 		x: x, config: config,
 		open:     flat.NewPool[Order[T]](store, "executor/orders", config.Limit),
-		accounts: flat.NewMap[protocol.PublicKey, account](store, "executor/accounts", config.Limit),
+		accounts: flat.NewMap[protocol.PublicKey, account](store, "executor/accounts", 2*config.Limit+x.config.Keys),
 		waiting:  flat.NewQueue[waiter](store, "executor/takers", 2*maxWaiting),
 		early:    newEarlyCancels(store, &x.state.Time),
 	}
@@ -151,9 +151,9 @@ func (o *Orders[T]) Place(call *Call, data T) (*Order[T], error) {
 	return o.add(&name, call.Entry.Position, data)
 }
 
-// accountOf returns an owner's account, which it adds if there is room. It returns zero otherwise.
+// accountOf returns an owner's account, which it may add. There is room for one for each order, and for each switch that may be set.
 func (o *Orders[T]) accountOf(owner *protocol.PublicKey) flat.Ref {
-	if ref := o.accounts.Find(owner); ref != 0 || o.accounts.Full() {
+	if ref := o.accounts.Find(owner); ref != 0 {
 		return ref
 	}
 	return o.accounts.Add(owner)
@@ -169,10 +169,6 @@ func (o *Orders[T]) add(name *Name, position uint64, data T) (*Order[T], error) 
 	if o.open.Full() {
 		return nil, ErrFull
 	}
-	account := o.accountOf(&name.Owner)
-	if account == 0 {
-		return nil, ErrFull
-	}
 	last := o.withNonce(name)
 	for twins := 1; last != 0 && o.open.Peek(last).twin != 0; last = o.open.Peek(last).twin {
 		if twins++; twins == grant.KeysOfOwner {
@@ -180,7 +176,7 @@ func (o *Orders[T]) add(name *Name, position uint64, data T) (*Order[T], error) 
 		}
 	}
 	ref, order := o.open.Add()
-	order.Name, order.Position, order.Data, order.id, order.account = *name, position, data, ref, account
+	order.Name, order.Position, order.Data, order.id, order.account = *name, position, data, ref, o.accountOf(&name.Owner)
 	if order.isTwin = last != 0; order.isTwin {
 		o.open.At(last).twin = ref
 	} else {

@@ -25,15 +25,29 @@ func (o *Orders[T]) CancelAllAfter(call *Call, wait time.Duration) error {
 	if err := o.x.Spend(call); err != nil {
 		return err
 	}
-	owner := o.accountOf(&call.Owner)
-	if owner == 0 {
+	owner := o.accounts.Find(&call.Owner)
+	isNew := owner == 0 || o.accounts.Peek(owner).Value.Deadline == 0
+	switch {
+	case isNew && wait == 0:
+		return nil
+	case isNew && o.switches.Len() >= o.switchesFor(call):
 		return ErrFull
 	}
+	owner = o.accountOf(&call.Owner)
 	if o.switches.clear(owner); wait > 0 {
 		o.switches.set(owner, call.Entry.Time+protocol.SpanOf(wait), call.Entry.Position)
 	}
 	o.dropIfIdle(owner)
 	return nil
+}
+
+// switchesFor returns how many switches leave no room for a call's. Guests come and go without end, so they get less.
+// Each other key has one owner, and so always finds room.
+func (o *Orders[T]) switchesFor(call *Call) int {
+	if o.x.nonces.signers.Peek(call.signer).Value.Guest {
+		return o.config.Limit
+	}
+	return o.config.Limit + o.x.config.Keys
 }
 
 func (o *Orders[T]) trip(owner flat.Ref) {
