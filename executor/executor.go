@@ -25,7 +25,10 @@ import (
 	"tidewater/protocol"
 )
 
-const defaultKeys = 1 << 21
+const (
+	defaultKeys            = 1 << 21
+	defaultKeep, leastKeep = 64 << 30, 1 << 20
+)
 
 // Config describes an Executor. Only Dir and the Venue's Network are required.
 type Config struct {
@@ -36,6 +39,8 @@ type Config struct {
 	// Keys is how many keys may use any nonces, and at least 10,000. As many more may
 	// use fresh default nonces at a time. The default is 2,097,152.
 	Keys int
+	// KeepBytes is how much of the log stays on disk, and how much of the owners' events. The default is 64 GiB of each.
+	KeepBytes int64
 
 	// Version numbers the venue's own rules. Raise it whenever results or tables change.
 	Version int
@@ -153,6 +158,9 @@ func New(config Config) *Executor {
 	x.nonces = newNonces(&x.store, c.Keys, &x.state.Time)
 	x.grants = grant.Table{Venue: c.Venue, Shelf: &x.shelf}
 	x.sound, x.fail = context.WithCancelCause(context.Background())
+	c.KeepBytes = cmp.Or(c.KeepBytes, defaultKeep)
+	x.log.file = parts{files: c.files, path: x.path(logFile), keep: c.KeepBytes}
+	x.mail.file = parts{files: c.files, path: x.path(mailFile), keep: c.KeepBytes, uncached: true}
 	x.mail.init()
 	return x
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-
-	"tidewater/internal/store/disk"
 )
 
 // syncBytes is about the most of the log that one sync covers.
@@ -14,23 +12,24 @@ const syncBytes = 16 << 20
 // eventLog is the file of lines. After a kill it is longer than the snapshot says, and the replay writes the same bytes over
 // that tail, which also mends a torn write. So each event stands in it once, and a program that follows the file sees no cut.
 type eventLog struct {
-	file    disk.File
+	file    parts
 	size    int64  // of what this state has written
 	printed int64  // the file's size when it was opened
 	lines   []byte // not yet written
 }
 
-func (l *eventLog) open(files disk.FS, path string, size int64) (err error) {
-	if l.file, l.printed, err = openOrCreate(files, path); err == nil && l.printed < size {
-		return errors.New("it has lost its end: restore the folder, or empty it to replay the feed")
+func (l *eventLog) open(size int64) (err error) {
+	if l.printed, err = l.file.open(); err == nil && l.printed < size {
+		return errLostEnd
 	}
 	l.size = size
 	return err
 }
 
 func (l *eventLog) cutTail() error {
-	l.printed = l.size
-	return errors.Join(l.file.Truncate(l.size), l.file.Sync())
+	last := l.file.newest()
+	l.printed, last.end = l.size, l.size
+	return errors.Join(last.Truncate(l.size-last.start), last.Sync())
 }
 
 // add makes lines durable, and then prints those that the file did not have whole. If more are coming, it may wait for them.
@@ -38,10 +37,10 @@ func (l *eventLog) add(lines []byte, more bool, output io.Writer) error {
 	if l.lines = append(l.lines, lines...); len(l.lines) == 0 || more && len(l.lines) < syncBytes {
 		return nil
 	}
-	if _, err := l.file.WriteAt(l.lines, l.size); err != nil {
+	if err := l.file.write(l.lines, l.size); err != nil {
 		return err
 	}
-	if err := errors.Join(l.file.Sync(), l.file.CheckName()); err != nil {
+	if err := l.file.sync(); err != nil {
 		return err
 	}
 	old := l.lines[:min(max(l.printed-l.size, 0), int64(len(l.lines)))]

@@ -26,6 +26,8 @@ const (
 	slotBytes  = 12
 	blockHead  = slotBytes * (1 + buckets)
 	recordHead = len(tag{}) + 4 + 8 + 2
+	// recentBlocks stay in memory once they are sealed, so that a live reader never waits for the disk.
+	recentBlocks = 4
 )
 
 // tag is the start of an owner's account. Nobody can make another account with the same.
@@ -46,15 +48,16 @@ type mailState struct {
 
 // mail files events for their owners. The publisher alone changes it, and does so under mu.
 type mail struct {
-	file   disk.File
+	file   parts
 	block  []byte // room to build one
 	filled int    // bytes in the open block's buckets
 	woken  []*reader
 
 	mu sync.Mutex
 	mailState
-	executed uint64 // how many positions the filed events cover
-	readers  map[tag][]*reader
+	recent   []mailState // the last sealed blocks, oldest first
+	executed uint64      // how many positions the filed events cover
+	watches  map[tag]*watch
 	streams  int
 	ready    bool
 	running  context.Context
@@ -66,17 +69,16 @@ type mail struct {
 
 func (m *mail) init() {
 	turns := max(runtime.GOMAXPROCS(0)/4, 1)
-	m.readers = map[tag][]*reader{}
+	m.watches = map[tag]*watch{}
 	m.running, m.stop = context.WithCancel(context.Background())
 	m.liveTurns, m.diskTurns = make(chan struct{}, turns), make(chan struct{}, turns)
 }
 
-func (m *mail) open(files disk.FS, path string, saved mailState, position uint64) (err error) {
-	var size int64
-	if m.file, size, err = openOrCreate(files, path); err != nil {
+func (m *mail) open(saved mailState, position uint64) error {
+	if size, err := m.file.open(); err != nil {
 		return err
 	} else if size < saved.Blocks*blockBytes {
-		return errors.New("it has lost its end: restore the folder, or empty it to replay the feed")
+		return errLostEnd
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -93,9 +95,8 @@ func (m *mail) close() {
 	m.ready = false
 	m.mu.Unlock()
 	m.stop()
-	if m.serving.Wait(); m.file != nil {
-		_ = m.file.Close() // all that counts is synced
-	}
+	m.serving.Wait()
+	m.file.close()
 }
 
 func (m *mail) state() mailState {
@@ -103,8 +104,6 @@ func (m *mail) state() mailState {
 	s.Buckets = slices.Clone(s.Buckets)
 	return s
 }
-
-func (m *mail) sync() error { return errors.Join(m.file.Sync(), m.file.CheckName()) }
 
 // add files a batch of events, and wakes their readers.
 func (m *mail) add(batch []byte, executed uint64) error {
@@ -119,19 +118,21 @@ func (m *mail) add(batch []byte, executed uint64) error {
 		}
 		owner := (*tag)(e.Owner[:])
 		bucket := &m.Buckets[owner.bucket()]
+		if w := m.watches[*owner]; w != nil {
+			for _, r := range w.idle {
+				r.idle = false
+				m.skipToEnd(r)
+			}
+			m.woken = append(m.woken, w.idle...)
+			w.idle, w.after = w.idle[:0], m.Next+1
+		}
 		b := binary.LittleEndian.AppendUint32(append(*bucket, owner[:]...), uint32(m.Next-m.First))
 		b = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(b, e.Position), uint16(len(e.Data)))
 		b = append(b, e.Data...)
 		*bucket, m.filled, m.Next = b, m.filled+size, m.Next+1
-		if readers := m.readers[*owner]; len(readers) > 0 && !readers[0].due { // if the oldest is due, so are all
-			for _, r := range readers {
-				r.due, m.woken = true, append(m.woken, r)
-			}
-		}
 	}
 	m.executed = executed
 	for _, r := range m.woken {
-		r.due = false
 		select {
 		case r.wake <- struct{}{}:
 		default:
@@ -151,7 +152,6 @@ func (m *mail) seal() error {
 	m.mu.Unlock()
 	if m.block == nil {
 		m.block = disk.Aligned(make([]byte, blockBytes+disk.SectorBytes), 0)[:blockBytes]
-		m.file.BypassCache()
 	}
 	head, end, fresh := binary.LittleEndian.AppendUint64(m.block[:0], m.First), blockHead, make([][]byte, buckets)
 	head = binary.LittleEndian.AppendUint32(head, sumOf(m.Blocks, 0, head))
@@ -162,8 +162,9 @@ func (m *mail) seal() error {
 		fresh[i] = make([]byte, 0, len(bucket)*3/2)
 	}
 	clear(m.block[end:])
-	_, err := m.file.WriteAt(m.block, m.Blocks*blockBytes)
+	err := m.file.write(m.block, m.Blocks*blockBytes)
 	if m.mu.Lock(); err == nil {
+		m.recent = append(m.recent[max(len(m.recent)+1-recentBlocks, 0):], m.mailState)
 		m.mailState, m.filled = mailState{m.Blocks + 1, m.Next, m.Next, fresh}, 0
 	}
 	return err
@@ -180,8 +181,27 @@ func (m *mail) firstOf(block int64) (uint64, error) {
 	return binary.LittleEndian.Uint64(slot[:]), nil
 }
 
+// oldest returns the first block that is kept, and the number of its first event. That may be the open block.
+func (m *mail) oldest() (block int64, first uint64, err error) {
+	for err = errGone; errors.Is(err, errGone); first, err = m.firstOf(block) {
+		m.mu.Lock()
+		open, openFirst := m.Blocks, m.First
+		m.mu.Unlock()
+		if block = m.file.start() / blockBytes; block >= open {
+			return open, openFirst, nil
+		}
+	}
+	return block, first, err
+}
+
 // blockOf returns which of so many sealed blocks has an event.
-func (m *mail) blockOf(number uint64, blocks int64) (low int64, err error) {
+func (m *mail) blockOf(number uint64, blocks int64) (int64, error) {
+	low, first, err := m.oldest()
+	if err != nil {
+		return 0, err
+	} else if number < first {
+		return 0, errGone
+	}
 	for high := blocks; high-low > 1; {
 		middle := (low + high) / 2
 		if first, err := m.firstOf(middle); err != nil {

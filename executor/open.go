@@ -37,6 +37,8 @@ func (x *Executor) Open(execute func(*Call)) (err error) {
 		return errors.New("an executor needs a Dir, a Venue with its Network, and a function that executes calls")
 	case c.Keys < firstKeys:
 		return fmt.Errorf("an executor needs room for at least %d keys", firstKeys)
+	case c.KeepBytes < leastKeep:
+		return fmt.Errorf("an executor keeps at least %d MiB of events", leastKeep>>20)
 	case x.store.Err != nil:
 		return x.store.Err
 	}
@@ -69,7 +71,7 @@ func (x *Executor) openFiles() error {
 			return err
 		}
 	}
-	if err := x.log.open(x.config.files, x.path(logFile), kept.Logged); err != nil {
+	if err := x.log.open(kept.Logged); err != nil {
 		return fmt.Errorf("%s: %w", logFile, err)
 	}
 	changed := !reflect.DeepEqual(stored, wanted)
@@ -87,7 +89,7 @@ func (x *Executor) openFiles() error {
 	if err := x.shelf.open(x.path(shelfFile), kept.Records, kept.Shelved); err != nil {
 		return fmt.Errorf("%s: %w", shelfFile, err)
 	}
-	if err := x.mail.open(x.config.files, x.path(mailFile), kept.Mail, x.state.Next); err != nil {
+	if err := x.mail.open(kept.Mail, x.state.Next); err != nil {
 		return fmt.Errorf("%s: %w", mailFile, err)
 	}
 	if x.state.Rules = wanted; stored.Version < wanted.Version {
@@ -138,9 +140,7 @@ func openOrCreate(files disk.FS, path string) (file disk.File, size int64, err e
 // closeFiles reports no error, since all that counts is synced.
 func (x *Executor) closeFiles() {
 	x.mail.close()
-	if x.log.file != nil {
-		_ = x.log.file.Close()
-	}
+	x.log.file.close()
 	if x.shelf.db != nil {
 		_ = x.shelf.db.Close()
 	}

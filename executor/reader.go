@@ -28,7 +28,16 @@ type Numbered[E any] struct {
 	Event    E      `json:"event"`
 }
 
-// reader is a place in one owner's events.
+// watch is an owner that has readers.
+type watch struct {
+	readers int
+	// after is above the number of each of its filed events.
+	after uint64
+	// idle readers have all those. The publisher moves them to the owner's next event, so a quiet owner's readers scan nothing.
+	idle []*reader
+}
+
+// reader is a place in one owner's events. While it is idle, the place changes only under the mail's lock.
 type reader struct {
 	owner tag
 	next  uint64
@@ -36,7 +45,7 @@ type reader struct {
 	block  int64
 	offset int
 	wake   chan struct{}
-	due    bool // the batch that is being filed will wake it
+	idle   bool
 }
 
 // join adds a reader, unless the mail is not open or has maxStreams. With no number, the reader gets only new events.
@@ -50,7 +59,10 @@ func (m *mail) join(owner tag, from *uint64) *reader {
 	if from != nil {
 		r.next = *from
 	}
-	m.readers[owner] = append(m.readers[owner], r)
+	if m.watches[owner] == nil {
+		m.watches[owner] = &watch{after: m.Next}
+	}
+	m.watches[owner].readers++
 	m.streams++
 	m.serving.Add(1)
 	return r
@@ -59,9 +71,10 @@ func (m *mail) join(owner tag, from *uint64) *reader {
 func (m *mail) leave(r *reader) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	isIt := func(other *reader) bool { return other == r }
-	if m.readers[r.owner] = slices.DeleteFunc(m.readers[r.owner], isIt); len(m.readers[r.owner]) == 0 {
-		delete(m.readers, r.owner)
+	w := m.watches[r.owner]
+	w.idle = slices.DeleteFunc(w.idle, func(other *reader) bool { return other == r })
+	if w.readers--; w.readers == 0 {
+		delete(m.watches, r.owner)
 	}
 	m.streams--
 	m.serving.Done()
@@ -71,29 +84,62 @@ func (m *mail) leave(r *reader) {
 type reading struct {
 	message []byte
 	empty   bool // it has no event
-	current bool // no filed event is left
+	idle    bool // no filed event is left
+}
+
+func (m *mail) skipToEnd(r *reader) {
+	r.next, r.block, r.offset = max(r.next, m.Next), m.Blocks, len(m.Buckets[r.owner.bucket()])
+}
+
+// rest makes a reader idle if it has all its owner's events, and reports whether it has.
+func (m *mail) rest(r *reader) bool {
+	w := m.watches[r.owner]
+	if r.next < w.after {
+		return false
+	}
+	if m.skipToEnd(r); !r.idle {
+		r.idle, w.idle = true, append(w.idle, r)
+	}
+	return true
+}
+
+// inMemory returns a reader's block, or nil if it must read the disk.
+func (m *mail) inMemory(r *reader) *mailState {
+	if r.next >= m.First && r.block != m.Blocks {
+		r.block, r.offset = m.Blocks, 0
+	}
+	switch age := m.Blocks - r.block; {
+	case age == 0:
+		return &m.mailState
+	case r.block >= 0 && age <= int64(len(m.recent)):
+		return &m.recent[len(m.recent)-int(age)]
+	}
+	return nil
 }
 
 // read takes a reader through at most one block.
 func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (result reading, err error) {
 	m.mu.Lock()
-	blocks, first, bucket, filed := m.Blocks, m.First, m.Buckets[r.owner.bucket()], m.Next
 	message := Message[any]{Events: []Numbered[any]{}, Executed: m.executed}
+	if m.rest(r) {
+		message.Next = r.next
+		m.mu.Unlock()
+		text, err := json.Marshal(message)
+		return reading{text, true, true}, err
+	}
+	var bucket []byte
+	turns, blocks, first, end := m.diskTurns, m.Blocks, m.First, m.Next
+	if block := m.inMemory(r); block != nil {
+		turns, bucket, first, end = m.liveTurns, block.Buckets[r.owner.bucket()], block.First, block.Next
+	}
 	m.mu.Unlock()
-	if r.next >= first && r.block != blocks {
-		r.block, r.offset = blocks, 0
-	}
-	turns, end := m.liveTurns, filed
-	if r.block != blocks {
-		turns, bucket = m.diskTurns, nil
-	}
 	select {
 	case turns <- struct{}{}:
 		defer func() { <-turns }()
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
-	if r.block != blocks {
+	if turns == m.diskTurns {
 		if bucket, first, end, err = m.readSealed(r, blocks, first); err != nil {
 			return result, err
 		}
@@ -112,7 +158,7 @@ func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (re
 	if r.next = max(r.next, upTo); r.block < blocks && r.next >= end {
 		r.block, r.offset = r.block+1, 0
 	}
-	message.Next, result.empty, result.current = r.next, size == 0, r.next >= filed
+	message.Next, result.empty = r.next, size == 0
 	result.message, err = json.Marshal(message)
 	return result, err
 }

@@ -3,9 +3,12 @@ package executor
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"maps"
+	"os"
 	"runtime/debug"
 	"slices"
 
@@ -42,8 +45,29 @@ func guarded(use func() error) (err error) {
 	return use()
 }
 
+// createShelf makes an empty shelf whole or not at all. One that a full disk had cut short would never open.
+func createShelf(path string) error {
+	temporary := path + ".tmp"
+	if err := os.RemoveAll(temporary); err != nil {
+		return err
+	}
+	db, err := bbolt.Open(temporary, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	if err := db.Close(); err != nil {
+		return err
+	}
+	return os.Rename(temporary, path)
+}
+
 // open puts the last snapshot's records on the shelf, in case a crash came first, and checks that it then has a sum.
 func (s *shelf) open(path string, records map[string][]byte, sum uint32) error {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := createShelf(path); err != nil {
+			return err
+		}
+	}
 	if err := guarded(func() (err error) {
 		s.db, err = bbolt.Open(path, 0o600, nil)
 		return err

@@ -134,3 +134,14 @@ func TestAFloodOfGrantsLeavesTheMemory(t *testing.T) {
 		t.Errorf("it keeps %d revocations, and says %q", len(s.grants.Revoked), got)
 	}
 }
+
+func TestAShelfThatWasCutShortAtItsMakingIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	temporary := filepath.Join(dir, shelfFile+".tmp")
+	must(0, os.WriteFile(temporary, make([]byte, 4096), 0o600))
+	runOnce(t, dir, granted, "granted")
+	if _, err := os.Stat(temporary); err == nil {
+		t.Error("the shelf was made in place, where a full disk could have left it unusable")
+	}
+}

@@ -80,7 +80,7 @@ func (x *Executor) write(s *state, k *kept) error {
 		return fmt.Errorf("%s: %w", shelfFile, err)
 	}
 	k.Shelved += change
-	if err := x.mail.sync(); err != nil {
+	if err := x.mail.file.sync(); err != nil {
 		return err
 	}
 	if err := x.config.files.SyncDir(x.config.Dir); err != nil { // the other files may be new

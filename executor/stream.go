@@ -2,9 +2,12 @@ package executor
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -18,14 +21,17 @@ const (
 	heartbeat, writePatience = 5 * time.Second, 10 * time.Second
 )
 
-// ServeHTTP streams one owner's events over a WebSocket, as [Message]s. The query has "owner", an account in hex, and
-// optionally "from", the last Next that the reader got. Without it, the stream has only new events. Anybody may read any owner.
-// The executor queues nothing for a reader, so one may be any distance behind. It is cut off if it takes no message for 10 s.
+// StatusGone closes a stream whose next events are older than [Config.KeepBytes] allows. The reason ends with the oldest number that is kept.
+const StatusGone = 4410
+
+// ServeHTTP streams one owner's events over a WebSocket, as [Message]s. The query has "owner", an account in hex or a wallet's address,
+// and optionally "from", the last Next that the reader got. Without it, the stream has only new events. Anybody may read any owner.
+// The executor queues nothing for a reader, so one may be far behind. It is cut off if it takes no message for 10 s.
 func (x *Executor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	var owner protocol.PublicKey
-	if owner.UnmarshalText([]byte(query.Get("owner"))) != nil {
-		http.Error(w, "owner must be an account of 64 hex digits", http.StatusBadRequest)
+	owner, err := parseOwner(query.Get("owner"))
+	if err != nil {
+		http.Error(w, "owner must be an account of 64 hex digits, or a wallet's address with its 0x", http.StatusBadRequest)
 		return
 	}
 	var from *uint64
@@ -51,9 +57,29 @@ func (x *Executor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	defer stop()
 	defer context.AfterFunc(x.mail.running, stop)()
 	if err := x.stream(ctx, socket, r); err != nil && ctx.Err() == nil {
-		slog.Error("a stream of events failed", "file", x.path(mailFile), "block", r.block, "error", err)
-		_ = socket.Close(websocket.StatusInternalError, "this copy cannot read those events: ask another") // the reader may have gone
+		_ = socket.Close(x.explain(err)) // the reader may have gone
 	}
+}
+
+// explain says why a stream ends.
+func (x *Executor) explain(err error) (websocket.StatusCode, string) {
+	if errors.Is(err, errGone) {
+		var first uint64
+		if _, first, err = x.mail.oldest(); err == nil {
+			return StatusGone, fmt.Sprint("this copy keeps events only from ", first)
+		}
+	}
+	slog.Error("a stream of events failed", "file", x.path(mailFile), "error", err)
+	return websocket.StatusInternalError, "this copy cannot read those events: ask another"
+}
+
+// parseOwner reads an account, or the address of a wallet that owns one.
+func parseOwner(text string) (owner protocol.PublicKey, err error) {
+	if address, ok := strings.CutPrefix(text, "0x"); ok && len(address) == 40 {
+		text = address + strings.Repeat("0", 24)
+	}
+	err = owner.UnmarshalText([]byte(text))
+	return owner, err
 }
 
 // stream runs until the reader has gone, and returns an error only if events cannot be read.
@@ -69,7 +95,7 @@ func (x *Executor) stream(ctx context.Context, socket *websocket.Conn, r *reader
 			}
 			due = time.Now().Add(heartbeat)
 		}
-		if result.current {
+		if result.idle {
 			select {
 			case <-r.wake:
 			case <-time.After(time.Until(due)):

@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
@@ -152,5 +155,37 @@ func TestABadRequestGetsItsReason(t *testing.T) {
 	}
 	for _, r := range readers {
 		s.mail.leave(r)
+	}
+}
+
+func TestALiveReaderNeedsNoDisk(t *testing.T) {
+	t.Parallel()
+	s := openSums(t, t.TempDir(), disk.NewMemory(1))
+	s.padding = MaxEvent
+	for range cap(s.mail.diskTurns) { // readers of old events have them all
+		s.mail.diskTurns <- struct{}{}
+	}
+	r := s.mail.join(tagOf(keyOf(1)), nil)
+	defer s.mail.leave(r)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	for _, step := range []struct{ end, events int }{{1, 0}, {10, 1}, {10_500, 1}} { // the last event follows 8 blocks, and its own is sealed
+		must(0, errors.Join(s.feed(step.end, unevenCall), s.Sync()))
+		events := 0
+		for result := (reading{}); !result.idle; events += bytes.Count(result.message, []byte("number")) {
+			result = must(s.mail.read(ctx, r, s.config.Decode))
+		}
+		if events != step.events || r.next != uint64(step.end) {
+			t.Errorf("by position %d it got %d events, and is at %d", step.end, events, r.next)
+		}
+	}
+}
+
+func TestAWalletsAddressNamesItsAccount(t *testing.T) {
+	t.Parallel()
+	s := openSums(t, t.TempDir(), nil)
+	must(s.send(desk, granted))
+	if got := receive(t, dial(t, s, fmt.Sprintf("owner=0x%X&from=0", wallet.Address))); len(got.Events) != 1 {
+		t.Errorf("it gets %+v", got)
 	}
 }

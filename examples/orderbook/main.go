@@ -36,6 +36,7 @@ var (
 	via         = flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
 	origin      = flag.String("origin", "http://localhost:8000", "the `site` on which passkeys may sign grants; give every copy and every restart the same")
 	keepResults = flag.Bool("keep-results", false, "go on from a folder that an earlier release's rules made")
+	keepMiB     = flag.Int64("keep-mib", 64<<10, "how many `MiB` of the log to keep, and of the owners' events")
 	listen      = flag.String("listen", "", "the `address` at which to stream each owner's events, such as 127.0.0.1:7300")
 )
 
@@ -101,10 +102,11 @@ func open(ctx context.Context, network *client.Client) (*book.Book, error) {
 		return nil, err
 	}
 	return book.Open(executor.Config{
-		Dir:    *dir,
-		Venue:  grant.Venue{Network: network.Genesis().Network(), Origins: []string{*origin}},
-		Output: os.Stdout,
-		Saved:  func(s executor.Snapshot) { fmt.Fprintf(os.Stderr, "Saved: %v.\n", s) },
+		Dir:       *dir,
+		Venue:     grant.Venue{Network: network.Genesis().Network(), Origins: []string{*origin}},
+		KeepBytes: min(*keepMiB, 1<<40) << 20,
+		Output:    os.Stdout,
+		Saved:     func(s executor.Snapshot) { fmt.Fprintf(os.Stderr, "Saved: %v.\n", s) },
 	}, book.Earlier{KeepResults: *keepResults, Follow: func(from uint64, handle func(protocol.Entry, protocol.Call) error) error {
 		fmt.Fprintln(os.Stderr, "Checking the feed for payloads that the earlier book ignored. -keep-results skips this.")
 		return network.Follow(ctx, from, func(page *protocol.Proven) error {
