@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +23,14 @@ func TestAnAccountIsFollowedPastUselessNodesAndAFollowerThatStops(t *testing.T) 
 	first, second := start(t, Config{Genesis: network.Genesis}), start(t, Config{Genesis: network.Genesis, From: 2})
 	readNumbered(t, first.client, 0, 7)
 	readNumbered(t, second.client, 2, 7)
-	var forged protocol.Found
-	first.ask(t, "GET", "/v1/positions/0", "", &forged)
-	forged.Receipt.Certificate.Result.Height++
-	liar, _ := before(t, first.url, "/v1/positions/0", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { _ = json.NewEncoder(w).Encode(forged) })
+	var forged protocol.AccountPage
+	doortest.Eventually(t, "the follower gives a call", func() bool {
+		first.ask(t, "GET", "/v1/calls?account="+protocol.KeyFromSeed([32]byte{}).Public().String(), "", &forged)
+		return len(forged.Calls) > 0
+	})
+	forged.Calls[0].Receipt.Certificate.Result.Height++
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(forged) }))
+	defer liar.Close()
 
 	var positions []uint64
 	follow := func(relays ...string) error {
@@ -48,12 +53,12 @@ func TestAnAccountIsFollowedPastUselessNodesAndAFollowerThatStops(t *testing.T) 
 			return nil
 		})
 	}
-	for cause, relays := range map[string][]string{"Config.Relays": nil, "only followers": {network.URL()}, "pruned": {second.url}, "certificate": {liar}} {
+	for cause, relays := range map[string][]string{"Config.Relays": nil, "only followers": {network.URL()}, "pruned": {second.url}, "certificate": {liar.URL}} {
 		if err := follow(relays...); !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, not %q", err, cause)
 		}
 	}
-	if err := follow(network.URL(), liar, first.url, second.url); !errors.Is(err, errEnough) || !slices.Equal(positions, []uint64{0, 3, 6, 9}) {
+	if err := follow(network.URL(), liar.URL, first.url, second.url); !errors.Is(err, errEnough) || !slices.Equal(positions, []uint64{0, 3, 6, 9}) {
 		t.Errorf("got %v, %v", positions, err)
 	}
 }

@@ -1,6 +1,4 @@
-// Package filter searches a follower's feed for an account's calls, forward or backward, and proves no absence.
-// The support page and clients of release 0.6.0 use it. Package section has what readers use.
-// journal/account-filter.md has the design.
+// Package filter serves a follower's feed filtered by account. journal/account-filter.md has its design.
 package filter
 
 import (

@@ -3,7 +3,6 @@ package filter
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -76,11 +75,10 @@ func TestEveryCallIsFoundBothWaysWhateverIsIndexed(t *testing.T) {
 		read := func(way string, next, end uint64) (got []uint64) {
 			for next != end {
 				page := must(f.ask(way, next))
+				if err := page.VerifyProofs(network.Genesis.Network(), ours.Public(), next); way == "from" && err != nil {
+					t.Fatal(err)
+				}
 				for _, call := range page.Calls {
-					at := call.Receipt.Entry.Position
-					if err := errors.Join(call.VerifyBody(network.Genesis.Network()), call.Receipt.VerifyProof()); err != nil || at < min(next, page.Next) || at >= max(next, page.Next) {
-						t.Fatal(at, err)
-					}
 					got = append(got, call.Receipt.Entry.Position)
 				}
 				next = page.Next
@@ -158,20 +156,25 @@ func FuzzQuery(f *testing.F) {
 	})
 }
 
-func FuzzFound(f *testing.F) {
-	network, _ := feed(f, 1)
+func FuzzAccountPage(f *testing.F) {
+	network, positions := feed(f, 1)
 	page := must(New(NewIndex(1000, IndexSize), network.Archive, idleDesk("")).ask("from", 990))
 	own, stranger := page.Calls[0], *must(must(network.Archive.At(991)).Found(0))
-	for _, found := range []protocol.Found{own, stranger, {}, {Call: own.Call, Receipt: stranger.Receipt}} {
-		f.Add(must(json.Marshal(found)))
+	for _, calls := range [][]protocol.Found{{own}, {own, own}, {stranger}, {{}}, {{Call: own.Call, Receipt: stranger.Receipt}}} {
+		f.Add(must(json.Marshal(protocol.AccountPage{Calls: calls, Next: 1000})))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var got protocol.Found
-		if json.Unmarshal(text, &got) != nil || got.VerifyBody(network.Genesis.Network()) != nil || got.Receipt.Verify(network.Genesis) != nil {
+		var got protocol.AccountPage
+		if json.Unmarshal(text, &got) != nil || got.VerifyProofs(network.Genesis.Network(), ours.Public(), 990) != nil {
 			return
 		}
-		if at := got.Receipt.Entry.Position; got.Body().Nonce != at || (got.Body().Account == ours.Public()) != (at%37 == 0) {
-			t.Fatalf("it accepted %s", text)
+		for i, call := range got.Calls {
+			if call.Receipt.Verify(network.Genesis) != nil {
+				return
+			}
+			if last := positions[len(positions)-1]; i > 0 || call.Receipt.Entry.Position != last || call.Body().Nonce != last {
+				t.Fatalf("it accepted %s", text)
+			}
 		}
 	})
 }

@@ -9,7 +9,7 @@ from unittest import TestCase
 
 from tidewater import Delay, Entry, Genesis, Key, Page, TidewaterError, verify_never, verify_receipt
 from tidewater import _frames as frames
-from tidewater._account import open_found
+from tidewater._account import open_account_page
 from tidewater._bundle import NO_ID, call_id, expiry_of, sign_bundle
 from tidewater._bytes import Reader
 from tidewater._certificate import parse_certificate
@@ -221,14 +221,21 @@ class VectorTest(TestCase):
             entry = entry_of(BUNDLES["entries"][vector["positions"][0]])
             self.assertEqual(verdict(verify_call, GENESIS, unhex(vector["bytes"]), entry), vector["verdict"], vector["name"])
 
-    def test_a_false_receipt_of_a_selected_call_is_refused(self) -> None:
+    def test_a_false_page_of_an_account_is_refused(self) -> None:
         at = BUNDLES["receipt"]["entry"]["position"]
         found = {"receipt": BUNDLES["receipt"], "call": BUNDLES["call_proofs"][at]["bytes"]}
         swapped = {"receipt": BUNDLES["receipt"], "transaction": VECTORS["transactions"][0]["transaction"]}
-        id = unhex(BUNDLES["receipt"]["entry"]["id"])
-        self.assertEqual(verdict(open_found, GENESIS, Value(found, "it"), id), "valid")
-        self.assertEqual(verdict(open_found, GENESIS, Value(found, "it"), bytes(32)), "bad_proof")
-        self.assertEqual(verdict(open_found, GENESIS, Value(swapped, "it"), id), "bad_proof")
+        account = unhex(found["call"])[90:122]
+
+        def judge(calls: list[Any], account: bytes, start: int, end: int) -> str:
+            return verdict(open_account_page, GENESIS, Value({"calls": calls, "next": end}, "it"), account, start)
+
+        self.assertEqual(judge([found], account, at, at + 1), "valid")
+        self.assertEqual(judge([found], bytes(32), at, at + 1), "bad_proof")
+        self.assertEqual(judge([found, found], account, at, at + 1), "bad_proof")
+        self.assertEqual(judge([found], account, at + 1, at + 2), "bad_proof")
+        self.assertEqual(judge([found], account, at, at), "bad_proof")
+        self.assertEqual(judge([swapped], unhex(swapped["transaction"])[10:42], at, at + 1), "bad_proof")
 
     def test_any_changed_byte_or_cut_is_refused_with_a_code(self) -> None:
         named = {vector["name"]: (unhex(vector["bytes"]), partial(open_frame, vector)) for vector in BUNDLES["frames"]}

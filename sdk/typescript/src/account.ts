@@ -1,28 +1,24 @@
-// Adds each call's receipt to an account's selections.
-import { messageOf, TidewaterError } from "./errors.js";
-import { type AccountPage, type Found, verifyFound } from "./found.js";
+// Reads the feed filtered by account, from one follower at a time.
+import { type AccountPage, verifyAccountPage } from "./found.js";
 import type { Link, Nodes } from "./nodes.js";
-import type { Entry } from "./proof.js";
-import { Rota } from "./select.js";
-import type { Selection } from "./selection.js";
+import { longPoll, Rota } from "./rota.js";
 
-const AT_ONCE = 16;
+/** A follower answers within 10 s, even if the account is idle. */
+const TIMEOUT_MS = 15_000;
 
-async function find(nodes: Nodes, link: Link, { position, id }: Entry, signal: AbortSignal): Promise<Found> {
-  const answer = await link.doors.get(`/v1/positions/${position}`, signal).catch((error: unknown) => {
-    throw error instanceof TidewaterError && error.code === "pruned" ? error : new TidewaterError("unreachable", messageOf(error));
-  });
-  return nodes.seats.verified(link, () => verifyFound(nodes.genesis, answer, id), signal);
+async function fetchPage(nodes: Nodes, link: Link, account: string, from: number, signal: AbortSignal): Promise<AccountPage> {
+  const answer = await longPoll(link, `/v1/calls?account=${account}&from=${from}`, signal, (path) => link.doors.get(path, signal));
+  return nodes.seats.verified(link, () => verifyAccountPage(nodes.genesis, answer, account, "from", from), signal);
 }
 
-export async function* withReceipts(nodes: Nodes, selections: AsyncGenerator<Selection, never, undefined>, outer?: AbortSignal): AsyncGenerator<AccountPage, never, undefined> {
-  const followers = new Rota(nodes, outer);
-  for await (const { calls, next } of selections) {
-    for (let first = 0; first < Math.max(calls.length, 1); first += AT_ONCE) {
-      const wanted = calls.slice(first, first + AT_ONCE);
-      const found = await followers.ask((link, signal) => Promise.all(wanted.map((entry) => find(nodes, link, entry, signal))));
-      yield { calls: found, next: calls[first + AT_ONCE]?.position ?? next };
+export async function* followAccount(nodes: Nodes, account: string, from: number, outer?: AbortSignal): AsyncGenerator<AccountPage, never, undefined> {
+  for (const followers = new Rota(nodes, TIMEOUT_MS, outer); ;) {
+    const page = await followers.ask((link, signal) => fetchPage(nodes, link, account, from, signal));
+    if (page.next > from) {
+      from = page.next;
+      yield page;
+    } else {
+      await followers.pause();
     }
   }
-  throw new TidewaterError("closed", "the selections have ended");
 }

@@ -1,4 +1,4 @@
-import { withReceipts } from "./account.js";
+import { followAccount } from "./account.js";
 import { toHex, utf8 } from "./bytes.js";
 import { Chain } from "./chain.js";
 import { messageOf, NeverError, TidewaterError, UnknownOutcomeError } from "./errors.js";
@@ -222,13 +222,22 @@ export class Client {
    * throws once every node in turn has pruned the position, is no follower or gave a false proof.
    */
   select(selector: Selector, from = 0, options: CallOptions = {}): AsyncGenerator<Selection, never, undefined> {
-    if (!this.#nodes.relayed) throw new TidewaterError("malformed", "only followers filter the feed, so name some in relays");
-    return select(this.#nodes, new Choice(selector), json.whole(from, "the position"), options.signal);
+    return select(this.#followers(), new Choice(selector), json.whole(from, "the position"), options.signal);
   }
 
-  /** Is `select` for one account, with each call's receipt and signature. Those take a request and several kilobytes for each call. */
+  /**
+   * Yields one account's calls with their receipts from a position on, in order and once each. `relays` must be followers.
+   * Every call is verified, but nothing proves that a follower left none out: `select` proves that. In return it passes
+   * over the past far faster. A page may have no calls, and only move `next`. It fails as `select` does.
+   */
   followAccount(account: Uint8Array | string, from = 0, options: CallOptions = {}): AsyncGenerator<AccountPage, never, undefined> {
-    return withReceipts(this.#nodes, this.select({ account }, from, options), options.signal);
+    const followers = this.#followers(), name = json.hex(account instanceof Uint8Array ? toHex(account) : account, "the account", 32);
+    return followAccount(followers, name, json.whole(from, "the position"), options.signal);
+  }
+
+  #followers(): Nodes {
+    if (!this.#nodes.relayed) throw new TidewaterError("malformed", "only followers filter the feed, so name some in relays");
+    return this.#nodes;
   }
 
   /**

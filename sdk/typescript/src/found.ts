@@ -1,13 +1,13 @@
 // Calls that come with their receipts, as nodes give them over HTTP.
 import { verifyCall } from "./bundle/call.js";
-import { fromHex } from "./bytes.js";
+import { fromHex, toHex } from "./bytes.js";
+import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import * as json from "./json.js";
 import { checkBody, type Receipt, verifyReceipt } from "./proof.js";
 import { type BundledCall, Transaction } from "./transaction.js";
 
-/** @internal */
-export const MAX_ACCOUNT_CALLS = 64;
+const MAX_ACCOUNT_CALLS = 64;
 
 /** A final transaction, or a call of a bundle, with its receipt. */
 export interface Found {
@@ -15,10 +15,10 @@ export interface Found {
   receipt: Receipt;
 }
 
-/** One account's calls in a part of the feed, with their receipts. */
+/** One account's calls in a part of the feed. Each is proven. Nothing proves that the follower left none out. */
 export interface AccountPage {
   calls: Found[];
-  /** The position at which to go on. */
+  /** The position at which to go on, on the follower's word. */
   next: number;
 }
 
@@ -29,4 +29,16 @@ export async function verifyFound(genesis: Genesis, answer: unknown, id?: string
   if (fields.call !== undefined) return { transaction: await verifyCall(genesis, fromHex(json.hex(fields.call, "call")), receipt.entry), receipt };
   const transaction = Transaction.parse(genesis, fromHex(json.hex(fields.transaction, "transaction")));
   return { transaction: checkBody(receipt.entry, transaction), receipt };
+}
+
+/** @internal Verifies an account's calls from a position on, or those before it with the latest first. */
+export async function verifyAccountPage(genesis: Genesis, answer: unknown, account: string, way: "from" | "before", position: number): Promise<AccountPage> {
+  const fields = json.object(answer, "the answer"), next = json.whole(fields.next, "next");
+  const calls = await Promise.all(json.array(fields.calls, "calls", MAX_ACCOUNT_CALLS).map((call) => verifyFound(genesis, call)));
+  const positions = calls.map(({ receipt }) => receipt.entry.position);
+  const rising = way === "from" ? [position - 1, ...positions, next] : [next - 1, ...positions.reverse(), position];
+  if (rising.some((at, index) => at >= (rising[index + 1] ?? Infinity)) || calls.some(({ transaction }) => toHex(transaction.account) !== account)) {
+    throw new TidewaterError("bad_proof", "a call is another account's, or the page is out of order");
+  }
+  return { calls, next };
 }

@@ -1,12 +1,11 @@
 // Asks the follower that served the page, and verifies its answers with the client's checks.
 import { Address } from "../src/address.js";
 import { Header } from "../src/bundle/header.js";
-import { fromHex, Reader, toHex } from "../src/bytes.js";
+import { fromHex, Reader } from "../src/bytes.js";
 import { type ErrorCode, TidewaterError } from "../src/errors.js";
-import { type AccountPage, type Found, MAX_ACCOUNT_CALLS, verifyFound } from "../src/found.js";
+import { type AccountPage, type Found, verifyAccountPage, verifyFound } from "../src/found.js";
 import { Genesis } from "../src/genesis.js";
 import { get } from "../src/http.js";
-import * as json from "../src/json.js";
 import { type NeverProof, retired, verifyNever } from "../src/never.js";
 
 /** The follower's audit of the signed reports. The browser cannot check it. */
@@ -103,13 +102,7 @@ export class Follower {
   }
 
   async calls(account: string, before: number): Promise<AccountPage> {
-    const fields = json.object(await this.#get(`calls?account=${account}&before=${before}`), "the answer"), next = json.whole(fields.next, "next");
-    const calls = await Promise.all(json.array(fields.calls, "calls", MAX_ACCOUNT_CALLS).map((call) => verifyFound(this.genesis, call)));
-    const rising = [next - 1, ...calls.map(({ receipt }) => receipt.entry.position).reverse(), before];
-    if (rising.some((at, index) => at >= (rising[index + 1] ?? Infinity)) || calls.some(({ transaction }) => toHex(transaction.account) !== account)) {
-      throw new TidewaterError("bad_proof", "a call is another account's, or the page is out of order");
-    }
-    return { calls, next };
+    return verifyAccountPage(this.genesis, await this.#get(`calls?account=${account}&before=${before}`), account, "before", before);
   }
 
   async explain(ids: string[]): Promise<Explained> {

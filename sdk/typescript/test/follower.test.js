@@ -35,7 +35,7 @@ test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
     }
   };
 
-  liar.selection = (answer) => answer.fill(0, 12, 20);
+  liar.answer = (status, page) => [status, { ...page, next: 0 }];
   const reading = read([operator, liar.url, follower], 1, 3), live = await stream.submit({ signer: key, payload: "live" });
   assert.deepEqual(await reading, [receipts[1].entry, receipts[2].entry, live.entry]);
   await assert.rejects(read([follower], 0, 1), { code: "pruned" });
@@ -46,10 +46,8 @@ test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
   await stream.submit({ signer: key, payload: "last" });
   await read([follower], entry.position, 1);
   const [one, two, stranger] = await Promise.all([1, 2, entry.position].map(async (at) => (await fetch(`${follower}/v1/positions/${at}`)).json()));
-  await assert.rejects(read([liar.url], 1, 1), { code: "bad_proof" });
-  liar.selection = (answer) => answer;
-  for (const found of [two, stranger, { ...two, receipt: one.receipt }]) {
-    liar.answer = (status, body) => [status, body.receipt?.entry.position === 1 ? found : body];
+  for (const calls of [[two, one], [one, one], [stranger], [{ ...two, receipt: one.receipt }]]) {
+    liar.answer = () => [200, { calls, next: 99 }];
     await assert.rejects(read([liar.url], 1, 1), { code: "bad_proof" });
   }
 
@@ -76,6 +74,9 @@ test("a topic is selected with proof, or from the whole feed where none can be h
   assert.equal(proxy.received.length, 0);
   proxy.selection = () => Buffer.alloc(4);
   assert.deepEqual(await read(proxy.url, follower), want);
+  proxy.selection = (answer) => answer.fill(0, 12, 20);
+  assert.deepEqual(await read(proxy.url, follower), want);
+  await assert.rejects(read(proxy.url), { code: "bad_proof" });
   for (const [status, code] of [[400, "malformed"], [503, "not_enabled"]]) {
     proxy.selection = () => ({ status, error: { code, message: "no" } });
     assert.deepEqual(await read(proxy.url), want);

@@ -1,36 +1,34 @@
-"""Adds each call's receipt to an account's selections."""
+"""Reads the feed filtered by account, from one follower at a time."""
 
 import asyncio
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
 from functools import partial
 from typing import NamedTuple
 
 from ._bytes import Reader
-from ._errors import TidewaterError, bad_proof
+from ._errors import bad_proof
 from ._genesis import Genesis
 from ._json import Value
 from ._link import Link
 from ._nodes import Nodes
-from ._receipt import Entry, Receipt, open_receipt
-from ._select import Rota
-from ._selection import Selection
+from ._receipt import Receipt, open_receipt
+from ._rota import IDLE_PAUSE_S, Rota
 from ._unit import Transaction, read_transaction, verify_call
 
-_AT_ONCE = 16
+_MAX_CALLS = 64
+_TIMEOUT_S = 15  # a follower answers within 10 s, even if the account is idle
 
 
 class AccountPage(NamedTuple):
-    """One account's calls in a part of the feed, with their receipts. Save `next`, and resume there."""
+    """One account's calls in a part of the feed. Each is proven. Nothing proves that the follower left none out."""
 
     calls: list[tuple[Receipt, Transaction]]
     next: int
+    """The position at which to go on, on the follower's word."""
 
 
-def open_found(genesis: Genesis, found: Value, id: bytes) -> tuple[Receipt, Transaction]:
+def _open_found(genesis: Genesis, found: Value) -> tuple[Receipt, Transaction]:
     receipt = open_receipt(genesis, found["receipt"])
-    if receipt.entry.id != id:
-        raise bad_proof("it is the receipt of another call")
     if found["call"].raw is not None:
         return receipt, verify_call(genesis, found["call"].any_hex(), receipt.entry)
     reader = Reader(found["transaction"].any_hex())
@@ -41,29 +39,28 @@ def open_found(genesis: Genesis, found: Value, id: bytes) -> tuple[Receipt, Tran
     return receipt, unit.calls[0]
 
 
-async def _find(nodes: Nodes, link: Link, entry: Entry) -> tuple[Receipt, Transaction]:
-    try:
-        answer = await link.doors.get(f"v1/positions/{entry.position}")
-    except TidewaterError as error:
-        raise error if error.code == "pruned" else TidewaterError("unreachable", str(error)) from None
-    return await nodes.verified(link, partial(open_found, nodes.genesis, answer, entry.id))
+def open_account_page(genesis: Genesis, answer: Value, account: bytes, start: int) -> AccountPage:
+    page = AccountPage([_open_found(genesis, found) for found in answer["calls"].items(_MAX_CALLS)], answer["next"].whole(0, 2**63))
+    for receipt, call in page.calls:
+        if call.account != account or receipt.entry.position < start:
+            raise bad_proof(f"the call at position {receipt.entry.position} is another account's, or out of order")
+        start = receipt.entry.position + 1
+    if page.next < start:
+        raise bad_proof("the page ends too early")
+    return page
 
 
-async def _find_all(nodes: Nodes, entries: list[Entry], link: Link) -> list[tuple[Receipt, Transaction]]:
-    tasks = [asyncio.create_task(_find(nodes, link, entry)) for entry in entries]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
+async def _fetch(nodes: Nodes, account: bytes, start: int, link: Link) -> AccountPage:
+    answer = await link.doors.get("v1/calls", {"account": account.hex(), "from": str(start)}, _TIMEOUT_S)
+    return await nodes.verified(link, partial(open_account_page, nodes.genesis, answer, account, start))
 
 
-async def with_receipts(nodes: Nodes, selections: AsyncGenerator[Selection, None]) -> AsyncGenerator[AccountPage, None]:
+async def follow_account(nodes: Nodes, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:
     followers = Rota(nodes)
-    async with aclosing(selections):
-        async for selection in selections:
-            entries = [entry for entry, _ in selection.calls]
-            for first in range(0, len(entries) or 1, _AT_ONCE):
-                end = first + _AT_ONCE
-                calls = await followers.ask(partial(_find_all, nodes, entries[first:end]))
-                yield AccountPage(calls, entries[end].position if end < len(entries) else selection.next)
+    while True:
+        page = await followers.ask(partial(_fetch, nodes, account, start))
+        if page.next > start:
+            start = page.next
+            yield page
+        else:
+            await asyncio.sleep(IDLE_PAUSE_S)

@@ -3,7 +3,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from ssl import SSLContext
 
-from ._account import AccountPage, with_receipts
+from ._account import AccountPage, follow_account
 from ._bundle import check_id, expiry_of
 from ._clock import stopwatch
 from ._doors import new_session
@@ -122,13 +122,23 @@ class Client:
         the whole feed. It waits out outages, and raises once every node in turn has pruned the position, is no follower
         or gave a false proof.
         """
-        if not self._nodes.named:
-            raise malformed("only followers filter the feed, so name some in via")
-        return select(self._nodes, Selector(account, topic), _check_position(start))
+        return select(self._followers(), Selector(account, topic), _check_position(start))
 
     def follow_account(self, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:
-        """Is `select` for one account, with each call's receipt. That takes a request and several kilobytes for each call."""
-        return with_receipts(self._nodes, self.select(start, account=account))
+        """Reads one account's calls with their receipts from a position, in order and once each. `via` must be followers.
+
+        Every call is verified, but nothing proves that a follower left none out: `select` proves that. In return it
+        passes over the past far faster. A page may have no calls, and only move `next`. It fails as `select` does.
+        """
+        followers = self._followers()
+        if not isinstance(account, bytes) or len(account) != 32:
+            raise malformed("an account must be 32 bytes, such as Key.public")
+        return follow_account(followers, account, _check_position(start))
+
+    def _followers(self) -> Nodes:
+        if not self._nodes.named:
+            raise malformed("only followers filter the feed, so name some in via")
+        return self._nodes
 
 
 def _check_position(position: int) -> int:
