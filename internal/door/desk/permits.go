@@ -17,6 +17,8 @@ const (
 	// While the processors are crowded, each kind of reading gets crowdedShare of them. Work that
 	// can wait has that at least, but only refusingShare while traders are being refused.
 	crowdedShare, refusingShare = 1.0 / 8, 1.0 / 32
+	// sortingCores is the most that an operator's sections get while the processors are crowded.
+	sortingCores = 0.5
 )
 
 // crowding tells whether reading the archive would take processors from traders.
@@ -90,4 +92,12 @@ func (c *crowding) shareOf(cores, left float64) float64 {
 		return refusingShare * cores
 	}
 	return max(left-keptIdle*cores, crowdedShare*cores)
+}
+
+// sortingShare is for all that an operator sorts, which one stranger can ask of every operator at once.
+func (c *crowding) sortingShare(used float64) float64 {
+	if c.crowded.Load() {
+		return min(c.shareOf(float64(tune.Cores()), 0), sortingCores)
+	}
+	return c.spareShare(used)
 }

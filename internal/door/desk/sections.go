@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/section"
+	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/tune"
 	"tidewater/protocol"
@@ -23,8 +24,9 @@ func (d *Desk) openSections() {
 	config := section.Config{Genesis: c.Genesis, Archive: c.Archive, ReadPast: d.readPast, Others: c.Sections, Unready: d.Unready, Memory: c.Memory, Logger: c.Logger}
 	config.Sorted = promauto.With(c.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tidewater_gateway_sorted_positions_total", Help: "Positions that this node has sorted for readers of one account or topic."}).Add
-	if c.Gather == nil {
-		config.Sign = d.signSection
+	if d.sorters = d.replays; c.Gather == nil {
+		d.sorters = spare.NewTurns(1, tune.Cores(), d.crowding.sortingShare)
+		config.Sign, config.Turns = d.signSection, d.sorters
 	}
 	d.sections = section.New(config)
 	d.selections = &answer.Places{Limit: tune.TableSize(maxSelections, c.Memory), What: "long selections"}
@@ -45,9 +47,9 @@ func (d *Desk) signSection(s *protocol.Section) (protocol.SectionVote, error) {
 	return protocol.SectionVote{}, errKeyless
 }
 
-// readPast takes the turns of the feed's replays, so that sections of the past add nothing to what those may cost.
+// readPast takes the turns of the present at an operator, and those of the feed's replays at a follower.
 func (d *Desk) readPast(ctx context.Context, address uint32, r archive.Range, take func(*protocol.Proven)) error {
-	err := d.replays.Do(ctx, address, func() error {
+	err := d.sorters.Do(ctx, address, func() error {
 		page, err := d.config.Archive.Read(r, archive.FeedBytes, true)
 		if err == nil {
 			take(page)
@@ -63,5 +65,5 @@ func (d *Desk) readPast(ctx context.Context, address uint32, r archive.Range, ta
 	if err != nil {
 		return err
 	}
-	return d.replays.Do(ctx, address, func() error { take(page); return nil })
+	return d.sorters.Do(ctx, address, func() error { take(page); return nil })
 }

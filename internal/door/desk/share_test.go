@@ -34,6 +34,29 @@ func TestWorkThatCanWaitGetsWhatTradingLeaves(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsSectionsTakeAtMostHalfACoreFromTrading(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	for refusing, want := range map[bool]time.Duration{false: 30 * time.Millisecond, true: 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &Desk{}
+			d.crowding.traders.Store(true)
+			d.crowding.crowded.Store(true)
+			d.crowding.overloaded.Store(refusing)
+			d.openSections()
+			began := time.Now()
+			for range 2 {
+				end, _ := d.sorters.Await(t.Context(), 1)
+				time.Sleep(10 * time.Millisecond)
+				end()
+			}
+			if took := time.Since(began); took != want {
+				t.Errorf("refusing is %t: two turns of 10 ms took %v, not %v", refusing, took, want)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
 func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
 	for _, trading := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

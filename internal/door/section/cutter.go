@@ -47,6 +47,18 @@ func (c *cutter) end() uint64 {
 	return holes[len(holes)-1].From
 }
 
+// reach waits until the archive ends at a position or later, and reports whether it does.
+func (c *cutter) reach(ctx context.Context, position uint64) bool {
+	for ctx.Err() == nil {
+		changed := c.archive.Changed()
+		if c.end() >= position {
+			return true
+		}
+		awaitChange(ctx, changed, relayTime)
+	}
+	return false
+}
+
 func (c *cutter) near(position uint64) bool { return position >= max(c.end(), nearness)-nearness }
 
 // pass waits until a position is in a finished section, or is of the past.

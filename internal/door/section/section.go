@@ -23,8 +23,6 @@ const (
 	slot = 100 * protocol.Millisecond
 	// A position is of the present within nearness of the feed's end: half a second at 1,000,000 tx/s.
 	nearness = 1 << 19
-	// operatorCores is the most that an operator spends on the present.
-	operatorCores = 0.5
 	// A node remembers the last memoSize to twice memoSize roots, and as many sets of signatures.
 	memoSize = 8192
 )
@@ -35,6 +33,8 @@ type Config struct {
 	Archive *archive.Archive
 	// ReadPast gives take a first part of r, from the disk or the bucket, on cores that trading leaves.
 	ReadPast func(ctx context.Context, party uint32, r archive.Range, take func(*protocol.Proven)) error
+	// Turns, unless nil, are those in which the present is sorted.
+	Turns *spare.Turns
 	// Sign is nil at a follower.
 	Sign func(*protocol.Section) (protocol.SectionVote, error)
 	// Others are a follower's upstream nodes, or the other operators.
@@ -60,6 +60,7 @@ type Keeper struct {
 	roots    memo[archive.Range, protocol.Section]
 	shelves  shelves
 	ahead    int          // how many sections of the past are made before a reader needs them
+	unsigned *spare.Turns // bounds a follower's sections of the past that are being made or signed
 	answers  *spare.Turns // bounds the selections that are being put together
 
 	gathered   memo[question, *protocol.SignedSection]
@@ -72,7 +73,7 @@ func New(config Config) *Keeper {
 	k := &Keeper{config: config, notices: rate.Sometimes{Interval: 10 * time.Second}, gatherings: queue(1)}
 	k.jobs.life, k.jobs.stop = context.WithCancel(context.Background())
 	k.spare.New = func() any { return &protocol.SectionBuilder{RootOnly: config.Sign != nil} }
-	k.cutter = cutter{archive: config.Archive, rootOnly: config.Sign != nil, sorted: config.Sorted, wake: make(chan struct{}, 1), moved: make(chan struct{})}
+	k.cutter = cutter{archive: config.Archive, turns: config.Turns, rootOnly: config.Sign != nil, sorted: config.Sorted, wake: make(chan struct{}, 1), moved: make(chan struct{})}
 	if config.Sign == nil {
 		k.serveSelections()
 	} else {

@@ -143,6 +143,40 @@ func TestVotesPassThroughFollowersAndAnOperatorButNotRoundARing(t *testing.T) {
 	})
 }
 
+func TestTrapNoOperatorIsAskedForPositionsToCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.seal(10)
+		if _, err := n.operators[0].askSigned(t.Context(), archive.Range{From: 5, To: 11}, 1); protocol.CodeOf(err) != protocol.CodeBehind || n.operators[1].asked > 0 {
+			t.Errorf("got %v after %d requests to another operator", err, n.operators[1].asked)
+		}
+		n.running.Go(func() { time.Sleep(time.Second); n.seal(1) })
+		must(n.operators[0].askSigned(t.Context(), archive.Range{From: 5, To: 11}, 1))
+	})
+}
+
+func TestTrapAFollowerMakesNoMoreOfThePastThanOperatorsSign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.seal(100)
+		n.fail(0, 21, hanging)
+		follower := n.follower(n.seats(-1))
+		var made atomic.Int64
+		follower.config.Sorted = func(float64) { made.Add(1) }
+		var readers sync.WaitGroup
+		for from := 40; from > 0; from-- {
+			readers.Go(func() { _, _ = follower.Select(request(t.Context(), from, fmt.Sprint("topic=0&from=", from))) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		if got := made.Load(); got == 0 || got > 2*followerBuilders {
+			t.Errorf("it made %d indexes that nobody has signed", got)
+		}
+		n.fail(0, 21, nil)
+		readers.Wait()
+		must(n.readAll(follower, protocol.ByTopic(0), 0))
+	})
+}
+
 func TestAHaltHidesNoCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)

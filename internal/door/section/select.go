@@ -30,7 +30,8 @@ func (k *Keeper) serveSelections() {
 	const largestIndex = 2 * protocol.MaxSectionBytes
 	k.shelves.limit = tune.TableSize(shelfBytes, k.config.Memory)
 	k.ahead = min(followerBuilders, k.shelves.limit/largestIndex)
-	k.builders, k.answers = queue(max(min(k.ahead, tune.Cores()), 1)), queue(tune.Cores())
+	builders := max(min(k.ahead, tune.Cores()), 1)
+	k.builders, k.unsigned, k.answers = queue(builders), queue(2*builders), queue(tune.Cores())
 	k.cutter.cut = func(b *protocol.SectionBuilder, section protocol.Section) {
 		k.gatherOwn(rangeOf(&section))
 		k.shelves.addPresent(b.Index())
@@ -80,49 +81,47 @@ func (k *Keeper) Select(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	party := deskapi.AddressOf(r)
-	found, err := k.collect(r.Context(), party, q)
-	if len(found) == 0 && !errors.Is(err, errNotYet) {
+	body, count, err := k.collect(r.Context(), deskapi.AddressOf(r), q)
+	if count == 0 && !errors.Is(err, errNotYet) {
 		return nil, err
-	}
-	end, err := k.answers.Await(r.Context(), party)
-	if err != nil {
-		return nil, err
-	}
-	defer end()
-	body, count := make([]byte, 4), 0
-	for next := q.from; count < len(found) && len(body) < AnswerBytes; count++ {
-		body, next = found[count].AppendExcerpt(body, q.selector, next, found[count].votes, AnswerBytes)
 	}
 	binary.BigEndian.PutUint32(body, uint32(count))
 	return answer.Binary(body), nil
 }
 
-// collect returns the next sections, and what ended them. Once it has a selected call, it takes only those that are ready.
-func (k *Keeper) collect(ctx context.Context, party uint32, q query) (found []signedIndex, _ error) {
-	ctx, enough := context.WithTimeout(ctx, protocol.SelectionWait)
+// collect returns the next excerpts after room for their count, and what ended them. Once it has a selected call, it
+// takes only sections that are ready. It keeps no index that it has passed, since the shelves may have let that go.
+func (k *Keeper) collect(caller context.Context, party uint32, q query) (body []byte, count int, _ error) {
+	ctx, enough := context.WithTimeout(caller, protocol.SelectionWait)
 	defer enough()
 	if q.from >= k.cutter.end() {
 		if reason := k.config.Unready(); reason != "" { // an empty answer would pass for an idle feed
-			return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+			return nil, 0, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
 		}
 		if !q.wait {
 			enough()
 		}
 	}
-	for next, bytes := q.from, 0; len(found) < protocol.MaxExcerpts && bytes < k.shelves.limit; {
+	body = make([]byte, 4)
+	for next, bytes := q.from, 0; count < protocol.MaxExcerpts && len(body) < AnswerBytes && bytes < k.shelves.limit; count++ {
 		index, err := k.signedAt(ctx, party, next)
 		if err != nil {
-			return found, err
+			return body, count, err
 		}
-		if found = append(found, index); index.Has(q.selector, next) || !q.wait {
+		if index.Has(q.selector, next) || !q.wait {
 			enough()
-		} else if len(found) == 1 {
+		} else if count == 0 {
 			defer time.AfterFunc(idleTime, enough).Stop()
 		}
-		next, bytes = index.To, bytes+index.Size()
+		end, err := k.answers.Await(caller, party)
+		if err != nil {
+			return body, count, err
+		}
+		body, next = index.AppendExcerpt(body, q.selector, next, index.votes, AnswerBytes)
+		bytes += index.Size()
+		end()
 	}
-	return found, nil
+	return body, count, nil
 }
 
 func (k *Keeper) signedAt(ctx context.Context, party uint32, position uint64) (signedIndex, error) {

@@ -134,16 +134,23 @@ func (k *Keeper) plan(position uint64) archive.Range {
 }
 
 // pastJob makes an index of a first part of r, and then begins to gather its votes.
+// Readers hold an index while they wait for those, on the shelves or not, so slow operators must slow the making.
 func (k *Keeper) pastJob(party uint32, position uint64, r archive.Range) *job[*protocol.SectionIndex] {
 	return k.shelves.ofPast(position, r, func() *job[*protocol.SectionIndex] {
 		return startFor(&k.jobs, party, func(ctx context.Context) (index *protocol.SectionIndex, _ error) {
-			err := k.build(ctx, party, r, func(b *protocol.SectionBuilder, _ protocol.Section) { index = b.Index() })
+			end, err := k.unsigned.Await(ctx, party)
+			if err != nil {
+				return nil, err
+			}
+			err = k.build(ctx, party, r, func(b *protocol.SectionBuilder, _ protocol.Section) { index = b.Index() })
 			if index == nil {
+				end()
 				k.shelves.trimPast(0)
 				return nil, err
 			}
 			k.shelves.trimPast(index.Size())
-			k.gatherFor(party, rangeOf(&index.Section), protocol.MaxSectionHops)
+			votes := k.gatherFor(party, rangeOf(&index.Section), protocol.MaxSectionHops)
+			go func() { <-votes.done; end() }()
 			return index, nil
 		})
 	})

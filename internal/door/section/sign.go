@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
@@ -18,7 +17,6 @@ const operatorBuilders = 2
 // signSections sets an operator up. It keeps only roots.
 func (k *Keeper) signSections() {
 	k.builders = queue(operatorBuilders)
-	k.cutter.turns = spare.NewTurns(1, 1, func(float64) float64 { return operatorCores })
 	k.cutter.cut = func(_ *protocol.SectionBuilder, section protocol.Section) {
 		k.roots.get(rangeOf(&section), func() *job[protocol.Section] { return finished(section, nil) })
 	}
@@ -44,10 +42,14 @@ func (k *Keeper) Signed(r *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), relayTime)
 	defer cancel()
 	wanted, party := archive.Range{From: from, To: to}, deskapi.AddressOf(r)
-	if hops > 0 {
-		return k.gatherFor(party, wanted, int(hops)-1).await(ctx)
+	if hops == 0 {
+		return k.sign(ctx, party, wanted)
 	}
-	return k.sign(ctx, party, wanted)
+	// Every node that it asked for positions to come would hold a connection open until its time ran out.
+	if !k.cutter.reach(ctx, to) {
+		return nil, protocol.Errorf(protocol.CodeBehind, "this node's feed has not reached position %d", to-1)
+	}
+	return k.gatherFor(party, wanted, int(hops)-1).await(ctx)
 }
 
 // sign gives this operator's own vote. It signs no section of which it lacks a body.
