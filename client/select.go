@@ -10,12 +10,8 @@ import (
 	"tidewater/protocol"
 )
 
-const (
-	// A reader leaves a follower that has had it for staleAfter, and whose last selection is older than that.
-	staleAfter = 3 * time.Second
-	// wholeStint is how long a reader takes the whole feed before it asks for a selection again.
-	wholeStint = 5 * time.Second
-)
+// wholeStint is how long a reader takes the whole feed before it asks for a selection again.
+const wholeStint = 5 * time.Second
 
 // errUnsigned says that a follower can get no signatures for a selection, or knows of none.
 var errUnsigned = errors.New("no selection can be proved here")
@@ -56,9 +52,7 @@ func (c *Client) Select(ctx context.Context, selector protocol.Selector, from ui
 			}
 			sleep(ctx, roundPause)
 		default:
-			if time.Since(followers.since) > staleAfter && time.Since(selection.Time.Time()) > staleAfter {
-				followers.leave()
-			}
+			followers.reach(selection.Time.Time())
 			from = selection.Next
 			if err := handle(selection); err != nil {
 				return err

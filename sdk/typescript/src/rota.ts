@@ -5,6 +5,11 @@ import type { Link, Nodes } from "./nodes.js";
 import { sleep } from "./wait.js";
 
 const IDLE_PAUSE_MS = 100, POLL_MS = 250, ROUND_PAUSE_MS = 1000;
+/**
+ * A reader leaves a follower that has had it for `STALE_MS`, and whose last selection is older than that, unless
+ * the feed's time has passed `LEAST_PACE` times as fast as the clock. The next follower may hang for longer.
+ */
+const STALE_MS = 3000, LEAST_PACE = 1.25;
 /** After these, asking the same node again would not help. */
 const LASTING: readonly ErrorCode[] = ["pruned", "not_found", "bad_proof", "bad_signature"];
 
@@ -12,7 +17,10 @@ export const codeOf = (error: unknown): ErrorCode => (error instanceof Tidewater
 
 /** Asks one follower at a time, and stays with one that answers. */
 export class Rota {
-  since = performance.now();
+  /** The follower has been judged from `#since`, when the reader was at the feed's time `#mark`. It is now at `#reached`. */
+  #since = performance.now();
+  #mark = 0;
+  #reached = 0;
   #links: readonly Link[];
 
   constructor(private readonly nodes: Nodes, private readonly timeoutMs: number, private readonly outer?: AbortSignal) {
@@ -21,7 +29,17 @@ export class Rota {
 
   leave(): void {
     this.#links = [...this.#links.slice(1), ...this.#links.slice(0, 1)];
-    this.since = performance.now();
+    [this.#since, this.#mark] = [performance.now(), this.#reached];
+  }
+
+  /** Notes the time up to which a selection reaches, and leaves a follower that keeps the reader behind. */
+  reach(atMs: number): void {
+    const spent = performance.now() - this.#since;
+    this.#reached = atMs;
+    this.#mark ||= atMs;
+    if (Math.min(spent, Date.now() - atMs) <= STALE_MS) return;
+    if (atMs - this.#mark < LEAST_PACE * spent) this.leave();
+    else [this.#since, this.#mark] = [performance.now(), atMs];
   }
 
   /** Gives up after a round in which no node could ever do better, and after one in which any gave the code `ending`. */

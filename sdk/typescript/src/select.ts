@@ -7,8 +7,6 @@ import { type Choice, openSelection, type Selection } from "./selection.js";
 
 /** A follower answers within 5 s. */
 const TIMEOUT_MS = 10_000;
-/** A reader leaves a follower that has had it this long, and whose last selection is older than that. */
-const STALE_MS = 3000;
 /** How long a reader takes the whole feed before it asks for a selection again. */
 const WHOLE_STINT_MS = 5000;
 /** The follower can get no signatures, or knows of none. */
@@ -38,7 +36,7 @@ export async function* select(nodes: Nodes, choice: Choice, from: number, outer?
       if (nodes.links.some(({ head }) => head && head.size > from)) followers.leave(); // or the feed is only idle
       await followers.pause();
     } else {
-      if (Math.min(performance.now() - followers.since, Date.now() - Number(selection.time) / STAMPS_PER_MS) > STALE_MS) followers.leave();
+      followers.reach(Number(selection.time) / STAMPS_PER_MS);
       from = selection.next;
       yield selection;
     }

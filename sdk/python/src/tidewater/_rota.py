@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from time import time
 
 from ._bytes import T
 from ._clock import stopwatch
@@ -10,6 +11,9 @@ from ._link import Link
 from ._nodes import Nodes
 
 IDLE_PAUSE_S, _ROUND_PAUSE_S = 0.1, 1
+# A reader leaves a follower that has had it for _STALE_MS, and whose last selection is older than that,
+# unless the feed's time has passed _LEAST_PACE times as fast as the clock. The next follower may hang for longer.
+_STALE_MS, _LEAST_PACE = 3000, 1.25
 _LASTING = {"pruned", "not_found", "bad_proof", "bad_signature"}  # asking the same node again would not help
 
 
@@ -17,10 +21,22 @@ class Rota:
     """Asks one follower at a time, and stays with one that answers."""
 
     def __init__(self, nodes: Nodes) -> None:
-        self._nodes, self._turn, self.since = nodes, 0, stopwatch()
+        self._nodes, self._turn = nodes, 0
+        # The follower has been judged from _since, when the reader was at the feed's time _mark. It is now at _reached.
+        self._since, self._mark, self._reached = stopwatch(), 0.0, 0.0
 
     def leave(self) -> None:
-        self._turn, self.since = (self._turn + 1) % len(self._nodes.links), stopwatch()
+        self._turn, self._since, self._mark = (self._turn + 1) % len(self._nodes.links), stopwatch(), self._reached
+
+    def reach(self, at_ms: float) -> None:
+        """Notes the time up to which a selection reaches, and leaves a follower that keeps the reader behind."""
+        self._reached, self._mark, spent = at_ms, self._mark or at_ms, stopwatch() - self._since
+        if min(spent, time() * 1000 - at_ms) <= _STALE_MS:
+            return
+        if at_ms - self._mark < _LEAST_PACE * spent:
+            self.leave()
+        else:
+            self._since, self._mark = stopwatch(), at_ms
 
     async def ask(self, request: Callable[[Link], Awaitable[T]], ending: str = "") -> T:
         """Gives up after a round in which no node could ever do better, and after one in which any gave the code `ending`."""

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from functools import partial
-from time import time
 
 from ._bytes import STAMPS_PER_MS
 from ._clock import stopwatch
@@ -16,7 +15,6 @@ from ._rota import IDLE_PAUSE_S, Rota
 from ._selection import Selection, Selector, open_selection
 
 _TIMEOUT_S = 10  # a follower answers within 5 s
-_STALE_MS = 3000  # a reader leaves a follower that has had it this long, and whose last selection is older than that
 _WHOLE_STINT_MS = 5000  # how long a reader takes the whole feed before it asks for a selection again
 _UNSIGNED = "not_enabled"  # the follower can get no signatures, or knows of none
 
@@ -48,7 +46,6 @@ async def select(nodes: Nodes, selector: Selector, start: int) -> AsyncGenerator
                 followers.leave()
             await asyncio.sleep(IDLE_PAUSE_S)
             continue
-        if min(stopwatch() - followers.since, time() * 1000 - selection.time / STAMPS_PER_MS) > _STALE_MS:
-            followers.leave()
+        followers.reach(selection.time / STAMPS_PER_MS)
         start = selection.next
         yield selection
