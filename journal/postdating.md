@@ -34,7 +34,27 @@ A postdated lane is what an honest operator would sign if every client were 0.8 
 
 In `TestAShortMachineKeepsNobodyWaitingWhileFAreDead`, three of 13 are dead and the longest wait is 230 ms. Without postdating, a voter that freezes for 250 ms in every 300 makes that 445 ms, such a leader 475, and a disk of up to 400 ms 880. With it, each stays under 330.
 
+RESULTS
+
+**On 21 machines it has shown no gain in the burst.** In all but one run, the hosts or the workload left two needed machines under half of their time, so [no quorum of prompt ones](five-faults-leg-by-leg.md#two-slow-machines) was left. Runs with it ordered 28, 39, 44 and 62%, and runs without 37, 67 and 89%. The last is the run with only one such machine, and the fourth had another governor. It did what it is for: n-f lanes were heard after 168 ms, against 385. In the two runs that had one bad machine at 150,000 tx/s, p50 and p99 were 767 and 1,050 ms with it, and 882 and 1,411 without. One run with it was checked, and kept every promise. All these came before the limits below.
+
+## Tilt
+
+A scratch change to `lab/races` kept some honest lanes 300 ms behind, with or without 800 ms added. These are the longest leads overturned, in ms, in 700 races of each attack. With no lane behind they are 2.1 and 66, under the old rule for awaiting and the new.
+
+| Lanes behind | One liar | Postdated | Five liars | Postdated |
+|---|---|---|---|---|
+| One, in six places | 2.2 to 3.2 | 1.8 to 3.2 | 65 to 76 | 62 to 79 |
+| Two | 3.2 | 2.7 | 83 | 95 |
+| Three | 3.1 | 2.4 | 82 | 89 |
+| Five | 1.8 | 2.4 | 42 | 89 |
+
+One lane changes nothing that can be told from chance, and more help five liars. So only one lane that is in step may postdate. The attacks were not tuned to it.
+
 ## Wrong guesses
 
+- **That comparing with the middle lane keeps the number under f.** In an overload that all shared, a postdated lane was so late that it seemed prompt, and five operators of five followed each other. The middle was then ahead too, so each kept the others at it, and the watermark passed the clock. Now none postdates while most lanes are late, or while another is ahead of the clock.
+- That a machine is short only if it is late for a fifth of the time. Stalls of 300 ms every second then still set the p99.
+- That any voter that is not short should blame a short leader. Under a shared stall some were just below the mark, and the seat went to a slower machine.
 - That a leader with a slow disk should go too. Its blocks do not wait for the disk, and `TestALeaderWithASlowDiskKeepsNobodyWaiting` failed on the change of view.
 - That slow syncs and long passes made the wait on busy machines. On the 15 that kept up, a sync took 2 to 9 ms, and a pass under 1.
