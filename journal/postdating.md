@@ -27,14 +27,19 @@ A postdated lane is what an honest operator would sign if every client were 0.8 
 - **Promise 7 covers less** while a lane is postdated and f others lie, since that lane's stamp then decides whether A reached every honest operator before B reached any. That is f+1 faults. A machine that leaves frames in its sockets has always done the same.
 - **A lying leader can use a postdated tip as a witness** though its acks are old. It then counts among the f laggards that [a cut's debts](what-a-cut-owes.md) allow for.
 - **Takers wait up to 0.8 s longer** while f are dead, since a mark counts only once the order has passed its segment. A mark now also waits until the doors have passed the block that it names. So the settled time is true by the clock even if every lane were postdated.
-- **The audit** would have called a postdated lane at fault. It now counts lateness from what a lane adds to all its reports.
+- **The audit** would have called a postdated lane at fault. It now counts lateness from what a lane adds to all its reports. In an audited run such a lane still drew `CANNOT TELL`.
 - **It covers 0.8 s.** A lane that is later holds blocks up by the rest. And a second slow machine is needed for its votes, as is the first among five or nine operators.
 
 ## Results
 
 In `TestAShortMachineKeepsNobodyWaitingWhileFAreDead`, three of 13 are dead and the longest wait is 230 ms. Without postdating, a voter that freezes for 250 ms in every 300 makes that 445 ms, such a leader 475, and a disk of up to 400 ms 880. With it, each stays under 330.
 
-RESULTS
+Thirteen processes on the world's map carried 10,000 tx/s, with three dead. One more ran at a fifth of its speed, and stalled for 50 to 300 ms about every 0.6 s. These are alternating, unchecked runs of 08fc6bc2 on a busy machine, on a seed that was not tuned to.
+
+| | p50, ms | p99 | Mean lag of the final block |
+|---|---|---|---|
+| Rule off | 708, 653, 622 | 1,067, 985, 873 | 615, 563, 534 |
+| Postdating | 615, 591, 580 | 882, 729, 767 | 505, 468, 462 |
 
 **On 21 machines it has shown no gain in the burst.** In all but one run, the hosts or the workload left two needed machines under half of their time, so [no quorum of prompt ones](five-faults-leg-by-leg.md#two-slow-machines) was left. Runs with it ordered 28, 39, 44 and 62%, and runs without 37, 67 and 89%. The last is the run with only one such machine, and the fourth had another governor. It did what it is for: n-f lanes were heard after 168 ms, against 385. In the two runs that had one bad machine at 150,000 tx/s, p50 and p99 were 767 and 1,050 ms with it, and 882 and 1,411 without. One run with it was checked, and kept every promise. All these came before the limits below.
 
