@@ -76,7 +76,7 @@ func (b *batches) init(limits Limits) {
 	b.hurried.Store(-1)
 	b.proof.Store(1)
 	b.classes[proven].checkers, b.classes[proven].size = limits.Checkers, limits.Batch
-	b.classes[unproven].checkers, b.classes[unproven].size = max(1, limits.Checkers/2), limits.SmallBatch
+	b.classes[unproven].checkers, b.classes[unproven].size = (limits.Checkers+1)/2, limits.SmallBatch
 	// A forger gets no further than that on each new connection.
 	b.classes[proven].mostInHand, b.classes[unproven].mostInHand = limits.InHand, min(limits.InHand, unprovenInHand*int64(limits.SmallBatch))
 	for c := range b.classes {

@@ -83,3 +83,19 @@ func TestFramesAreListedAsTheyWereReadHoweverChecksEnd(t *testing.T) {
 		r.expectListed(txs...)
 	}
 }
+
+// One forgery can make most streams unproven, and a door on four cores has three checkers.
+func TestTheUnprovenGetHalfOfAnOddNumberOfCheckersAndLeaveOne(t *testing.T) {
+	r := newRig(t, func(c *door.Config, _ *desk.Config) { c.Limits.Checkers, c.Limits.SmallBatch = 3, 1 })
+	for address := range byte(4) {
+		r.dial(address + 1).submit(r.call(uint64(address)))
+	}
+	r.now += 20 * time.Millisecond
+	checking := 0
+	for batch, _ := r.door.Next(); batch != nil; batch, _ = r.door.Next() {
+		checking++
+	}
+	if checking != 2 {
+		t.Errorf("%d batches are checked at once", checking)
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // Limits are the sizes that a simulation makes small enough to reach.
 type Limits struct {
-	// Checkers is how many batches are checked at once. Those of unproven streams get half.
+	// Checkers is how many batches are checked at once. Those of unproven streams get half, rounded up.
 	Checkers int
 	// Batch is the most transactions gathered for one check, and SmallBatch the same
 	// for unproven streams. A frame is never split between batches.
