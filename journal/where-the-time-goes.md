@@ -125,3 +125,5 @@ Twice the machines give a host twice the chances to slow an operator. So 1,000,0
 ## The question for the legs
 
 With five dead or lying, which leg of a block's way grows, and whose lane does the leader wait for? One machine cannot say, since its operators are alike and share their cores. Then, after each change to the governor, the lanes or the core: do the step, the aftermath and restarts in turn hold on unequal machines?
+
+A stolen machine spent over a third of its time on memory, 16 s after its start. Do five dead cost less once the heap is warm? Do holders of passes lose nothing while five liars list a flood?
