@@ -102,8 +102,8 @@ func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 	n := newNetwork(t)
 	// They are more than an operator asks its peers for at once.
 	var submitting errgroup.Group
-	for nonce := range uint64(12) {
-		tx, err := protocol.SignTx(n.configs[0].Genesis.Network(), protocol.KeyFromSeed([32]byte{9}), nonce+1,
+	for account := range byte(12) { // one account's would wait for each other
+		tx, err := protocol.SignTx(n.configs[0].Genesis.Network(), protocol.KeyFromSeed([32]byte{9, account}), 1,
 			protocol.StampOf(time.Now().Add(3*time.Second).Truncate(time.Millisecond)), nil)
 		n.must(err)
 		submitting.Go(func() error { _, err := n.client.Submit(n.ctx, tx); return err })
