@@ -26,6 +26,12 @@ Start here. The later sections list the other entries by subject.
 | [A cheaper door](a-cheaper-door.md), and [when Tallies are sent](when-tallies-are-sent.md). [Our own TLS records](own-tls-records.md) and [delegated keys](delegated-keys.md) are not used. | |
 | [Direct writes](direct-writes.md), and [hashing beside the seal](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
 | [Being behind](being-behind.md) and [its faults](being-behind-under-faults.md), [spare cores](spare-cores.md) and [feed strands](feed-strands.md) | [Doors first](doors-first.md), and the fixed rates of [a refill](refill-speed.md) |
+| [Ordering before the certificate](ordering-before-the-certificate.md), [the order on real machines](the-order-on-real-machines.md), and [sums and batches](sums-and-batches.md) | |
+| [Five faults, leg by leg](five-faults-leg-by-leg.md), and [postdating](postdating.md) | |
+| [A cheaper return](a-cheaper-return.md), with [witnessed signatures](witnessed-signatures.md) | |
+| [A million on one operator](a-million-on-one-operator.md), with [scripted clients](scripted-solo.md) | |
+| [A package for executors](executor.md), [provable partial reads](partial-reads.md), and [a C library](a-c-library.md) | The book's own store |
+| [Passes](passes.md) | |
 | [Where the time goes](where-the-time-goes.md), and [the parts of the wait](parts-of-the-wait.md) | The figures of [why the burst fails](why-the-burst-fails.md) |
 | [The limits, checked again](limits-checked-again.md) | Most of [limits without a cure](limits-without-a-cure.md) |
 
@@ -140,11 +146,9 @@ Start here. The later sections list the other entries by subject.
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [An EVM rollup](evm-rollup.md) | Blocks from entries alone, and a stream for each sender. |
 | [A Solidity verifier](solidity-verifier.md) | What it costs in gas, and which votes prove a fault. |
-| [Provable partial reads](partial-reads.md) | Sections that operators sign on demand, and why nothing is stored. |
 | [The feed filtered by account](account-filter.md) | A long poll on followers, its index, and 10,000 readers. |
 | [The page for support staff](support-page.md) | What the browser verifies, and what the follower does. |
 | [Grants](grants.md) | How wallets and passkeys trade, and why a revocation is permanent. |
-| [A package for executors](executor.md) | Snapshots, hashes and owners' events for any venue, and what limits the book's speed. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
 | [Holding the settled time](holding-the-settled-time.md) | Why a leader can no longer choose its taker, and what takers pay for it. |
 | [What a cut owes](what-a-cut-owes.md) | Two cures for a hidden lane, and what each leaves open. |
