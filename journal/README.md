@@ -20,7 +20,7 @@ Start here. The later sections list the other entries by subject.
 | [Signed clocks](signed-clocks.md) | [The empty call](bug-lying-upstream.md) |
 | [Editions](editions.md), of which [old ones admit nothing](old-editions.md) | What [rolling upgrades](rolling-upgrades.md) kept for peers before 0.6.0 |
 | [The gateway's queue](gateway-queue.md), and [its sponsor](gateway-sponsor.md) | [Resending from memory](bug-gateway-breaks-ethers.md) |
-| [Allowances](allowances.md), [in the clients](client-allowances.md) too | [Cutting back](cutting-back.md), which [failed the burst](why-the-burst-fails.md), [no operator to spare](no-operator-to-spare.md), [the advice](advice.md), [the client's window](client-window.md) and [overload](overload.md) |
+| [Allowances](allowances.md), [in the clients](client-allowances.md) too, and [a steady governor](a-steady-governor.md) | [Cutting back](cutting-back.md), which [failed the burst](why-the-burst-fails.md), [no operator to spare](no-operator-to-spare.md), [the advice](advice.md), [the client's window](client-window.md) and [overload](overload.md) |
 | [Cheap holes](cheap-holes.md), [sends to few operators](sends-to-few-operators.md) and [floods at a door](floods-at-a-door.md) | [Getting past holes](getting-past-holes.md) |
 | [A flat order](a-flat-order.md) and [a flat pool](flat-pool.md) | The storage of [the order's index](order-index.md), and [the pool's garbage](pool-garbage.md) |
 | [A cheaper door](a-cheaper-door.md), and [when Tallies are sent](when-tallies-are-sent.md). [Our own TLS records](own-tls-records.md) and [delegated keys](delegated-keys.md) are not used. | |

@@ -4,7 +4,7 @@
 
 [Why the burst fails](why-the-burst-fails.md) traced it. The window turned a stall of half a second into a cut of 98%, operators refused different frames, and retries kept the cut in place. Admission had about 2,600 lines, and three rounds of tuning had made it worse.
 
-[The manual](../docs/overload.md) has the scheme that replaced it. Its first commit is 33d036db, and the parent of that has the old one whole.
+[The manual](../docs/overload.md) has the scheme that replaced it, with [a later governor](a-steady-governor.md) than this entry's. Its first commit is 33d036db, and the parent of that has the old one whole.
 
 ## Choices
 

@@ -55,7 +55,8 @@ func (q *queues) time(dt float64, w backlog.State, doorWait float64, limits bool
 	case limits:
 		q.doors += dt
 	case doorWait > 0.99*q.doorWait: // a wait that is falling is what a stall has left
-		q.doors += dt * min(math.Pow(doorWait/doorTooLong, 2), 1.5)
+		late := doorWait / doorTooLong
+		q.doors += dt * min(late*late, 1.5)
 	}
 	queue := min(q.wait, w.Wait.Seconds()) - q.usual
 	if q.doorWait, q.calm = doorWait, q.calm+dt*min(1.3*(1-queue/target), 1); !limits || w.Stalled || q.doors > 0 || queue > target {

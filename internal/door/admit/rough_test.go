@@ -82,7 +82,8 @@ func TestTheWaitsOfRealStepsCostLittleOfThem(t *testing.T) {
 				wanted[stepped], lost[stepped] = wanted[stepped]+o.wanted, lost[stepped]+o.lost()
 			}
 		}
-		if n.Log(wanted, lost); lost[0] > 0 || lost[1] > wanted[1]*11/100 {
+		percent := map[string]int{"five dead, stalls of over 1 s": 11, "five liars": 7}[name]
+		if n.Log(wanted, lost); lost[0] > 0 || lost[1] > wanted[1]*percent/100 {
 			n.Errorf("of %d before and after the step, %d were lost", wanted, lost)
 		}
 	})
