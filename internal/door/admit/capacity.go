@@ -12,9 +12,8 @@ const (
 	// The capacity fades over half the time since it was guessed, and over at most longestFade.
 	longestFade = 8
 	// It may be the load that shuts the doors, and operators then have much to make up. So the capacity fades over outageFade
-	// while they are shut. The backlog's own rate brings it back to reopening times the usual load.
+	// while they are shut.
 	outageFade = 6
-	reopening  = 2
 	// Doors do about doorsPart of a call's work before it is listed. So a backlog that shrinks becomes final faster than any load could.
 	// A guess is too unsure to be spared that, until it has lasted for trustTime.
 	doorsPart = 0.4
@@ -50,7 +49,8 @@ type look struct {
 func (e *estimate) guess(capacity float64) { e.capacity, e.guessed = capacity, e.now }
 
 // add takes the latest look. A backlog that takes longer than proves to become final shows that the capacity is too high.
-func (e *estimate) add(dt float64, w backlog.State, in traffic, proves float64) {
+// One that has shut the doors brings it back to no more than reopening.
+func (e *estimate) add(dt float64, w backlog.State, offered, reopening, proves float64) {
 	e.now += dt
 	e.looks = append(e.looks[max(len(e.looks)-int(2*time.Second/Interval), 0):], look{e.now, w})
 	e.mean, e.capacity = max(e.mean, minRate), max(e.capacity, minRate)
@@ -60,7 +60,7 @@ func (e *estimate) add(dt float64, w backlog.State, in traffic, proves float64) 
 		follow(&e.mean, w.Rate, dt, 1)
 	}
 	if w.Wait > MaxLag {
-		e.capacity = max(e.capacity*math.Exp(-dt/outageFade), min(w.Rate, reopening*in.usual))
+		e.capacity = max(e.capacity*math.Exp(-dt/outageFade), min(w.Rate, reopening))
 	} else if !w.Stalled && e.standing() >= e.mean*proves {
 		follow(&e.capacity, min(e.mean, e.capacity), dt, min((1+age)/2, longestFade))
 	}
@@ -73,7 +73,7 @@ func (e *estimate) add(dt float64, w backlog.State, in traffic, proves float64) 
 	done := w.Final - then.Final - doorsPart*min(age/trustTime, 1)*max(then.Waiting-w.Waiting, 0)
 	e.capacity = max(e.capacity, done/max(e.now-then.at+max(then.Wait-w.Wait, 0).Seconds(), 1))
 	if e.loaded = e.loaded || w.Rate > minRate; !e.loaded { // a first load is taken to fit
-		e.capacity = max(e.capacity, in.offered)
+		e.capacity = max(e.capacity, offered)
 	}
 }
 
@@ -91,6 +91,15 @@ func (e *estimate) standing() float64 {
 		}
 	}
 	return max(least, latest-e.lumps*e.capacity)
+}
+
+// leastWait returns the wait that has stood for a second.
+func (e *estimate) leastWait() float64 {
+	least := e.ago(0).Wait
+	for span := Interval; span <= time.Second; span += Interval {
+		least = min(least, e.ago(span).Wait)
+	}
+	return least.Seconds()
 }
 
 // follow moves a mean over a span of seconds towards its latest value.
