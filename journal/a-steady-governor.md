@@ -37,7 +37,17 @@ Both are windows: the budget is a capacity, plus what brings the backlog to an a
 
 The ranges are of close variants. Only the second candidate was searched over.
 
-REAL
+Five real operators at 0.4 of a core each, whose peak is about 60,000, gave these thousands a second. The runs were not checked, and other work shared the machine, so only large differences count.
+
+| Offered | The first governor | The best rate | The standing queue |
+|---|---|---|---|
+| 220,000 | 21, 22, 39, 12 | 35, 11 | 54, 33, 46, 6 |
+| 90,000 | 56, 34 | | 59, 33 |
+| 90,000, with advice ignored | 33 | | 31 |
+
+Each place in a list is one sitting, and the last column's code changed between them. The best rate was in the last two. The machine was badly starved in the last.
+
+At 21 operators on hosts that stole much, the step with five dead was 77% ordered at a32f6c5c, against 39% before this round's work. Other parts had changed too. The 8 s after it were under 70%, against all.
 
 The best rate lost because a feed that catches up shows two or three times the true rate. A window of that size keeps the lag near the point at which the doors shut.
 
@@ -50,12 +60,14 @@ The best rate lost because a feed that catches up shows two or three times the t
 5. **Keeping the capacity while the doors are shut** suits an outage. But at 21 operators, offered 800,000 and 1,000,000, it reopened at the rate that had shut them. That version ordered 325,000 and 293,000, where the first governor ordered 438,000 and 429,000, in one run each. The capacity now fades while the doors are shut.
 6. **Growing only with no queue at all** climbed 15% a second with five dead, whose wait never came back to the usual one. It now grows while the queue is under its target.
 7. **A stall at the usual load** cut 150,000 to between 8,000 and 35,000, with either governor. A slow door then refuses what the others admit, and must fetch it. Such a load now gets 0.75 s more (a32f6c5c). The price is that much more backlog if the capacity has really fallen.
+8. **Lumps excused too much.** At 21 operators a limit began only at a wait of 2.2 s, and the wait then stood there, since each catching up kept the capacity high. The doors shut four times, and reopened at 900,000. Now no lump excuses a wait of over 1.5 s in a surge, and after a surge the capacity comes back only to the usual load. That has not been played at full size.
 
 ## What is left
 
 - **It is not smaller.** It has as many constants as the first, and `admit` has about 1,700 lines. The model's tests demand that a surge of twice the peak be cut within about a second, and that a stall of nearly that long cost nothing. Most of the constants separate those two.
 - **The first cut remains.** A step that begins with a stall has the same backlog, wait and final rate, for a second, as a surge of three times the peak. Only a capacity that is known beforehand can tell them apart.
 - **The median does not see operators fall behind.** In overloads at 21 operators, the lag stayed under 1 s while one operator after another began to trail. With the sixth, leaders were deposed and the doors shut. The sixth lowest wish would show that sooner, but five liars and one slow operator would then set the budget.
+- **An overload does not give 90% of the peak,** or 80% if advice is ignored. The table has about 55 to 95%, and a half.
 - **The aftermath at 48% began outside admission.** Four operators trailed by 2 to 3 s when five others died, and almost nothing was final for 9 s.
 - **Two of the 21 limits in `missed_test.go` are kept again,** and slow syncs no longer hold a light load back. Eight of the rest need allowances for light connections, and three need the lane's room to be kept in a surge's first 0.4 s.
 - **[The conflict](allowances.md#the-conflict) stands as it was.** `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` still fails, and so does seed 772001458 with `--seams`.
