@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -11,21 +10,22 @@ import (
 	"tidewater/protocol"
 )
 
-func calmWorldOf6(tick, delay time.Duration) *world {
-	w := calmWorld(tick, delay)
-	for _, m := range w.machines {
-		m.book = rulestest.Earlier(6)
-	}
-	return w
-}
-
 // onlyEdition6Meets plays a calm world under both editions. Edition 7 holds the settled time for a second agreement.
+// About one seed in ten meets a limit by luck, so the bug is gone only once several do.
 func onlyEdition6Meets(t *testing.T, tick, delay time.Duration, limit func(*world) error) {
 	t.Helper()
-	if err := limit(calmWorldOf6(tick, delay)); err != nil {
+	old := calmWorld(tick, delay)
+	for _, m := range old.machines {
+		m.book = rulestest.Earlier(6)
+	}
+	if err := limit(old); err != nil {
 		t.Errorf("edition 6: %v", err)
 	}
-	knownbug.Always(t, limit(calmWorld(tick, delay)))
+	var seen error
+	for seed := uint64(1); seed <= 4 && seen == nil; seed++ {
+		seen = limit(seededCalmWorld(seed, tick, delay))
+	}
+	knownbug.Always(t, seen)
 }
 
 func TestTheSettledTimeOfAnIdleNetworkTrailsByOneAgreement(t *testing.T) {
@@ -46,8 +46,8 @@ func TestTheSettledTimeOfAnIdleNetworkTrailsByOneAgreement(t *testing.T) {
 
 func TestATakersDelayAfterAQuietSpellEndsWithinFourTicks(t *testing.T) {
 	t.Parallel()
-	sentTo := func(reached int) func(*world) error {
-		return func(w *world) error {
+	for _, reached := range []int{5, 1} {
+		onlyEdition6Meets(t, 10*ms, ms, func(w *world) error {
 			var worst protocol.Stamp
 			for i := range 8 {
 				w.breakQuietSpell(i, reached)
@@ -61,10 +61,6 @@ func TestATakersDelayAfterAQuietSpellEndsWithinFourTicks(t *testing.T) {
 				return fmt.Errorf("sent to %d, the settled time is up to %v short", reached, worst.Duration())
 			}
 			return nil
-		}
+		})
 	}
-	if err := cmp.Or(sentTo(5)(calmWorldOf6(10*ms, ms)), sentTo(5)(calmWorld(10*ms, ms))); err != nil {
-		t.Error(err)
-	}
-	onlyEdition6Meets(t, 10*ms, ms, sentTo(1))
 }

@@ -11,8 +11,10 @@ import (
 )
 
 // calmWorld starts five operators with no clients.
-func calmWorld(tick, delay time.Duration) *world {
-	w := newWorld(Scenario{Seed: 1, Operators: 5, Tick: tick, MaxExpiry: 10 * second, Delay: delay, Gap: second, Storm: time.Hour}, nil)
+func calmWorld(tick, delay time.Duration) *world { return seededCalmWorld(1, tick, delay) }
+
+func seededCalmWorld(seed uint64, tick, delay time.Duration) *world {
+	w := newWorld(Scenario{Seed: seed, Operators: 5, Tick: tick, MaxExpiry: 10 * second, Delay: delay, Gap: second, Storm: time.Hour}, nil)
 	w.begin()
 	w.clients.stopped = true
 	return w
