@@ -106,7 +106,10 @@ func (r *Reader) Issuers() *Issuers {
 // MedianIssuers returns what several valid lists agree on: the issuers that over half of them name, and the median of
 // each number among those that give one. So a minority can neither add nor remove an issuer, and a number
 // lies between two honest ones unless most of those who give it lie.
-func MedianIssuers(lists []*Issuers) *Issuers {
+func MedianIssuers(lists []*Issuers) *Issuers { return CommonIssuers(lists, len(lists)/2+1) }
+
+// CommonIssuers is MedianIssuers for those that at least so many lists name.
+func CommonIssuers(lists []*Issuers, least int) *Issuers {
 	var free []Quota
 	named := map[PublicKey][]Issuer{}
 	for _, list := range lists {
@@ -119,7 +122,7 @@ func MedianIssuers(lists []*Issuers) *Issuers {
 	}
 	agreed := new(Issuers)
 	for key, copies := range named {
-		if 2*len(copies) > len(lists) {
+		if len(copies) >= least {
 			var totals []Quota
 			var urls []string
 			for _, issuer := range copies {

@@ -176,6 +176,7 @@ func (b *Book) Learn(passes ...protocol.Pass) {
 			h = book.holders.put(account, new(holder))
 		}
 		if h.expiry < p.Expiry {
+			h.raise(b.now, h.quota, p.Quota)
 			h.quota, h.expiry, h.signature, h.told = p.Quota, p.Expiry, p.Signature, 0
 		}
 	}

@@ -435,3 +435,80 @@ func TestAFollowerThatOperatorsRefuseSparesItsLightClients(t *testing.T) {
 		t.Errorf("it lost %d of 100 calls", lost)
 	}
 }
+
+func TestAPassThatAStrangerShowsTakesNothingAway(t *testing.T) {
+	large, tiny := protocol.Quota{Calls: 7000, Bytes: 1e9}, protocol.Quota{Calls: 1, Bytes: 1000}
+	holder, other := account(1), account(2)
+	for name, spoil := range map[string]func(n *network){
+		"a small one for a key that the holder pays for": func(n *network) { n.issue(issuerA, other, tiny, time.Hour) },
+		"a larger one of an issuer with a small total":   func(n *network) { n.issue(issuerB, holder, ample, time.Hour) },
+		"one of that issuer for the other key":           func(n *network) { n.issue(issuerB, other, ample, time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, list := newNetwork(t, 1, nil), issuersOf(ample, issuerA, issuerB)
+			list.List[slices.IndexFunc(list.List, func(i protocol.Issuer) bool { return i.Key == issuerB.Public() })].Total.Calls = 100
+			n.books[0].SetIssuers(list)
+			n.issue(issuerA, holder, large, time.Hour)
+			spoil(n)
+			n.play(10, func() {
+				if o := n.unit(1, false, slices.Repeat([]*protocol.PrivateKey{other, holder}, 150)...); !t.Failed() {
+					n.expect(0, "a bundle within the holder's pass", o)
+				}
+			})
+		})
+	}
+}
+
+func TestPassesThatSignTogetherGetOnlyTheirSum(t *testing.T) {
+	const seconds, sum = 120, 330
+	n, keys := newNetwork(t, 16, nil), []*protocol.PrivateKey{account(1), account(2), account(2), account(3)}
+	n.issue(issuerA, account(1), protocol.Quota{Calls: 30, Bytes: 1e9}, time.Hour)
+	n.issue(issuerA, account(2), protocol.Quota{Calls: 100, Bytes: 1e9}, time.Hour)
+	n.issue(issuerB, account(2), protocol.Quota{Calls: 200, Bytes: 1e9}, time.Hour)
+	for _, b := range n.books {
+		b.free.operators = 1e6
+	}
+	n.play(seconds, func() {
+		for operator := range n.books {
+			n.sendTo(operator, 0, 0, n.unit(1, false, slices.Repeat(keys, 1+n.random.IntN(6))...))
+		}
+	})
+	if most := seconds*time.Second + lumps + 16*(burst+feedLag); n.calls > sum*most.Seconds() || n.calls < sum*seconds*0.9 {
+		t.Errorf("they sent %.0f calls in %d s", n.calls, seconds)
+	}
+}
+
+func TestAPassOwesNothingForWhatTheFreePartTook(t *testing.T) {
+	n, holder := newNetwork(t, 1, nil), account(1)
+	n.issue(issuerA, holder, protocol.Quota{Calls: 2, Bytes: 1e6}, time.Hour)
+	n.play(30, func() { n.expect(0, "a call within the free part", n.unit(1, false, holder)) })
+	n.books[0].free.operators = 1e6
+	n.play(2, func() {})
+	n.expect(0, "a call within its pass", n.unit(1, false, holder))
+}
+
+func TestALargerPassRepaysADebtAtItsOwnRate(t *testing.T) {
+	n, holder := newNetwork(t, 1, nil), account(1)
+	n.issue(issuerA, holder, protocol.Quota{Calls: 2, Bytes: 1000}, time.Hour)
+	n.order(n.big(holder)) // by other operators
+	n.play(1, func() {})
+	n.issue(issuerA, holder, protocol.Quota{Calls: 200, Bytes: 100_000}, 2*time.Hour)
+	n.expect(protocol.CodeOverPass, "one that owes a second's worth", n.big(holder))
+	n.play(2, func() {})
+	n.expect(0, "one that has repaid it", n.big(holder))
+}
+
+func TestARestartWhileOthersAreDownLosesNoIssuer(t *testing.T) {
+	named, none := issuersOf(ample, issuerA), new(protocol.Issuers)
+	for live, want := range map[int]*protocol.Issuers{5: none, 6: named} { // five liars, or six of a majority whose other five are down
+		p := NewPoll(21, 0)
+		for peer := 1; peer < 16; peer++ {
+			if p.Hear(peer, none); peer <= live {
+				p.Hear(peer, named)
+			}
+		}
+		if !p.Agreed().Equal(want) {
+			t.Errorf("when %d of the 16 that are up name an issuer, it applies %v", live, p.Agreed())
+		}
+	}
+}

@@ -3,6 +3,8 @@ package pass
 import (
 	"math"
 	"time"
+
+	"tidewater/protocol"
 )
 
 const (
@@ -26,7 +28,18 @@ func (m *meter) affords(now, cost, ahead time.Duration) bool {
 	return m.taken+cost <= now+ahead && m.fed <= now+ahead-burst
 }
 
-func (m *meter) feed(at, cost time.Duration) { m.fed = max(m.fed, at-lumps) + cost }
+// fedBy returns what fed becomes if the feed gains a cost at a time.
+func (m *meter) fedBy(at, cost time.Duration) time.Duration { return max(m.fed, at-lumps) + cost }
+
+// raise is for a new quota. A larger one repays sooner what the old one owes.
+func (m *meter) raise(now time.Duration, from, to protocol.Quota) {
+	part := min(to.Cost(float64(from.Calls), float64(from.Bytes)).Seconds(), 1)
+	for _, paid := range []*time.Duration{&m.taken, &m.fed} {
+		if *paid > now {
+			*paid = now + time.Duration(part*float64(*paid-now))
+		}
+	}
+}
 
 // load is a sum that fades over a second, and so a rate.
 type load struct {

@@ -1,7 +1,7 @@
 package pass
 
 import (
-	"cmp"
+	"slices"
 	"sync"
 
 	"tidewater/protocol"
@@ -10,7 +10,8 @@ import (
 // Poll turns the operators' lists of issuers into the one that all apply: see protocol.MedianIssuers.
 //
 // An operator's last word stands while it is down. One that has said nothing, as release 0.6.0 does not, is taken to
-// agree with this one. A Poll is safe for concurrent use.
+// agree with this one. But once all but f have spoken, it is taken to name what over f of them do. So to restart while
+// others are down loses no issuer that a majority named. A Poll is safe for concurrent use.
 type Poll struct {
 	self  int
 	mu    sync.Mutex
@@ -42,9 +43,13 @@ func (p *Poll) Own() *protocol.Issuers {
 func (p *Poll) Agreed() *protocol.Issuers {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	lists := make([]*protocol.Issuers, len(p.lists))
-	for i, list := range p.lists {
-		lists[i] = cmp.Or(list, p.lists[p.self])
+	n, unsaid := len(p.lists), p.lists[p.self]
+	lists := slices.DeleteFunc(slices.Clone(p.lists), func(list *protocol.Issuers) bool { return list == nil })
+	if f := (n - 1) / 4; len(lists) < n && len(lists) >= n-f {
+		unsaid = protocol.CommonIssuers(lists, f+1)
+	}
+	for len(lists) < n {
+		lists = append(lists, unsaid)
 	}
 	return protocol.MedianIssuers(lists)
 }

@@ -1,7 +1,6 @@
 package pass
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -31,14 +30,6 @@ type Verdict struct {
 	Cover float64
 	// The rest is set if it came to the free part, in seconds of this node's. Load and Share are what its source offers and may have in a second.
 	Cost, Load, Share float64
-}
-
-// charge is what one pass pays of a unit.
-type charge struct {
-	account protocol.PublicKey
-	holder  *holder
-	issuer  *issuer // nil for a reserved rate
-	calls   int
 }
 
 // Take decides on a client's unit, and charges for it if it is taken.
@@ -90,13 +81,16 @@ func (b *Book) take(o Offer, relayed bool) (v Verdict) {
 		if !b.free.take(b.now, o, classOf(relayed, known, urgent && o.Body.Calls() <= urgentCalls), &v) {
 			return v
 		}
+		if known {
+			b.taken.add(freed(name))
+		}
 	}
 	v.Code = 0
 	b.taken.add(name)
 	return v
 }
 
-// Share gives Config.Tell the passes that pay for a unit, unless it has lately had them.
+// Share gives Config.Tell the passes that can pay for a unit, unless it has lately had them.
 func (b *Book) Share(body protocol.Unit) {
 	if len(b.Issuers().List) == 0 {
 		return
@@ -116,101 +110,26 @@ func (b *Book) Share(body protocol.Unit) {
 	}
 }
 
-// findCharges sets b.charges, and reports whether any of the unit's accounts has ever had a pass. Each account pays for its own calls.
-// The first that has a pass also pays for those with none, since it has signed them too.
-func (b *Book) findCharges(body protocol.Unit, at time.Duration) (known bool) {
-	b.charges = b.charges[:0]
-	unpaid, callBytes := 0, float64(len(body))/float64(body.Calls())
-	add := func(account protocol.PublicKey, calls int) {
-		c, had := b.passOf(account, at, callBytes)
-		if known = known || had; c.holder == nil {
-			unpaid += calls
-			return
-		}
-		c.calls = calls
-		b.charges = append(b.charges, c)
-	}
-	if bundle := body.Bundle(); bundle == nil {
-		add(body.Tx().Account(), 1)
-	} else {
-		calls := b.calls[:bundle.Header().AccountCount()]
-		clear(calls)
-		bundle.CountCalls(calls)
-		for account := range bundle.Accounts() {
-			add(account, int(calls[0]))
-			calls = calls[1:]
-		}
-	}
-	if len(b.charges) > 0 {
-		b.charges[0].calls += unpaid
-	}
-	return known
-}
-
-// passOf returns an account's best pass for calls of some size. Anybody can show one, so a pass whose issuer is at its total
-// must not displace another, and nor must a smaller one.
-func (b *Book) passOf(account protocol.PublicKey, at time.Duration, callBytes float64) (best charge, known bool) {
-	name := b.hash(account)
-	best = charge{account: account, holder: b.reserved[name]}
-	for _, book := range b.books {
-		h := book.holders.get(name)
-		if known = known || h != nil; h == nil || h.expiry.Duration() < at {
-			continue
-		}
-		if c := (charge{account: account, holder: h, issuer: book}); best.holder == nil || b.rank(c, best, callBytes) > 0 {
-			best = c
-		}
-	}
-	return best, known || best.holder != nil
-}
-
-func (b *Book) rank(c, other charge, callBytes float64) int {
-	room := func(c charge) int {
-		if c.issuer == nil || c.issuer.affords(b.now, burst/2, burst) {
-			return 1
-		}
-		return 0
-	}
-	return cmp.Or(room(c)-room(other), cmp.Compare(other.holder.quota.Cost(1, callBytes), c.holder.quota.Cost(1, callBytes)))
-}
-
-// cost shares a unit's bytes among its calls.
-func (c *charge) cost(quota protocol.Quota, body protocol.Unit) time.Duration {
-	return quota.Cost(float64(c.calls), float64(len(body)*c.calls)/float64(body.Calls()))
-}
-
-// pay charges all of b.charges, or none.
+// pay charges all of a unit to b.charges, or none of it.
 func (b *Book) pay(o Offer, ahead time.Duration) (code protocol.Code, cover float64) {
-	cover = math.Inf(1)
-	for _, book := range b.books {
-		book.due = 0
+	_, code = b.divide(o.Body, func(m *meter, cost time.Duration) bool { return m.affords(b.now, cost, ahead) })
+	if code != 0 {
+		b.divide(o.Body, func(*meter, time.Duration) bool { return true }) // to count what it asks of them
 	}
-	for i := range b.charges {
-		c := &b.charges[i]
-		cost, offered := c.cost(c.holder.quota, o.Body), 0.0
+	cover = math.Inf(1)
+	for c := range b.payers() {
+		cost, offered := costOf(c.holder.quota, c.calls, o.Body), 0.0
 		if !o.Repeat {
 			offered = cost.Seconds()
 		}
-		if cover = min(cover, 1/max(c.holder.offered.add(b.now, offered), cost.Seconds(), 1e-9)); !c.holder.affords(b.now, cost, ahead) {
-			code = protocol.CodeOverPass
+		if cover = min(cover, 1/max(c.holder.offered.add(b.now, offered), cost.Seconds(), 1e-9)); code == 0 {
+			c.holder.taken += cost
+			if c.issuer != nil {
+				c.issuer.taken += costOf(c.issuer.Total, c.calls, o.Body)
+			}
 		}
-		if c.issuer != nil {
-			c.issuer.due += c.cost(c.issuer.Total, o.Body)
-		}
 	}
-	if code == 0 && slices.ContainsFunc(b.books, func(book *issuer) bool { return book.due > 0 && !book.affords(b.now, book.due, ahead) }) {
-		code = protocol.CodeOverIssuer
-	}
-	if code != 0 {
-		return code, cover
-	}
-	for _, c := range b.charges {
-		c.holder.taken += c.cost(c.holder.quota, o.Body)
-	}
-	for _, book := range b.books {
-		book.taken += book.due
-	}
-	return 0, cover
+	return code, cover
 }
 
 // Ordered takes the units that the feed has gained, and the agreed time of the last.
@@ -222,13 +141,39 @@ func (b *Book) Ordered(at protocol.Stamp, units []protocol.Unit) {
 	for part := range slices.Chunk(units, locked) {
 		b.mu.Lock()
 		for _, body := range part {
-			b.findCharges(body, at.Duration())
-			for _, c := range b.charges {
-				if c.holder.feed(at.Duration(), c.cost(c.holder.quota, body)); c.issuer != nil {
-					c.issuer.feed(at.Duration(), c.cost(c.issuer.Total, body))
-				}
-			}
+			b.feed(at.Duration(), body)
 		}
 		b.mu.Unlock()
 	}
 }
+
+// feed charges a unit's passes. What none has room for is a debt of the one that can repay it soonest, unless the free part has paid.
+func (b *Book) feed(at time.Duration, body protocol.Unit) {
+	if b.findCharges(body, at); len(b.charges) == 0 {
+		return
+	}
+	if left, _ := b.divide(body, func(m *meter, cost time.Duration) bool { return m.fedBy(at, cost) <= at }); left > 0 {
+		if _, ref := body.Names(b.config.Network); b.taken.has(freed(b.hash(ref))) {
+			return
+		}
+		debtor, soonest := 0, time.Duration(math.MaxInt64)
+		for i, c := range b.charges {
+			repaid := c.holder.fedBy(at, costOf(c.holder.quota, c.calls+left, body))
+			if c.issuer != nil {
+				repaid = max(repaid, c.issuer.fedBy(at, c.issuer.due+costOf(c.issuer.Total, left, body)))
+			}
+			if repaid < soonest {
+				debtor, soonest = i, repaid
+			}
+		}
+		b.charges[debtor].calls += left
+	}
+	for c := range b.payers() {
+		if c.holder.fed = c.holder.fedBy(at, costOf(c.holder.quota, c.calls, body)); c.issuer != nil {
+			c.issuer.fed = c.issuer.fedBy(at, costOf(c.issuer.Total, c.calls, body))
+		}
+	}
+}
+
+// freed returns a unit's second name, under which it is kept if the free part took it in place of a pass.
+func freed(name uint64) uint64 { return ^name }
