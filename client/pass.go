@@ -16,20 +16,24 @@ const MaxPasses = 1 << 18
 
 // Carry gives the client passes, which a network with issuers asks for: see docs/passes.md. Each node is shown an
 // account's pass just before the first call that needs it. To renew one, carry its successor at any time before it
-// expires. The pass that was carried last counts for its account. If any is invalid, none is carried.
+// expires. The pass that was carried last counts for its account and issuer. If any is invalid, none is carried.
 func (c *Client) Carry(passes ...protocol.Pass) error {
 	held := c.passes.table()
 	for _, pass := range passes {
-		if known, _ := held.Peek(pass.Account); known != pass {
+		if known, _ := held.Peek(holdingOf(pass)); known != pass {
 			if err := pass.Verify(c.genesis.Network()); err != nil {
 				return fmt.Errorf("client: %w", err)
 			}
 		}
 	}
 	for _, pass := range passes {
-		held.Add(pass.Account, pass)
+		held.Add(holdingOf(pass), pass)
 	}
 	return nil
+}
+
+func holdingOf(pass protocol.Pass) sender.Holding {
+	return sender.Holding{Issuer: pass.Issuer, Account: pass.Account}
 }
 
 // Issuers returns those that most of the connected nodes name, or nil if none is connected. The list is empty if
@@ -49,15 +53,15 @@ func (c *Client) Issuers() *protocol.Issuers {
 	return protocol.MedianIssuers(lists)
 }
 
-// carried has a client's passes by their accounts. The zero value has none, and costs nothing.
+// carried has a client's passes. The zero value has none, and costs nothing.
 type carried struct {
 	once sync.Once
-	held atomic.Pointer[lru.Cache[protocol.PublicKey, protocol.Pass]]
+	held atomic.Pointer[lru.Cache[sender.Holding, protocol.Pass]]
 }
 
-func (c *carried) table() *lru.Cache[protocol.PublicKey, protocol.Pass] {
+func (c *carried) table() *lru.Cache[sender.Holding, protocol.Pass] {
 	c.once.Do(func() {
-		held, _ := lru.New[protocol.PublicKey, protocol.Pass](MaxPasses) // fails only for a size below one
+		held, _ := lru.New[sender.Holding, protocol.Pass](MaxPasses) // fails only for a size below one
 		c.held.Store(held)
 	})
 	return c.held.Load()

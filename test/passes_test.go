@@ -102,7 +102,8 @@ func TestPassesCoverTheirAccountsByEveryWayIn(t *testing.T) {
 		key, relayed := protocol.GenerateKey(), dial(t, n.Genesis, relay)
 		refused(relayed, key, protocol.CodeNoPass)
 		relayed = dial(t, n.Genesis, relay)
-		must(t, relayed.Carry(issue(key, "--calls", "10000")))
+		unnamed := protocol.SignPass(n.Genesis.Network(), stranger, key.Public(), protocol.LeastFree, 0) // displaces no other issuer's
+		must(t, relayed.Carry(issue(key, "--calls", "10000"), unnamed))
 		must(t, sendMany(t, relayed, key, pastFree, 20*time.Second))
 	}
 	lonely, few := protocol.GenerateKey(), dial(t, n.Genesis)

@@ -10,12 +10,15 @@ import (
 // maxShown bounds what one connection remembers having shown, and maxLacked the accounts that wait to be shown again.
 const maxShown, maxLacked = 1 << 16, 1 << 10
 
+// Holding names an account's passes from one issuer, of which each replaces the last.
+type Holding struct{ Issuer, Account protocol.PublicKey }
+
 // Shown is what one connection's node knows of the client's passes. One goroutine may call Hear while another calls Precede.
 type Shown struct {
 	issuers atomic.Pointer[protocol.Issuers] // nil until it names any
 	stale   atomic.Bool                      // it has changed its issuers
 	// passes has part of each one's signature, and belongs to Precede.
-	passes map[protocol.PublicKey][8]byte
+	passes map[Holding][8]byte
 }
 
 // Issuers returns those that the node names.
@@ -39,21 +42,26 @@ func (l *link) noteLacked(it *item) {
 }
 
 // Precede returns a load's frames, after those that show the passes which they need and the node lacks.
-func (s *Shown) Precede(w *Load, passOf func(protocol.PublicKey) (protocol.Pass, bool)) [][]byte {
+func (s *Shown) Precede(w *Load, passOf func(Holding) (protocol.Pass, bool)) [][]byte {
 	issuers, frames := s.issuers.Load(), w.Frames
 	if issuers == nil {
 		return frames
 	}
 	if s.stale.Swap(false) || s.passes == nil || len(s.passes) > maxShown {
-		s.passes = map[protocol.PublicKey][8]byte{}
+		s.passes = map[Holding][8]byte{}
 	}
 	for _, account := range w.lacked {
-		delete(s.passes, account)
+		for _, issuer := range issuers.List {
+			delete(s.passes, Holding{issuer.Key, account})
+		}
 	}
 	var shows [][]byte
 	show := func(account protocol.PublicKey) {
-		if pass, has := passOf(account); has && s.passes[account] != [8]byte(pass.Signature[:]) && issuers.Names(pass.Issuer) {
-			s.passes[account], shows = [8]byte(pass.Signature[:]), append(shows, (&protocol.ShowPass{Pass: pass}).AppendFrame(nil))
+		for _, issuer := range issuers.List {
+			holding := Holding{issuer.Key, account}
+			if pass, has := passOf(holding); has && s.passes[holding] != [8]byte(pass.Signature[:]) {
+				s.passes[holding], shows = [8]byte(pass.Signature[:]), append(shows, (&protocol.ShowPass{Pass: pass}).AppendFrame(nil))
+			}
 		}
 	}
 	for _, frame := range frames {

@@ -18,7 +18,7 @@ func TestANodeIsShownAPassOnceAndAgainOnlyIfItMayLackIt(t *testing.T) {
 		id := v.sign(v.link(Bundle{Calls: []protocol.UnsignedCall{{Key: key, Nonce: v.nonce}}})).Header().ID()
 		var w Load
 		v.Take(0, &w, v.now)
-		frames := shown.Precede(&w, func(account protocol.PublicKey) (protocol.Pass, bool) { return pass, account == pass.Account })
+		frames := shown.Precede(&w, func(h Holding) (protocol.Pass, bool) { return pass, h == Holding{pass.Issuer, pass.Account} })
 		if first := slices.IndexFunc(frames, func(f []byte) bool { return f[0] != byte(protocol.KindShowPass) }); first != want {
 			t.Errorf("%s, %d passes come before the call", when, first)
 		}

@@ -8,6 +8,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"tidewater/client/sender"
 	"tidewater/internal/config"
 	"tidewater/protocol"
 )
@@ -40,8 +41,8 @@ func (s *Scene) Issuers() *protocol.Issuers {
 }
 
 // PassOf issues an account's pass.
-func (s *Scene) PassOf(account protocol.PublicKey) (protocol.Pass, bool) {
-	p := s.issuing()
+func (s *Scene) PassOf(holding sender.Holding) (protocol.Pass, bool) {
+	p, account := s.issuing(), holding.Account
 	pass, known := p.issued.Get(account)
 	if !known {
 		pass = protocol.SignPass(s.Genesis.Network(), p.issuer, account, config.QuotaOf(passCalls, nil), protocol.StampOf(s.Clock.Wall(24*time.Hour)))

@@ -48,4 +48,6 @@ class PassesTest(IsolatedAsyncioTestCase):
         client.carry(network.run("pass", "issue", "--calls", "10", "--for", "1h", key.public.hex()))
         await until("over_pass", 500)
         client.carry(network.run("pass", "issue", "--calls", "1000", "--for", "2h", key.public.hex()))
+        network.run("keygen", "next.key")  # the network does not name it yet
+        client.carry(network.run("pass", "issue", "--key", "next.key", "--calls", "1000", key.public.hex()))
         await until("ordered", 5000)

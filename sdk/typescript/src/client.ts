@@ -131,7 +131,8 @@ export class Client {
 
   /**
    * Takes up to 4,096 passes, as `tidewater pass issue` prints them, for a network that has issuers. To renew one, carry
-   * its successor at any time before it expires. The last that was carried counts for its account. If any is invalid, none is carried.
+   * its successor at any time before it expires. The last that was carried counts for its account and issuer.
+   * If any is invalid, none is carried.
    */
   carry(...passes: string[]): Promise<void> {
     return this.#nodes.passes.carry(passes);

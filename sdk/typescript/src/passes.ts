@@ -15,18 +15,18 @@ const FIRST_PAUSE_MS = 500, LAST_PAUSE_MS = 60_000;
 export class Passes {
   /** Counts the changes. */
   version = 0;
-  /** The frames that show them, by account. */
+  /** The frames that show them, by issuer and account. */
   readonly frames = new Map<string, ClientFrame>();
 
   constructor(private readonly genesis: Genesis) {}
 
   async carry(texts: readonly string[]): Promise<void> {
     for (const pass of await Promise.all(texts.map((text) => this.#verify(text)))) {
-      const account = toHex(pass.subarray(ACCOUNT, QUOTA));
-      this.frames.delete(account);
-      this.frames.set(account, showPassFrame(pass));
+      const holding = toHex(pass.subarray(ISSUER, QUOTA));
+      this.frames.delete(holding);
+      this.frames.set(holding, showPassFrame(pass));
     }
-    for (const account of this.frames.keys()) if (this.frames.size > MAX_PASSES) this.frames.delete(account);
+    for (const holding of this.frames.keys()) if (this.frames.size > MAX_PASSES) this.frames.delete(holding);
     this.version++;
   }
 

@@ -19,13 +19,13 @@ class Passes:
     def __init__(self, network: bytes) -> None:
         self._network = network
         self.version = 0  # counts the changes
-        self.frames: dict[bytes, bytes] = {}  # that show them, by account
+        self.frames: dict[bytes, bytes] = {}  # that show them, by issuer and account
 
     def carry(self, texts: Sequence[str]) -> None:
         for data in [self._verify(text) for text in texts]:
-            account = data[_ACCOUNT:_QUOTA]
-            self.frames.pop(account, None)
-            self.frames[account] = show_pass_frame(data)
+            holding = data[_ISSUER:_QUOTA]
+            self.frames.pop(holding, None)
+            self.frames[holding] = show_pass_frame(data)
             if len(self.frames) > _MAX_PASSES:
                 del self.frames[next(iter(self.frames))]
         self.version += 1
