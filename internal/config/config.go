@@ -114,6 +114,11 @@ func load[T any](path, command string) (file T, err error) {
 }
 
 func parse[T any](text []byte, command string) (T, error) {
+	return parseTOML[T](text, fmt.Sprintf("see tidewater %s --help; agreed parameters belong in the genesis", command), func(string) string { return "a quoted string" })
+}
+
+// parseTOML gives help with an unknown key. formOf says how a key's value is written.
+func parseTOML[T any](text []byte, help string, formOf func(key string) string) (T, error) {
 	var settings, none T
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&settings)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
@@ -122,7 +127,7 @@ func parse[T any](text []byte, command string) (T, error) {
 			line, _ := e.Position()
 			names = append(names, fmt.Sprintf("line %d: unknown key %q", line, strings.Join(e.Key(), ".")))
 		}
-		return none, fmt.Errorf("%s (see tidewater %s --help; agreed parameters belong in the genesis)", strings.Join(names, "; "), command)
+		return none, fmt.Errorf("%s (%s)", strings.Join(names, "; "), help)
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
@@ -133,7 +138,7 @@ func parse[T any](text []byte, command string) (T, error) {
 			}
 		}
 		if key := syntax.Key(); len(key) > 0 {
-			return none, fmt.Errorf("line %d: %s must be given once, as a quoted string: %w", line, strings.Join(key, "."), err)
+			return none, fmt.Errorf("line %d: %s must be given once, as %s: %w", line, strings.Join(key, "."), formOf(key[len(key)-1]), err)
 		}
 		return none, fmt.Errorf("line %d: %w", line, err)
 	}

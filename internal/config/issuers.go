@@ -1,15 +1,11 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
@@ -41,25 +37,32 @@ func (f *IssuersFile) Read() (*protocol.Issuers, error) {
 	return issuers, nil
 }
 
-func parseIssuers(text []byte) (*protocol.Issuers, error) {
-	var file struct {
-		FreeCalls *uint32 `toml:"free_calls"`
-		FreeBytes *uint32 `toml:"free_bytes"`
-		Issuers   *[]struct {
-			Key   protocol.PublicKey `toml:"key"`
-			Calls uint32             `toml:"calls"`
-			Bytes *uint32            `toml:"bytes"`
-			URL   string             `toml:"url"`
-		} `toml:"issuer"`
+type issuersText struct {
+	FreeCalls *uint32       `toml:"free_calls"`
+	FreeBytes *uint32       `toml:"free_bytes"`
+	Issuers   *[]issuerText `toml:"issuer"`
+}
+
+type issuerText struct {
+	Key   protocol.PublicKey `toml:"key"`
+	Calls uint32             `toml:"calls"`
+	Bytes *uint32            `toml:"bytes"`
+	URL   string             `toml:"url"`
+}
+
+func formInIssuers(key string) string {
+	switch key {
+	case "issuer":
+		return "issuer = [], or else as [[issuer]] for each"
+	case "key", "url":
+		return "a quoted string"
 	}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	} else if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := syntax.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
-	} else if err != nil {
+	return fmt.Sprintf("a whole number up to %d", uint32(math.MaxUint32))
+}
+
+func parseIssuers(text []byte) (*protocol.Issuers, error) {
+	file, err := parseTOML[issuersText](text, "free_calls and free_bytes come first, then each [[issuer]] with its key, calls, bytes and url", formInIssuers)
+	if err != nil {
 		return nil, err
 	}
 	if file.Issuers == nil {

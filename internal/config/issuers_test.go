@@ -33,6 +33,8 @@ func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
 		sampleIssuer + sampleIssuer:             "named twice",
 		sampleIssuer + "bytes = 0\n":            "some bytes",
 		sampleIssuer + "url = \"a b\"\n":        "no spaces",
+		"free_calls = 1e4\n" + sampleIssuer:     "as a whole number",
+		sampleIssuer + "url = “a”\n":            "line 4 has U+201C",
 		"[[issuer]]\ncalls = 5\n":               "needs a key",
 		"[[issuer]]\nkey = \"ab\"\ncalls = 5\n": "64 hex digits",
 	} {
