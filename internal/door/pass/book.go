@@ -52,6 +52,8 @@ type Book struct {
 	mu       sync.Mutex
 	now      time.Duration
 	named    time.Duration // when the first issuer was
+	stall    time.Duration // the feed's longest lag of late
+	stalled  time.Duration // when that was
 	books    []*issuer
 	reserved map[uint64]*holder
 	taken    taken
@@ -142,6 +144,15 @@ func (b *Book) Advance(clock protocol.Stamp) {
 func (b *Book) advance(now time.Duration) {
 	b.now = now
 	b.enforced.Store(len(b.books) > 0 && (b.named == 0 || b.Enforced() || (now-b.named).Abs() >= notice))
+}
+
+// NoteLag takes how far the feed trails the clock. What holders send meanwhile can all be ordered at once, and is then no debt.
+func (b *Book) NoteLag(lag time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if lag >= b.stall || (b.now-b.stalled).Abs() > stallMemory {
+		b.stall, b.stalled = min(max(lag, 0), stallMemory), b.now
+	}
 }
 
 // Wants reports whether Learn would keep a pass, which need not have been verified.

@@ -512,3 +512,24 @@ func TestARestartWhileOthersAreDownLosesNoIssuer(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderOwesNothingForALongStall(t *testing.T) {
+	n, holder := newNetwork(t, 1, nil), account(1)
+	n.issue(issuerA, holder, protocol.Quota{Calls: 6000, Bytes: 1e9}, time.Hour)
+	var stalled []protocol.Unit
+	n.play(30, func() {
+		if !t.Failed() {
+			n.expect(0, "a call within its rate", n.big(holder))
+		}
+		if next := n.now + protocol.SpanOf(step); next <= start+20*protocol.Second {
+			n.books[0].NoteLag((next - start).Duration())
+			stalled, n.coming[next] = append(stalled, n.coming[next]...), nil
+		} else {
+			n.books[0].NoteLag(feedLag)
+			stalled, n.coming[next] = nil, append(stalled, n.coming[next]...)
+		}
+	})
+	if n.play(61, func() { n.books[0].NoteLag(feedLag) }); n.books[0].stall != feedLag {
+		t.Errorf("it still allows for a stall of %v", n.books[0].stall)
+	}
+}

@@ -11,8 +11,9 @@ const (
 	// A pass may run burst ahead of its quota, and urgentBurst with a cancel.
 	burst       = 2 * time.Second
 	urgentBurst = 3 * time.Second
-	// lumps is how much the feed may give at once of what was sent evenly, as after a stall.
-	lumps = 5 * time.Second
+	// lumps is how much the feed may give at once of what was sent evenly. It may also give the whole of a stall, for as long
+	// as calls from that can live.
+	lumps, stallMemory = 5 * time.Second, time.Minute
 )
 
 // meter holds a sender to a quota twice over: in what this node takes, and in what the feed gains by any operator's word.
@@ -28,8 +29,8 @@ func (m *meter) affords(now, cost, ahead time.Duration) bool {
 	return m.taken+cost <= now+ahead && m.fed <= now+ahead-burst
 }
 
-// fedBy returns what fed becomes if the feed gains a cost at a time.
-func (m *meter) fedBy(at, cost time.Duration) time.Duration { return max(m.fed, at-lumps) + cost }
+// fedBy returns what fed becomes if the feed gains a cost. What the quota left unused before from is forfeit.
+func (m *meter) fedBy(from, cost time.Duration) time.Duration { return max(m.fed, from) + cost }
 
 // raise is for a new quota. A larger one repays sooner what the old one owes.
 func (m *meter) raise(now time.Duration, from, to protocol.Quota) {

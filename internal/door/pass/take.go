@@ -152,15 +152,16 @@ func (b *Book) feed(at time.Duration, body protocol.Unit) {
 	if b.findCharges(body, at); len(b.charges) == 0 {
 		return
 	}
-	if left, _ := b.divide(body, func(m *meter, cost time.Duration) bool { return m.fedBy(at, cost) <= at }); left > 0 {
+	from := at - lumps - b.stall
+	if left, _ := b.divide(body, func(m *meter, cost time.Duration) bool { return m.fedBy(from, cost) <= at }); left > 0 {
 		if _, ref := body.Names(b.config.Network); b.taken.has(freed(b.hash(ref))) {
 			return
 		}
 		debtor, soonest := 0, time.Duration(math.MaxInt64)
 		for i, c := range b.charges {
-			repaid := c.holder.fedBy(at, costOf(c.holder.quota, c.calls+left, body))
+			repaid := c.holder.fedBy(from, costOf(c.holder.quota, c.calls+left, body))
 			if c.issuer != nil {
-				repaid = max(repaid, c.issuer.fedBy(at, c.issuer.due+costOf(c.issuer.Total, left, body)))
+				repaid = max(repaid, c.issuer.fedBy(from, c.issuer.due+costOf(c.issuer.Total, left, body)))
 			}
 			if repaid < soonest {
 				debtor, soonest = i, repaid
@@ -169,8 +170,8 @@ func (b *Book) feed(at time.Duration, body protocol.Unit) {
 		b.charges[debtor].calls += left
 	}
 	for c := range b.payers() {
-		if c.holder.fed = c.holder.fedBy(at, costOf(c.holder.quota, c.calls, body)); c.issuer != nil {
-			c.issuer.fed = c.issuer.fedBy(at, costOf(c.issuer.Total, c.calls, body))
+		if c.holder.fed = c.holder.fedBy(from, costOf(c.holder.quota, c.calls, body)); c.issuer != nil {
+			c.issuer.fed = c.issuer.fedBy(from, costOf(c.issuer.Total, c.calls, body))
 		}
 	}
 }
