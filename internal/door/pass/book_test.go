@@ -533,3 +533,12 @@ func TestAHolderOwesNothingForALongStall(t *testing.T) {
 		t.Errorf("it still allows for a stall of %v", n.books[0].stall)
 	}
 }
+
+func TestAForwardedCallTakesItsExpiredPassAlong(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	expired, cancel := n.issue(issuerA, account(1), ample, -time.Hour), n.unit(1, true, account(1))
+	cancel.Forwarded = true
+	if n.expect(0, "a former holder's cancel", cancel); !slices.Equal(n.told, []protocol.Pass{expired}) {
+		t.Errorf("it told %v", n.told)
+	}
+}

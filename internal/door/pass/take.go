@@ -90,14 +90,14 @@ func (b *Book) take(o Offer, relayed bool) (v Verdict) {
 	return v
 }
 
-// Share gives Config.Tell the passes that can pay for a unit, unless it has lately had them.
+// Share gives Config.Tell the passes of a unit's accounts, unless it has lately had them. One that has expired still earns a class of the free part.
 func (b *Book) Share(body protocol.Unit) {
 	if len(b.Issuers().List) == 0 {
 		return
 	}
 	var untold []protocol.Pass
 	b.mu.Lock()
-	b.findCharges(body, b.now)
+	b.findCharges(body, 0)
 	for _, c := range b.charges {
 		if h := c.holder; c.issuer != nil && (b.now-h.told).Abs() > retell {
 			h.told, untold = b.now, append(untold, protocol.Pass{Network: [8]byte(b.config.Network[:]), Issuer: c.issuer.Key, Account: c.account,
