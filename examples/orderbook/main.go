@@ -9,7 +9,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -18,17 +17,12 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"tidewater/client"
 	"tidewater/examples/orderbook/book"
 	"tidewater/executor"
 	"tidewater/grant"
 	"tidewater/protocol"
 )
-
-// maxConnections leaves room beside the executor's streams, to refuse more of them with a reason.
-const maxConnections = 12_000
 
 var (
 	genesisPath = flag.String("genesis", "genesis.json", "the network's genesis `file`")
@@ -137,7 +131,7 @@ func serve(b *book.Book) error {
 	if *listen == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", *listen)
+	listener, err := executor.Listen(*listen)
 	if err != nil {
 		return err
 	}
@@ -145,7 +139,7 @@ func serve(b *book.Book) error {
 	routes.Handle("GET /events", b)
 	server := http.Server{Handler: routes, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 8 << 10}
 	go func() {
-		fmt.Fprintln(os.Stderr, "orderbook:", server.Serve(netutil.LimitListener(listener, maxConnections)))
+		fmt.Fprintln(os.Stderr, "orderbook:", server.Serve(listener))
 	}()
 	fmt.Fprintf(os.Stderr, "Streaming events at ws://%v/events?owner=ACCOUNT.\n", listener.Addr())
 	return nil
