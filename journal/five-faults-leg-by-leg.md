@@ -41,13 +41,15 @@ With five dead, the second slowest machine is needed for every vote, and nothing
 1. **It stalls.** One stall of 1.3 s was a single garbage collection. A busy machine never gets to touch its heap's room, so one collected every second, where a prompt one did every seven. Touching and collecting took about 35% of it. These runs begin 16 s after the process, which flatters no slow machine.
 2. **It fetches what lies in its own sockets.** After a stall, nearly every answer brought nothing new. The answers are checked on the link, so that peer's segments waited 0.6 s behind them.
 3. **The stall starts a limit, and its door then refuses what others admit.** It refused 5,000 to 8,000 calls a second unchecked, where a prompt door refused 2. Each must then be fetched.
+4. **It never counts as trailing,** since no block becomes final without it. So it stays in the dearest state. One relayed 20,000 to 108,000 units a second while its doors were prompt, and stored segments over 2 s late.
 
-These were tried on five operators, with one dead and one slowed to a quarter or so. That machine's noise was larger than any gain: the same build ordered from 34 to 100%.
+These were tried on five operators, with one dead and one slowed to a quarter or so. That machine's noise was larger than any gain: the same build ordered from 34 to 100%, and less when it was busier.
 
 | Tried | Result |
 |---|---|
 | After a stall, wait for the doors for as long as they trail | Ordered 79, 100, 80 and 46%, against 57, 100, 77 and 79. Not committed. |
 | After a stall, fetch nothing for a segment that lacks over a quarter of its runs (945d3078) | It asked for about half as many runs. Segments were stored after 781, 605 and 447 ms, against 428, 443 and 808. Removed. |
+| It trails once a quorum less one have voted 0.4 s further | Its relays fell to a quarter or less, and it ordered more in four pairs of five, all on an overloaded machine. `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` no longer showed its bug. But one draw of `TestASurgeCollapsesNothingThoughWorkIsDear` carried 1,191 a second of 1,200. Not landed, and the next thing to try, perhaps only while f are silent. |
 | A door's meter ignores the door's own backlog | It still refused far more than the others. Not committed. |
 
 ## Not built
