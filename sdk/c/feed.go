@@ -59,8 +59,8 @@ func tw_follow(handle C.tw_client, from C.uint64_t, to *C.tw_feed, out *C.tw_err
 	})
 }
 
-//export tw_follow_account
-func tw_follow_account(handle C.tw_client, account *C.const_hash, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+//export tw_select_account
+func tw_select_account(handle C.tw_client, account *C.const_hash, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		if err := needed("account", account); err != nil {
 			return err
@@ -69,8 +69,8 @@ func tw_follow_account(handle C.tw_client, account *C.const_hash, from C.uint64_
 	})
 }
 
-//export tw_follow_topic
-func tw_follow_topic(handle C.tw_client, topic C.uint16_t, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+//export tw_select_topic
+func tw_select_topic(handle C.tw_client, topic C.uint16_t, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
 	return answer(out, func() error { return openSelection(handle, protocol.ByTopic(uint16(topic)), from, to) })
 }
 

@@ -138,8 +138,8 @@ tw_status tw_follow(tw_client client, uint64_t from, tw_feed *feed, tw_error *er
 
 /* These read only the calls of one account, or those whose payloads begin with a topic's two bytes, big-endian.
  * They prove that none is missing. The client's relays must be followers. A page may have no items, and only move next. */
-tw_status tw_follow_account(tw_client client, const tw_hash *account, uint64_t from, tw_feed *feed, tw_error *error);
-tw_status tw_follow_topic(tw_client client, uint16_t topic, uint64_t from, tw_feed *feed, tw_error *error);
+tw_status tw_select_account(tw_client client, const tw_hash *account, uint64_t from, tw_feed *feed, tw_error *error);
+tw_status tw_select_topic(tw_client client, uint16_t topic, uint64_t from, tw_feed *feed, tw_error *error);
 
 /* Gives the next page. After TW_TIMEOUT, ask again. After TW_FAILED, the feed has ended. */
 tw_status tw_feed_next(tw_feed feed, int64_t timeout_ms, tw_page **page, tw_error *error);

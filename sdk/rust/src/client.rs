@@ -63,13 +63,13 @@ impl Client {
     }
 
     /// Reads the calls of one account, with proof that none is missing. Use [`connect_via`](Self::connect_via), with followers.
-    pub fn follow_account(&self, account: &[u8; 32], from: u64) -> Result<Feed> {
-        Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_follow_account(self.0.id, account, from, id, error))?))
+    pub fn select_account(&self, account: &[u8; 32], from: u64) -> Result<Feed> {
+        Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_select_account(self.0.id, account, from, id, error))?))
     }
 
     /// Reads in the same way the calls whose payloads begin with a topic's two bytes, big-endian.
-    pub fn follow_topic(&self, topic: u16, from: u64) -> Result<Feed> {
-        Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_follow_topic(self.0.id, topic, from, id, error))?))
+    pub fn select_topic(&self, topic: u16, from: u64) -> Result<Feed> {
+        Ok(Feed(Handle::open(Some(&self.0), |id, error| ffi::tw_select_topic(self.0.id, topic, from, id, error))?))
     }
 
     /// Drops every connection now, which ends all waits.

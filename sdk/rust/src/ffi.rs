@@ -62,8 +62,8 @@ unsafe extern "C" {
     pub safe fn tw_await(client: Id, id: &Hash, timeout_ms: i64, entry: &mut Entry, json: &mut *mut c_char, error: &mut Error) -> c_int;
     pub fn tw_verify_receipt(genesis: Text, json: Text, entry: &mut Entry, error: &mut Error) -> c_int;
     pub safe fn tw_follow(client: Id, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
-    pub safe fn tw_follow_account(client: Id, account: &Hash, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
-    pub safe fn tw_follow_topic(client: Id, topic: u16, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
+    pub safe fn tw_select_account(client: Id, account: &Hash, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
+    pub safe fn tw_select_topic(client: Id, topic: u16, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
     pub safe fn tw_feed_next(feed: Id, timeout_ms: i64, page: &mut *mut Page, error: &mut Error) -> c_int;
 }
 

@@ -154,7 +154,7 @@ fn a_follower_gives_one_account_or_topic(network: &Localnet) {
     let calls = [Call::new(&keys[0], "AB one"), Call::new(&keys[1], "AB two"), Call::new(&keys[0], "BA three")];
     let first = network.connect().1.send(&calls).unwrap().wait_timeout(HANG).unwrap()[0].position;
     let reader = Client::connect_via(&network.genesis, &[&url], HANG).unwrap();
-    let (account, topic) = (reader.follow_account(&keys[0].account(), 0), reader.follow_topic(u16::from_be_bytes(*b"AB"), 0));
+    let (account, topic) = (reader.select_account(&keys[0].account(), 0), reader.select_topic(u16::from_be_bytes(*b"AB"), 0));
     for (feed, want) in [(account.unwrap(), [b"AB one".as_slice(), b"BA three"]), (topic.unwrap(), [b"AB one", b"AB two"])] {
         let (mut read, mut next) = (vec![], 0);
         while next < first + 3 {
