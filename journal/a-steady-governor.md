@@ -41,11 +41,13 @@ Five real operators at 0.4 of a core each, whose peak is about 60,000, gave thes
 
 | Offered | The first governor | The best rate | The standing queue |
 |---|---|---|---|
-| 220,000 | 21, 22, 39, 12 | 35, 11 | 54, 33, 46, 6 |
+| 220,000 | 21, 22, 39, 12, 24 | -, -, 35, 11, 26 | 54, 33, 46, 6, 30 |
 | 90,000 | 56, 34 | | 59, 33 |
 | 90,000, with advice ignored | 33 | | 31 |
+| A step to 60,000, with one dead and one that stalls: its first 4 s | 46, 50, 45, 42 | | 60, 60, 60, 60 |
+| Its next 12 s | 50, 51, 39, 48 | | 45, 53, 34, 52 |
 
-Each place in a list is one sitting, and the last column's code changed between them. The best rate was in the last two. The machine was badly starved in the last.
+Each place in a list is one sitting, and the last column's code changed between them. The machine was badly starved in the first row's fourth, and in the step's third.
 
 At 21 operators on hosts that stole much, the step with five dead was 77% ordered at a32f6c5c, against 39% before this round's work. Other parts had changed too. The 8 s after it were under 70%, against all.
 
@@ -67,7 +69,7 @@ The best rate lost because a feed that catches up shows two or three times the t
 - **It is not smaller.** It has as many constants as the first, and `admit` has about 1,700 lines. The model's tests demand that a surge of twice the peak be cut within about a second, and that a stall of nearly that long cost nothing. Most of the constants separate those two.
 - **The first cut remains.** A step that begins with a stall has the same backlog, wait and final rate, for a second, as a surge of three times the peak. Only a capacity that is known beforehand can tell them apart.
 - **The median does not see operators fall behind.** In overloads at 21 operators, the lag stayed under 1 s while one operator after another began to trail. With the sixth, leaders were deposed and the doors shut. The sixth lowest wish would show that sooner, but five liars and one slow operator would then set the budget.
-- **An overload does not give 90% of the peak,** or 80% if advice is ignored. The table has about 55 to 95%, and a half.
+- **An overload does not give 90% of the peak,** or 80% if advice is ignored. The table mostly has 50 to 95%, and a half.
 - **The aftermath at 48% began outside admission.** Four operators trailed by 2 to 3 s when five others died, and almost nothing was final for 9 s.
 - **Two of the 21 limits in `missed_test.go` are kept again,** and slow syncs no longer hold a light load back. Eight of the rest need allowances for light connections, and three need the lane's room to be kept in a surge's first 0.4 s.
 - **[The conflict](allowances.md#the-conflict) stands as it was.** `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` still fails, and so does seed 772001458 with `--seams`.
