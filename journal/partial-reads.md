@@ -26,15 +26,15 @@ The price is trust: content rests on f+1 signatures, as a proof of never does, a
 | Question | Chosen | Not chosen |
 |---|---|---|
 | What is stored | Nothing. The latest committee signs any range of the past again. A restart, a bucket and a handover then need no code, and retired keys prove nothing. | Stored signatures need every follower to gather them always, so operators would pay with no reader. A follower that was away would have gaps anyway. |
-| History that operators have pruned, or operators of 0.6.0 | The client reads the whole feed and filters it. That is always complete. It takes f+1 refusals, so liars cannot cause it. | An error would break programs that followed an account under 0.6.0. |
+| History that operators have pruned, or operators of 0.6.0 | The client reads the whole feed and filters it. That is always complete. It takes f+1 refusals, so liars cannot cause it. | An error would leave a reader to write that itself. |
 | Where sections end | In the present, with each 100 ms of agreed time, so all followers ask for the same ones. In the past, at multiples of 65,536 positions. An operator signs any range, and the first kind costs it nothing more. | With blocks as sections, an idle reader would get five times the proofs. With only agreed cuts, a quiet day would have 864,000 sections. |
 | When an operator works | From the first request until 10 s after the last, as blocks come. | On each request, it would find the calls gone from memory, and pay twice as much. |
 | Whom a follower asks | The f+1 that answered first last time. It asks all once one fails, disagrees or is 250 ms late. | Asking all makes 21 operators pay in place of six. |
 | Records in a leaf | Eight | Four would save an idle reader a sixth of its bytes, and cost operators about a tenth more hashing. |
 | Transport | A long poll, as before. | A frame would add a branch to every door and desk. |
 
-`/v1/calls` and its index stay on followers. Clients of 0.6.0 use it, and the support page searches backward with it. Sections would take about 40 s of a core for the 50 million positions that it searches at once.
-The three clients no longer use it. `FollowAccount` is `Select`, and a lookup for each receipt.
+`/v1/calls` and its index stay on followers. The support page searches backward with it. Sections would take about 40 s of a core for the 50 million positions that it searches at once.
+`FollowAccount` uses it too. At f3661aeb that was `Select` and a lookup for each receipt, which [was too slow](check-of-partial-reads.md#followaccount).
 
 ## Figures
 

@@ -67,7 +67,12 @@ func TestOnlyTheNearestOperatorsWorkAndOnceForAllFollowers(t *testing.T) {
 		time.Sleep(4 * interest)
 		n.work()
 		n.trade(time.Second)
-		if asked, _ := n.work(); asked > 0 || slices.ContainsFunc(n.operators, func(o *operator) bool { return o.cutter.cutting }) {
+		cutting := func(o *operator) bool {
+			o.cutter.mu.Lock()
+			defer o.cutter.mu.Unlock()
+			return o.cutter.cutting
+		}
+		if asked, _ := n.work(); asked > 0 || slices.ContainsFunc(n.operators, cutting) {
 			t.Error("nodes work after the readers have gone")
 		}
 	})
