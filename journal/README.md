@@ -146,7 +146,6 @@ Start here. The later sections list the other entries by subject.
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [An EVM rollup](evm-rollup.md) | Blocks from entries alone, and a stream for each sender. |
 | [A Solidity verifier](solidity-verifier.md) | What it costs in gas, and which votes prove a fault. |
-| [Provable partial reads](partial-reads.md) | Sections that operators sign on demand, and why nothing is stored. |
 | [A check of partial reads](check-of-partial-reads.md) | Liars, faults and floods; why sorting gives way, and `FollowAccount` keeps its index. |
 | [The feed filtered by account](account-filter.md) | A long poll on followers, its index, and 10,000 readers. |
 | [The page for support staff](support-page.md) | What the browser verifies, and what the follower does. |
