@@ -96,13 +96,17 @@ func (b *bench) segment(author int, lists bool) []byte {
 
 // sealed returns a lane's next segment.
 func (b *bench) sealed(author int, form pool.Form, runs ...*pool.Run) []byte {
+	return b.sealedAs(author, func(int) pool.Form { return form }, runs...)
+}
+
+func (b *bench) sealedAs(author int, form func(entry int) pool.Form, runs ...*pool.Run) []byte {
 	if b.writers[author] == nil {
 		b.writers[author] = lane.NewWriter(b.Genesis, author, keyOf(author))
 	}
 	for _, run := range runs {
 		b.writers[author].List(run, 1)
 	}
-	return b.writers[author].Seal(0, make([]uint64, b.Genesis.N())).Pack([]byte{TagSegment}, func(int) pool.Form { return form })
+	return b.writers[author].Seal(0, make([]uint64, b.Genesis.N())).Pack([]byte{TagSegment}, form)
 }
 
 // deliver reports whether a message got past Decode.
