@@ -211,7 +211,7 @@ func (p *Pool) Tx(ref protocol.Ref) *Tx {
 // Best returns tx if it has its body. Otherwise it returns the pool's Tx of the
 // same name, which will get the body when that arrives.
 func (p *Pool) Best(tx *Tx) *Tx {
-	if tx.Body != nil {
+	if tx.Body != nil || p.runOf(tx) != nil {
 		return tx
 	}
 	known := p.Known(tx.Ref)
