@@ -107,7 +107,8 @@ func (rl *relay) noteEntries(lister int, entries []lane.Entry) {
 				run.Relay |= renewed
 			}
 		}
-		if run.Relay&sought != 0 && before <= 2*f { // its next try tells of any more holders
+		// The order may soon wait for what was spurned. Past 2f, a run's next try tells of any more holders.
+		if run.Relay&sought != 0 && before <= 2*f || before == f && !joining && rl.vetting.allSpamming(run.Listers.Without(set.Of(lister))) {
 			rl.seek(run, lister, set.Of(lister))
 		}
 		if run.Relay&queued == 0 && !joining {

@@ -38,6 +38,15 @@ type spam struct {
 
 func (vt *vetting) spamming(lane int) bool { return vt.now.Since < vt.spam[lane].until }
 
+func (vt *vetting) allSpamming(lanes set.Set) bool {
+	for l := range lanes.All() {
+		if !vt.spamming(l) {
+			return false
+		}
+	}
+	return lanes.Len() > 0
+}
+
 // vouches has passes or the free part pay for a transaction on a lane's word, and reports whether they have.
 // Only a well-signed one can be paid for, or a forger could spend any account's pass.
 func (vt *vetting) vouches(lane int, tx *pool.Tx) bool {
@@ -87,10 +96,8 @@ func (vt *vetting) mayFetch(lane, calls int) bool {
 
 // spurns is for a run whose bodies are not affordable. It reports whether all its listers are spamming, so that it is not worth another try.
 func (vt *vetting) spurns(run *pool.Run) bool {
-	for l := range run.Listers.All() {
-		if !vt.spamming(l) {
-			return false
-		}
+	if !vt.allSpamming(run.Listers) {
+		return false
 	}
 	for l := range run.Listers.All() { // so that their segments' runs go on being asked for without bodies
 		vt.exchange.noteWaste(l, spamWaste*run.Calls())
