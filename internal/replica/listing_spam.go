@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"os"
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/standing"
 	"tidewater/internal/net/budget"
 	"tidewater/internal/set"
 	"tidewater/protocol"
@@ -86,12 +84,6 @@ func (vt *vetting) judge(run *pool.Run, listers set.Set) {
 		s.declined.Fine(budget.Rate{PerSecond: 2 * free, Burst: 4*free + 1}, vt.now.Since, run.Calls())
 		if vt.spamming(l) || !s.declined.Left(vt.now.Since) {
 			s.until = vt.now.Since + spamMemory
-			switch spamTrial {
-			case "slow":
-				vt.standing.Charge(l, standing.Spamming)
-			case "out":
-				vt.putOut(l, standing.Burdened, "it lists calls that no pass covers")
-			}
 		}
 		vt.exchange.noteWaste(l, spamWaste*(run.Calls()+run.BodyBytes()/relayBytes))
 	}
@@ -112,5 +104,3 @@ func (vt *vetting) spurns(run *pool.Run) bool {
 	}
 	return true
 }
-
-var spamTrial = os.Getenv("SPAM_TRIAL")
