@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,10 +17,9 @@ import (
 // passes keeps the node's Book to the issuers on which the operators agree, and shares the passes of forwarded
 // calls. Those go by the lane's link, and so arrive before the segment that lists the call.
 type passes struct {
-	node     *node
-	book     *pass.Book
-	poll     *pass.Poll
-	applying sync.Mutex
+	node *node
+	book *pass.Book
+	poll *pass.Poll
 
 	failures, dissent rate.Sometimes
 }
@@ -61,13 +59,8 @@ func (p *passes) read() {
 func (p *passes) ownList() []byte { return p.poll.Own().Append([]byte{replica.TagIssuers}) }
 
 func (p *passes) note(operator int, list *protocol.Issuers) {
-	p.applying.Lock()
-	defer p.applying.Unlock()
-	if p.poll.Hear(operator, list); p.node.AdmitsAll {
-		return
-	}
-	if agreed := p.poll.Agreed(); p.book.SetIssuers(agreed) {
-		p.node.Logger.Info("the issuers have changed", "in_force", agreed)
+	if p.poll.Hear(operator, list); !p.node.AdmitsAll && p.poll.Apply(p.book) {
+		p.node.Logger.Info("the issuers have changed", "in_force", p.book.Issuers())
 	}
 }
 

@@ -51,7 +51,7 @@ type Book struct {
 
 	mu       sync.Mutex
 	now      time.Duration
-	named    time.Duration // when the first issuer was
+	named    time.Duration // when the first issuer was, or zero for no notice
 	stall    time.Duration // the feed's longest lag of late
 	stalled  time.Duration // when that was
 	books    []*issuer
@@ -103,13 +103,17 @@ func (b *Book) FreeCalls() int { return int(b.Issuers().Free.Calls) / b.config.O
 func (b *Book) Enforced() bool { return b != nil && b.enforced.Load() }
 
 // SetIssuers puts a valid list in force, and reports whether that is a change. The passes of an issuer that it leaves out stop counting.
-func (b *Book) SetIssuers(issuers *protocol.Issuers) bool {
+func (b *Book) SetIssuers(issuers *protocol.Issuers) bool { return b.setIssuers(issuers, true) }
+
+func (b *Book) setIssuers(issuers *protocol.Issuers, giveNotice bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if issuers.Equal(b.Issuers()) {
 		return false
 	}
-	if len(b.books) == 0 {
+	if !giveNotice {
+		b.named = 0
+	} else if len(b.books) == 0 {
 		b.named = b.now
 	}
 	if b.free == nil {

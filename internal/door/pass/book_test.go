@@ -542,3 +542,21 @@ func TestAForwardedCallTakesItsExpiredPassAlong(t *testing.T) {
 		t.Errorf("it told %v", n.told)
 	}
 }
+
+func TestAnOperatorGivesNoNoticeOfIssuersThatWereInForceWhenItStarted(t *testing.T) {
+	for _, wasOpen := range []bool{false, true} {
+		p, book := NewPoll(5, 0), NewBook(Config{Operators: 5, Memory: 256 << 20})
+		book.Advance(start)
+		for peer := 1; wasOpen && peer < 5; peer++ {
+			p.Hear(peer, new(protocol.Issuers))
+			p.Apply(book)
+		}
+		for peer := 1; peer < 4; peer++ {
+			p.Hear(peer, issuersOf(ample, issuerA))
+			p.Apply(book)
+		}
+		if len(book.Issuers().List) == 0 || book.Enforced() == wasOpen {
+			t.Errorf("on a network that was open (%v), it has %v and enforces them: %v", wasOpen, book.Issuers(), book.Enforced())
+		}
+	}
+}

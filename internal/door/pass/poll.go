@@ -16,6 +16,9 @@ type Poll struct {
 	self  int
 	mu    sync.Mutex
 	lists []*protocol.Issuers
+
+	applying sync.Mutex
+	informed bool // all but f had spoken at the last Apply
 }
 
 // NewPoll returns one operator's poll of n.
@@ -39,17 +42,35 @@ func (p *Poll) Own() *protocol.Issuers {
 	return p.lists[p.self]
 }
 
+// Apply puts Agreed in force, and reports whether that is a change. An operator that has just started, and only learns
+// what was in force already, gives no notice.
+func (p *Poll) Apply(book *Book) bool {
+	p.applying.Lock()
+	defer p.applying.Unlock()
+	giveNotice := p.informed
+	_, p.informed = p.spoken()
+	return book.setIssuers(p.Agreed(), giveNotice)
+}
+
 // Agreed returns the list to apply.
 func (p *Poll) Agreed() *protocol.Issuers {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	n, unsaid := len(p.lists), p.lists[p.self]
-	lists := slices.DeleteFunc(slices.Clone(p.lists), func(list *protocol.Issuers) bool { return list == nil })
-	if f := (n - 1) / 4; len(lists) < n && len(lists) >= n-f {
-		unsaid = protocol.CommonIssuers(lists, f+1)
+	lists, enough := p.spoken()
+	unsaid := p.Own()
+	if enough && len(lists) < len(p.lists) {
+		unsaid = protocol.CommonIssuers(lists, p.f()+1)
 	}
-	for len(lists) < n {
+	for len(lists) < len(p.lists) {
 		lists = append(lists, unsaid)
 	}
 	return protocol.MedianIssuers(lists)
 }
+
+// spoken returns the lists that it has heard, and whether those are of all but f.
+func (p *Poll) spoken() (lists []*protocol.Issuers, enough bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lists = slices.DeleteFunc(slices.Clone(p.lists), func(list *protocol.Issuers) bool { return list == nil })
+	return lists, len(lists) >= len(p.lists)-p.f()
+}
+
+func (p *Poll) f() int { return (len(p.lists) - 1) / 4 }
