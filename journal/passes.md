@@ -107,4 +107,4 @@ A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`). Veri
 
 ## What is left
 
-[The known issues](../docs/known-issues.md#passes) have the limits. The flood that marks all its bundles urgent is confined by passes, and unchanged without them. [A tester](passes-tested.md) found and mended seven faults. Operators of 0.6.0 were upgraded only on a network with no issuer. Among issuers they count as faulty for the bound.
+[The known issues](../docs/known-issues.md#passes) have the limits. The flood that marks all its bundles urgent is confined by passes, and unchanged without them. [A tester](passes-tested.md) found and mended eight faults. Operators of 0.6.0 were upgraded only on a network with no issuer. Among issuers they count as faulty for the bound.
