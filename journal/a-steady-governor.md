@@ -62,10 +62,12 @@ The best rate lost because a feed that catches up shows two or three times the t
 5. **Keeping the capacity while the doors are shut** suits an outage. But at 21 operators, offered 800,000 and 1,000,000, it reopened at the rate that had shut them. That version ordered 325,000 and 293,000, where the first governor ordered 438,000 and 429,000, in one run each. The capacity now fades while the doors are shut.
 6. **Growing only with no queue at all** climbed 15% a second with five dead, whose wait never came back to the usual one. It now grows while the queue is under its target.
 7. **A stall at the usual load** cut 150,000 to between 8,000 and 35,000, with either governor. A slow door then refuses what the others admit, and must fetch it. Such a load now gets 0.75 s more (a32f6c5c). The price is that much more backlog if the capacity has really fallen.
-8. **Lumps excused too much.** At 21 operators a limit began only at a wait of 2.2 s, and the wait then stood there, since each catching up kept the capacity high. The doors shut four times, and reopened at 900,000. Now no lump excuses a wait of over 1.5 s in a surge, and after a surge the capacity comes back only to the usual load. That has not been played at full size.
+8. **Lumps excused too much.** At 21 operators a limit began only at a wait of 2.2 s, and the wait then stood there, since each catching up kept the capacity high. The doors shut four times, and reopened at 900,000. Now a limit cuts a wait that stands over 1.5 s, and after a surge the capacity comes back only to the usual load.
+9. **Beginning a limit at 1.5 s too** (4e262df3) made `TestSeeds/6` recover late, and was undone. That only avoids the cause, which is the first point below.
 
 ## What is left
 
+- **A limit can linger.** If the capacity has faded under the load, and a loaded wait is over the target anyway, it climbs by only a few percent a second.
 - **It is not smaller.** It has as many constants as the first, and `admit` has about 1,700 lines. The model's tests demand that a surge of twice the peak be cut within about a second, and that a stall of nearly that long cost nothing. Most of the constants separate those two.
 - **The first cut remains.** A step that begins with a stall has the same backlog, wait and final rate, for a second, as a surge of three times the peak. Only a capacity that is known beforehand can tell them apart.
 - **The median does not see operators fall behind.** In overloads at 21 operators, the lag stayed under 1 s while one operator after another began to trail. With the sixth, leaders were deposed and the doors shut. The sixth lowest wish would show that sooner, but five liars and one slow operator would then set the budget.
