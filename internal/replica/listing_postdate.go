@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -70,30 +71,48 @@ func (sg *signer) prompt() bool {
 	return sg.lateness.leading < arrears(lateBy) && !sg.state.leftBehind()
 }
 
-// noteCut takes each cut that the leader proposes. A short machine postdates its lane if blocks wait for that, and not
-// for most others. It leaves that to any lane that is ahead already, since each one helps liars a little. One that is
-// left behind lists next to nothing, and need not. A short leader postdates to be replaced. Never do more than f.
-func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
-	n, f, w := sg.Genesis.N(), sg.Genesis.F(), sg.own.writer
-	if !sg.short() || !sg.finalRules.Postdates || len(cut) != n {
-		return
-	}
-	var others []protocol.Stamp
-	for l, tip := range cut {
+// field is the other lanes' frontiers, the highest first.
+type field []protocol.Stamp
+
+func (sg *signer) fieldOf(frontier func(lane int) protocol.Stamp) (others field) {
+	for l := range sg.Genesis.N() {
 		if l != sg.Self {
-			others = append(others, tip.Frontier)
+			others = append(others, frontier(l))
 		}
 	}
 	slices.Sort(others)
-	nth := func(rank int) protocol.Stamp { return others[len(others)-rank] }
-	middle := nth(2*f + 1)
-	needed := nth(n-f) < middle-lane.FarApart
-	timely := sg.now.trueClock()-middle < 2*lane.FarApart+sg.tick() // or else all are late, and a postdated lane would not show
-	last := cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < middle-protocol.SpanOf(lateBy)
-	ahead := min(middle+lane.FarApart, sg.now.trueClock()+protocol.SpanOf(lateBy/2)) // the middle may be postdated itself
+	slices.Reverse(others)
+	return others
+}
+
+// middle returns the frontier that 2f+1 have reached.
+func (fl field) middle() protocol.Stamp { return fl[len(fl)/2] }
+
+// needsOwn reports whether f are far behind, so that the watermark needs the own lane.
+func (fl field) needsOwn() bool { return fl[len(fl)*3/4] < fl.middle()-lane.FarApart }
+
+// ahead counts those that seem postdated. The middle may be one of them.
+func (fl field) ahead(now protocol.Stamp) int {
+	least := min(fl.middle()+lane.FarApart, now+protocol.SpanOf(lateBy/2))
+	return sort.Search(len(fl), func(i int) bool { return fl[i] < least })
+}
+
+// noteCut takes each cut that the leader proposes. A short machine postdates its lane if blocks wait for that, and not
+// for most others. It leaves that to any lane that is ahead already, since each one helps liars a little. One that is
+// left behind lists next to nothing, and need not. A short leader postdates to be replaced. None joins f that are ahead.
+func (sg *signer) noteCut(cut []consensus.Tip, leading bool) {
+	w, now := sg.own.writer, sg.now.trueClock()
+	if !sg.short() || !sg.finalRules.Postdates || len(cut) != sg.Genesis.N() {
+		return
+	}
+	// The cut is unchecked, and a liar may have made it up. So the lanes that are held here must bear it out.
+	shown, held := sg.fieldOf(func(l int) protocol.Stamp { return cut[l].Frontier }), sg.fieldOf(sg.lanes.Frontier)
+	timely := now-shown.middle() < 2*lane.FarApart+sg.tick() // or else all are late, and a postdated lane would not show
+	last := cut[sg.Self].Frontier-w.Postdated(sg.now.Clock) < shown.middle()-protocol.SpanOf(lateBy)
+	ahead := max(shown.ahead(now), held.ahead(now))
 	switch l := &sg.lateness; {
-	case nth(f) >= ahead:
-	case needed && timely && (sg.state.leftBehind() || last && nth(1) < ahead):
+	case ahead >= sg.Genesis.F():
+	case shown.needsOwn() && timely && (sg.state.leftBehind() || last && ahead == 0 && held.needsOwn()):
 		w.Postdate(sg.now.Clock)
 	case leading && (l.leading.lasting() || sg.state.leftBehind()) && sg.now.Since >= l.nextOffer:
 		w.Postdate(sg.now.Clock)

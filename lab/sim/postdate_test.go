@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -106,6 +108,37 @@ func TestNoSpareLaneIsPostdatedAndNeverOverF(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A proposal for a height that is final is dropped unchecked, so it costs a liar nothing.
+func TestALeadersInventedCutsPostdateNoLane(t *testing.T) {
+	t.Parallel()
+	thirteen(t, 0, func(w *world, leaders []int) {
+		slow := leaders[1:4]
+		for _, operator := range slow {
+			w.machines[operator].slowDisk = spell{w.now + 5*second, 250 * ms}
+		}
+		w.waits(second)
+		for _, operator := range slow {
+			w.inventCut(operator, leaders[10:])
+		}
+		if w.waits(500 * ms); w.postdating() != nil {
+			t.Errorf("%v postdate, though the watermark needs none of them", w.postdating())
+		}
+	})
+}
+
+// inventCut has the leader show an operator that some lanes are dead, and that its own is the last of the rest.
+func (w *world) inventCut(to int, dead []int) {
+	seen := w.status(to).Consensus
+	b := &consensus.Block{View: seen.View, Height: 1, Cut: make([]consensus.Tip, w.genesis.N())}
+	for l := range b.Cut {
+		if l != to && !slices.Contains(dead, l) {
+			b.Cut[l].Frontier = w.trueTime()
+		}
+	}
+	lie := &consensus.Proposal{Block: b, Signature: w.genesis.Sign(w.keys[seen.Leader], protocol.PurposePrepare, b.Name().Message())}
+	w.machines[to].process.receive(w.machines[seen.Leader].process, peer.Urgent, consensus.Encode([]byte{replica.TagConsensus}, lie))
 }
 
 func TestNoLaneIsPostdatedWhileAllAreLate(t *testing.T) {
