@@ -39,7 +39,7 @@ A part is synced before its rename, so a replay skips it. No part is closed whil
 
 ## What held
 
-- **Kills, full disks and a liar,** in two runs of about 60,000 calls with grants, switches and junk. One copy was stopped 161 times, mostly by SIGKILL, and another had its disk filled 55 times. A third read through a proxy that flipped 352 bits in a follower's answers. All had the log and hashes of a steady copy and a replay, and printed no line twice. Readers that hopped among them got the same events as a steady one. The second run had the parts.
+- **Kills, full disks and a liar,** in two runs of about 60,000 calls with grants, switches and junk. One copy was stopped 161 times, mostly by SIGKILL, and another had its disk filled 55 times. A third read through a proxy that flipped 352 bits in a follower's answers. All had the log and hashes of a steady copy and a replay, and printed no line twice. Readers that hopped among them got the same events as a steady one. The second run had the parts. A shorter third, after the last fix, held too.
 - **A full disk under `grants.db` alone** stops the book with the cause, and it goes on once there is room.
 - **Switches through stalls** of 4, 8 and 15 s, with two operators paused. A silent maker's switch tripped before the next taker. A maker that kept sending lost no order.
 - **A folder of 0.6.0,** killed at position 60,112. Thirteen kills around its conversion changed neither its hash nor its log.
@@ -51,7 +51,7 @@ None of the book's tests is gone. One asks less: a torn line at the log's end wa
 
 ## Left
 
-- **1,000,000 calls a second** with 2 million accounts. A quarter of the executing goroutine waits in the prefetch instruction. I guessed that issuing each call's prefetches together would overlap their page walks. It took 21.3 s against 21.5 s in one pair of runs, so it was dropped.
+- **1,000,000 calls a second** with 2 million accounts. A quarter of the executing goroutine waits in the prefetch instruction. I guessed that issuing each call's prefetches together would overlap their page walks. It took 21.3 s against 21.5 s in one pair of runs, so it was dropped. The fixes above were not timed on a quiet machine.
 - A taker passes over 10,000 later prices in 100 µs. Avoiding that needs a second index of levels on every order's path.
 - `grants.db` has no limit. Forgetting a revocation would revive its key, and refusing one would let strangers stop it.
 - Not tried: power cuts on a real disk, a follower that forges whole pages, passkeys, and the memory of a flood at every limit.
