@@ -29,6 +29,8 @@ A cap on debts was rejected, since a holder can park 30 s of bundles at each ope
 | A holder of 100 calls a second that sent 1,000, each pair of operators other calls | 1,920 and 2,780 calls in 14 s, with the rest still owed |
 | Renewal every 2 s: direct, through a follower and through a separate door | No refusal for a pass. Some calls were held back as `busy`, on three cores for everything. |
 | Replacing an issuer one operator at a time, in a flood, with the fifth dead or from before passes | Holders lost none of 48,000 calls, by any of the three routes. |
+| One operator of 0.6.0 among five with issuers, in a flood; that release's commands and follower | Holders lost none of 20,000, the bound held, and the old commands worked. |
+| TypeScript and Python, renewing every 2 s, with one pass and with 4,096, while an operator was killed | Each lost none of 24,000 calls. |
 | A maker at 88% of its pass, and takers delayed by 200 ms, in a flood of cancels. Two, three or all five were killed for 3 to 6 s. | Cancels won all 228 races. |
 | Six large holders that offered six times what one core could order | A steady holder lost nothing, and one that began in the overload lost 50 of 6,000. |
 | Cancels in a flood from eight addresses, half of it urgent | Holders, former holders and a stranger with its own address lost none. Strangers at the flood's address or its follower lost 2 or 3 of about 12. |
@@ -37,10 +39,22 @@ A cap on debts was rejected, since a holder can park 30 s of bundles at each ope
 
 The manual promised more than holds in three places, and now says so. Bundles that wait for a predecessor reach the feed together: 2.4 s of the free part did. Liars can remove an issuer that only a bare majority names. A file that is gone is noticed only until the operator restarts, unless `issuers` names it.
 
+## With a liar
+
+`workloads/spam.json` ran among five on a busy machine, and every promise and the bound held each time. Holders' waits varied widely.
+
+| Code | Calls a second | Holders' p99 in the flood, in ms, or their calls held back in the run |
+|---|---|---|
+| bf376539, before these fixes and others | 9,000; 2,250 | 1,573, 1,724; 625, 1,778 |
+| fded4056, or the same code | 9,000; 2,250 | **4,456 held back**, **3,192 held back**, 612, 545; 895, **264 held back**, 598, 741 |
+| That, without the fixes to the Book | 9,000; 2,250 | 629, 618; 659, 700 |
+
+In the first and third of those losses the generator ran 0.5 and 1.2 s late, so the machine was starved. The second is unexplained. The last runs of the second row alternated with the third row, at a quieter time, and show no difference.
+
 ## Not tried
 
 - Lying operators, beyond `workloads/spam.json`. A liar's forged passes cost 60 µs each on its own link, with no limit, as its other bad signatures do.
-- More than five operators, disk faults, table eviction, and release 0.6.0 itself among issuers.
-- The rollup's gateway, TypeScript and Python, beyond their own tests. C and Rust.
+- More than five operators, disk faults and table eviction.
+- The rollup's gateway, beyond its own test. C and Rust.
 - The cost with no issuer was only read: an atomic load for each unit, a lock for each tick, and a short message to each peer every second.
 - An operator that has not yet heard the issuers keeps what it refuses as behind, for a later bundle to pick up. Two tries got no spam in that way.
