@@ -27,7 +27,7 @@ Start here. The later sections list the other entries by subject.
 | [Direct writes](direct-writes.md), and [hashing beside the seal](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
 | [Being behind](being-behind.md) and [its faults](being-behind-under-faults.md), [spare cores](spare-cores.md) and [feed strands](feed-strands.md) | [Doors first](doors-first.md), and the fixed rates of [a refill](refill-speed.md) |
 | [Ordering before the certificate](ordering-before-the-certificate.md), [the order on real machines](the-order-on-real-machines.md), and [sums and batches](sums-and-batches.md) | |
-| [Five faults, leg by leg](five-faults-leg-by-leg.md), and [postdating](postdating.md) | |
+| [Five faults, leg by leg](five-faults-leg-by-leg.md), and [a steady governor](a-steady-governor.md). [Postdating](postdating.md) is not used. | The governor of [allowances](allowances.md) |
 | [A cheaper return](a-cheaper-return.md), with [witnessed signatures](witnessed-signatures.md) | |
 | [A million on one operator](a-million-on-one-operator.md), with [scripted clients](scripted-solo.md) | |
 | [A package for executors](executor.md) and [its tests](venue-tested.md), [provable partial reads](partial-reads.md), and [a C library](a-c-library.md) | The book's own store |

@@ -32,7 +32,7 @@ These are mean lags in ms at the median operator, on 21 fairly quiet Zen 5 machi
 
 **A change of leader made half of the operators rewind.** They had [ordered the old leader's last blocks ahead](ordering-before-the-certificate.md), and the new one passed over any block that far voters had left without preparing. Under load a rewind put the order 0.5 to 1 s behind, and in one run the new leader was deposed a second later. It now builds on whatever valid blocks have just come. In `TestALiveLeaderIsReplacedWithoutRewinds`, six of 20 rewound, and now none does. Neither mend has been played at full size.
 
-**One slow machine's lane** is [postdated](postdating.md).
+**One slow machine's lane** was [postdated](postdating.md), but that is removed.
 
 ## Two slow machines
 

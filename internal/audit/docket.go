@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"tidewater/internal/core/lane"
 	"tidewater/internal/core/order"
 	"tidewater/protocol"
 )
@@ -19,9 +18,6 @@ const (
 	slow = 200 * protocol.Millisecond
 	// sameTurn is how far apart a lane stamps what it lists in one go.
 	sameTurn = protocol.Millisecond / 4
-
-	// A short machine postdates all its reports alike. Each late report in a row shows postdatedStep more of that.
-	postdatedStep = 10 * protocol.Millisecond
 
 	// Clients can make an honest lane late by giving it more to relay than it can
 	// fetch. So a lane that had over swampedLoad calls to relay in a window is
@@ -47,7 +43,6 @@ type docket struct {
 
 	unexplained, held, windows uint64
 	swampedUntil               protocol.Stamp
-	postdated                  protocol.Stamp                             // how late all of its latest reports are
 	now                        struct{ load, slow, overdue, held uint64 } // of the current window
 }
 
@@ -64,19 +59,16 @@ func (q *inquiry) noteUnplaced(count int) {
 
 func (q *inquiry) noteDelays(s *sighting) {
 	for seat, at := range s.stamps {
-		d := q.dockets[seat]
-		if at != order.Missing {
-			d.postdated = min(max(at-s.median, 0), d.postdated+postdatedStep, lane.MaxPostdate)
-		}
 		if at-s.median <= slow {
 			continue
 		}
+		d := q.dockets[seat]
 		if d.now.load += uint64(s.calls + s.size/loadBytes); s.waited(seat) {
 			continue
 		}
 		d.now.slow++
 		// An omission proves nothing: an operator does not relay what is ordered before it has the body.
-		if at == order.Missing || at-s.median <= overdue+q.tick+d.postdated || q.headers.longestSilence(seat, s.median, at) > slow {
+		if at == order.Missing || at-s.median <= overdue+q.tick || q.headers.longestSilence(seat, s.median, at) > slow {
 			continue
 		}
 		d.now.overdue++

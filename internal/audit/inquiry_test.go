@@ -434,19 +434,3 @@ func TestAnAuditNamesTheAccountWhoseCyclesTheRuleBroke(t *testing.T) {
 		t.Error(text)
 	}
 }
-
-func TestALaneIsNotBlamedForBeingPostdated(t *testing.T) {
-	const short = 3
-	for _, picks := range []bool{false, true} {
-		g := newGlobe(1)
-		g.bystanders()
-		for i, s := range g.sent {
-			if s.stamps[short] += lane.MaxPostdate + 100*ms; picks && i%4 == 0 {
-				s.stamps[short] += protocol.Second
-			}
-		}
-		if found := g.inquire(); slices.Contains(found.given(HeldBack, Unheard), short) != picks {
-			t.Errorf("with some held back for longer: %t; the suspects are %+v", picks, found.Suspects)
-		}
-	}
-}

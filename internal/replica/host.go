@@ -27,7 +27,6 @@ func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
 	if b := (&consensus.Block{Cut: cut}); !ok || !due(b.Watermark()) || h.awaitsLanes(b) {
 		return nil, false
 	}
-	h.listing.noteCut(cut, true)
 	h.lead = lead{proposed: h.now.Since}
 	return slices.Clip(cut), true
 }
@@ -82,10 +81,6 @@ func (h host) Nearest() time.Duration {
 }
 
 func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
-
-func (h host) Short(operator int) bool {
-	return h.lanes.Postdated(operator, h.now.trueClock()) || operator == h.Self && !h.listing.prompt()
-}
 
 func (h host) Store(record []byte) {
 	if b := consensus.StoredBlock(record); b != nil {

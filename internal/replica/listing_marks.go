@@ -59,7 +59,7 @@ func (sg *signer) notePublished(o *ledger.Ordered) {
 		marks.Seen = o.Watermark
 	}
 	if o.Rules.Marks {
-		sg.own.writer.Mark(marks, max(sg.now.trueClock(), marks.Seen)) // so the settled time never passes the doors, however lanes are postdated
+		sg.own.writer.Mark(marks, sg.now.trueClock())
 	}
 }
 

@@ -63,7 +63,6 @@ func (sg *signer) publishSegment(s *lane.Segment) {
 	sg.keep(s, true)
 	sg.conduct.chargeEntries(&s.Header, s.Entries.Len(), s.Txs)
 	height := s.Height
-	sg.published = height
 	if after := sg.strandedAt; after > 0 {
 		sg.rival.skip(after, height)
 		sg.strandedAt = 0

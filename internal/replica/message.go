@@ -81,10 +81,5 @@ func (r *Replica) decodeConsensus(from int, message []byte) (Event, error) {
 	if err := consensus.Verify(r.Genesis, from, m); err != nil {
 		return nil, err
 	}
-	return func() {
-		if p, ok := m.(*consensus.Proposal); ok && p.Block.View == r.view {
-			r.listing.noteCut(p.Block.Cut, false)
-		}
-		r.machine.Step(r.now.Since, from, m)
-	}, nil
+	return func() { r.machine.Step(r.now.Since, from, m) }, nil
 }

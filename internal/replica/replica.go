@@ -173,7 +173,6 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	}
 	r.listing.arrive(arrivals)
 	r.listing.noteRefusing()
-	r.listing.noteLateness()
 	for _, event := range events {
 		event()
 	}

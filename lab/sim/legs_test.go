@@ -34,3 +34,23 @@ func TestTheLegsAddUpToTheWaitAndNameTheLaneThatIsAwaited(t *testing.T) {
 		}
 	})
 }
+
+// thirteen is the smallest network whose quorum can do without an operator that every cut needs. The script begins
+// once the last of the leaders have died.
+func thirteen(t *testing.T, dead int, script func(w *world, leaders []int)) {
+	t.Helper()
+	s := story(time.Hour)
+	s.Operators, s.Tick = 13, 20*ms
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		w.afflict(Fault{Kind: Kill, Who: w.genesis.Leaders[13-dead:], For: time.Hour})
+		w.waits(500 * ms)
+		script(w, w.genesis.Leaders)
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}

@@ -13,7 +13,6 @@ const (
 	blameNone         Blame = ""
 	blameHungUp       Blame = "its connections ended"
 	blameSilent       Blame = "it is silent"
-	blameShort        Blame = "its machine is short"
 	blameCaught       Blame = "it is caught offending"
 	blameDisqualified Blame = "its lane was put out"
 	blameChange       Blame = "it holds back a change of committee"
@@ -58,8 +57,6 @@ func (m *Machine) absence() Blame {
 		return blameHungUp
 	case m.leaderSilent():
 		return blameSilent
-	case m.host.Short(m.leader()) && !m.host.Short(m.self): // if most are, no other would do better
-		return blameShort
 	}
 	return blameNone
 }

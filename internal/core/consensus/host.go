@@ -50,8 +50,6 @@ type Host interface {
 	// Silent returns how long ago another operator's lane was last known here to be
 	// whole and alive, or how long ago this node started if it has not been.
 	Silent(operator int) time.Duration
-	// Short reports whether an operator, which may be this one, shows that its machine cannot keep time.
-	Short(operator int) bool
 
 	// Store appends a record to the log, to be given to Machine.Restore after a
 	// restart. The host may keep the slice.

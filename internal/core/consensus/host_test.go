@@ -245,8 +245,6 @@ func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() 
 func (n *node) Delay() time.Duration              { return n.now - n.Supported().Duration() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
 
-func (*node) Short(int) bool { return false }
-
 func (*node) Rested() time.Duration { return 0 }
 
 func (n *node) Certifiable() protocol.Stamp {

@@ -250,19 +250,14 @@ func (l *Lanes) holders(want Request, f *fetch) []int {
 }
 
 // Nearest returns the other operators, by their standing, and then those whose lanes are freshest here first.
-// A postdated lane only seems fresh.
 func (l *Lanes) Nearest() (peers []int) {
-	var fresh [protocol.MaxOperators]protocol.Stamp
 	for peer := range l.chains {
 		if peer != l.self {
 			peers = append(peers, peer)
 		}
-		if !l.Postdated(peer, l.now.Clock) {
-			fresh[peer] = l.Frontier(peer)
-		}
 	}
 	slices.SortStableFunc(peers, func(a, b int) int {
-		return cmp.Or(cmp.Compare(l.standing.Grade(a), l.standing.Grade(b)), cmp.Compare(fresh[b], fresh[a]))
+		return cmp.Or(cmp.Compare(l.standing.Grade(a), l.standing.Grade(b)), cmp.Compare(l.Frontier(b), l.Frontier(a)))
 	})
 	return peers
 }

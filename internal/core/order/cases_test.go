@@ -246,26 +246,6 @@ func TestDeadlineEndsTheWaitAndKeepsTheBatchOpen(t *testing.T) {
 	}
 }
 
-func TestACycleAwaitsNoLaneThatIsFarAhead(t *testing.T) {
-	// Four lanes make a cycle of four, each edge with one dissenter. The fifth lists none of it.
-	stamps := make([][]Stamp, 4)
-	for tx := range stamps {
-		stamps[tx] = append(row(4, func(lane int) Stamp { return ms * Stamp(1+(tx+lane)%4) }), Missing)
-	}
-	for ahead, outputs := range map[Stamp]int{0: 0, 300*ms - 1: 0, 300 * ms: 4} {
-		for _, old := range []bool{false, true} {
-			w := newWorld(defaults(5), stamps)
-			w.hasty, w.cuts = old, [][]Stamp{{5 * ms, 5 * ms, 5 * ms, 5 * ms, 5*ms + ahead}}
-			if run(t, w.finish()); old {
-				outputs = 0
-			}
-			if got := len(outputsByBlock(w)[0]); got != outputs {
-				t.Errorf("with a lane %v ahead (edition 7: %t), the first block outputs %d, want %d", ahead.Duration(), old, got, outputs)
-			}
-		}
-	}
-}
-
 func TestField09ReferencesThatOnlyLiarsListBlockNothing(t *testing.T) {
 	w := newWorld(defaults(21), [][]Stamp{
 		slices.Concat(slices.Repeat([]Stamp{1}, 5), slices.Repeat([]Stamp{Missing}, 16)),
