@@ -207,9 +207,10 @@ func (b Bundle) account(i int) *PublicKey {
 	return (*PublicKey)(b[BundleHeaderSize+i*len(PublicKey{}):])
 }
 
-func (b Bundle) signature(i int) *Signature {
-	return (*Signature)(b[len(b)-(b.Header().AccountCount()-i)*len(Signature{}):])
-}
+// Signatures returns the end of a well-formed b, which has each account's signature.
+func (b Bundle) Signatures() []byte { return b[len(b)-b.Header().AccountCount()*len(Signature{}):] }
+
+func (b Bundle) signature(i int) *Signature { return (*Signature)(b.Signatures()[i*len(Signature{}):]) }
 
 func (b Bundle) packedCalls() []byte {
 	header := b.Header()

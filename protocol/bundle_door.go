@@ -35,8 +35,7 @@ func (b Bundle) CountCalls(counts []uint16) {
 // too. ids must be those of the headers, and the name means nothing unless the bundle is valid.
 func AppendFingerprints(prints []Hash, bundles []Bundle, ids []ID) []Hash {
 	return appendSums(prints, len(bundles), func(input []byte, i int) []byte {
-		b := bundles[i]
-		return append(append(append(input, tagRef[:]...), ids[i][:]...), b[len(b)-b.Header().AccountCount()*len(Signature{}):]...)
+		return append(append(append(input, tagRef[:]...), ids[i][:]...), bundles[i].Signatures()...)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb/memorydb"
 
 	"tidewater/internal/store/disk"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -169,7 +170,7 @@ func TestAFailureAtAnyStepAndThenACrashLoseNoShownBlockAndChangeNoHash(t *testin
 func TestAnOutcomeIsToldOnlyOnceItIsDurableAndASyncCoversAllThatWaited(t *testing.T) {
 	f := newFrail(0)
 	r, written := readerOf(t, must(f.open())), make(chan progress, reportsAhead)
-	r.report = func(p progress) error { return put(t.Context(), written, p) }
+	r.report = func(p progress) error { return wait.Put(t.Context(), written, p) }
 	r.read(lottery, 0, len(lottery))
 	first := must(Decode(lottery[0].payload)).Hash()
 	if must(r.chain.Header(1)) != nil || must(r.chain.HeaderByHash(r.head.Hash())) != nil || must(r.chain.HeaderOfTransaction(first)) != nil {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/client"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -81,16 +82,16 @@ func (c *Chain) execute(ctx context.Context, feed source, observer Observer) err
 	group, ctx := errgroup.WithContext(ctx)
 	steps, written := make(chan func() error, pagesAhead), make(chan progress, reportsAhead)
 	e := newExecutor(c, func(position uint64) (bool, error) { return feed.rations(ctx, position) },
-		func(p progress) error { return put(ctx, written, p) })
+		func(p progress) error { return wait.Put(ctx, written, p) })
 	from := c.Cursor()
 	group.Go(func() error {
 		defer close(steps)
 		d := c.newDecoder(observer, feed.seams)
 		return feed.follow(ctx, from, func(page entries) error {
 			items := d.decode(page)
-			return put(ctx, steps, func() error { return e.apply(items) })
+			return wait.Put(ctx, steps, func() error { return e.apply(items) })
 		}, func(certificate *protocol.Certificate) error {
-			return put(ctx, steps, func() error { return e.caughtUp(&certificate.Result) })
+			return wait.Put(ctx, steps, func() error { return e.caughtUp(&certificate.Result) })
 		})
 	})
 	group.Go(func() error {
@@ -111,15 +112,6 @@ func (c *Chain) execute(ctx context.Context, feed source, observer Observer) err
 		return c.store.err()
 	})
 	return group.Wait()
-}
-
-func put[T any](ctx context.Context, queue chan<- T, value T) error {
-	select {
-	case queue <- value:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // item is one position, made ready for the executor. Its tx is nil unless it completes a transaction for this chain.

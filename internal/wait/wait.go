@@ -45,6 +45,16 @@ func EveryUntilError(ctx context.Context, interval time.Duration, do func() erro
 	}
 }
 
+// Put waits until c takes a value, or ctx ends.
+func Put[T any](ctx context.Context, c chan<- T, value T) error {
+	select {
+	case c <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // Wake leaves a token in c, unless it has no room for one. It never blocks.
 func Wake(c chan<- struct{}) {
 	select {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/client/sender"
+	"tidewater/internal/wait"
 	"tidewater/lab/crowd"
 	"tidewater/lab/record"
 	"tidewater/lab/traffic"
@@ -120,7 +121,7 @@ func (g *Generator) writeScript(ctx context.Context, group *errgroup.Group) <-ch
 		var before *sheet
 		for txs := range g.slabs() {
 			next := &sheet{linked: make(chan struct{}), signed: make(chan struct{})}
-			if err := errors.Join(put(ctx, drafts, draft{before, next, txs}), put(ctx, sheets, next)); err != nil {
+			if err := errors.Join(wait.Put(ctx, drafts, draft{before, next, txs}), wait.Put(ctx, sheets, next)); err != nil {
 				return err
 			}
 			before = next
@@ -128,15 +129,6 @@ func (g *Generator) writeScript(ctx context.Context, group *errgroup.Group) <-ch
 		return nil
 	})
 	return sheets
-}
-
-func put[T any](ctx context.Context, to chan<- T, item T) error {
-	select {
-	case to <- item:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func await(ctx context.Context, done <-chan struct{}) error {

@@ -56,11 +56,10 @@ func (s *signatures) add(p *protocol.Proven) {
 		if call.Bundle == nil || p.Bodies().Continues(i) {
 			continue
 		}
-		accounts := call.Bundle.Header().AccountCount()
 		// A page that begins inside a bundle has its own copy of it.
-		if own := call.Bundle[len(call.Bundle)-accounts*len(protocol.Signature{}):]; call.Index == 0 || !bytes.Equal(own, s.last) {
+		if own := call.Bundle.Signatures(); call.Index == 0 || !bytes.Equal(own, s.last) {
 			s.list = append(binary.BigEndian.AppendUint64(s.list, p.Entries[i].Position), own...)
-			s.last, s.count = own, s.count+accounts
+			s.last, s.count = own, s.count+call.Bundle.Header().AccountCount()
 		}
 	}
 }
