@@ -73,5 +73,5 @@ The best rate lost because a feed that catches up shows two or three times the t
 - **The median does not see operators fall behind.** In overloads at 21 operators, the lag stayed under 1 s while one operator after another began to trail. With the sixth, leaders were deposed and the doors shut. The sixth lowest wish would show that sooner, but five liars and one slow operator would then set the budget.
 - **An overload does not give 90% of the peak,** or 80% if advice is ignored. The table mostly has 50 to 95%, and a half.
 - **The aftermath at 48% began outside admission.** Four operators trailed by 2 to 3 s when five others died, and almost nothing was final for 9 s.
-- **Two of the 21 limits in `missed_test.go` are kept again,** and slow syncs no longer hold a light load back. Eight of the rest need allowances for light connections, and three need the lane's room to be kept in a surge's first 0.4 s.
+- **Two of the 21 limits in `missed_test.go` are kept again,** and slow syncs hold a light load back on only [7 seeds of 24](changed-tests-14.md). Eight of the rest need allowances for light connections, and three need the lane's room to be kept in a surge's first 0.4 s.
 - **[The conflict](allowances.md#the-conflict) stands as it was.** `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` still fails, and so does seed 772001458 with `--seams`.

@@ -39,3 +39,13 @@ func TestASuddenSurgeLeavesAShortQueue(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+// About three seeds in ten show it.
+func TestALightLoadIsAdmittedHoweverSlowSyncsWaver(t *testing.T) {
+	t.Parallel()
+	var seen error
+	for seed := uint64(21); seed < 45 && seen == nil; seed++ {
+		seen = seededNetwork(t, seed).slowTheSyncs()
+	}
+	knownbug.Always(t, seen)
+}

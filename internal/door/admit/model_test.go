@@ -179,7 +179,11 @@ func (o outcome) lost() int { return o.heldBack + o.refused }
 
 func newNetwork(t *testing.T, reserved ...map[protocol.PublicKey]float32) *network {
 	t.Parallel()
-	n := &network{T: t, random: rand.New(rand.NewPCG(3, 4)), capacity: capacity, delay: 450 * time.Millisecond, shown: []int{0}}
+	return seededNetwork(t, 4, reserved...)
+}
+
+func seededNetwork(t *testing.T, seed uint64, reserved ...map[protocol.PublicKey]float32) *network {
+	n := &network{T: t, random: rand.New(rand.NewPCG(3, seed)), capacity: capacity, delay: 450 * time.Millisecond, shown: []int{0}}
 	n.restart(append(reserved, nil)[0])
 	heavy, light := rand.NewZipf(n.random, 1.1, 1, 63), rand.NewZipf(n.random, 1.05, 8, 2_000_000)
 	n.makers = n.add(&sender{frame: 4, connections: 32, account: heavy.Uint64})

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -52,7 +53,12 @@ func TestTheCapacityIsSoonRegainedAfterASlowSpell(t *testing.T) {
 
 // Slow syncs make work wait whatever the load. On busy processors that wait wavers.
 func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
-	n := newNetwork(t)
+	if err := newNetwork(t).slowTheSyncs(); err != nil {
+		t.Error(err)
+	}
+}
+
+func (n *network) slowTheSyncs() error {
 	n.run(4*second, 1.0/3)
 	wanted, lost := 0, 0
 	for part := range 40 {
@@ -65,6 +71,7 @@ func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
 		}
 	}
 	if lost > 0 {
-		t.Errorf("%d calls of %d were refused, from 10 s after the syncs slowed", lost, wanted)
+		return fmt.Errorf("%d calls of %d were refused, from 10 s after the syncs slowed", lost, wanted)
 	}
+	return nil
 }
