@@ -46,7 +46,7 @@ Start here. The later sections list the other entries by subject.
 | Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [ninth](changed-tests-11.md) part | A second reading of every test that a fix changed. |
 | Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
 | [Allowances](testing-allowances.md), [doors](doors-under-test.md), and [disks and strands](disks-and-strands-under-faults.md) under test | What testers found in the new admission, doors, log and readers. |
-| The tests that 0.7.0 changed, for [its fixes](changed-tests-12.md) and [its speed](changed-tests-13.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
+| The tests that 0.7.0 changed, for [its fixes](changed-tests-12.md), [its speed](changed-tests-13.md) and [a steadier burst](changed-tests-14.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
 | [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
