@@ -31,7 +31,7 @@ Start here. The later sections list the other entries by subject.
 | [A cheaper return](a-cheaper-return.md), with [witnessed signatures](witnessed-signatures.md) | |
 | [A million on one operator](a-million-on-one-operator.md), with [scripted clients](scripted-solo.md) | |
 | [A package for executors](executor.md) and [its tests](venue-tested.md), [provable partial reads](partial-reads.md), and [a C library](a-c-library.md) | The book's own store |
-| [Passes](passes.md), and [their tests](passes-tested.md) | |
+| [Passes](passes.md), [lanes that list spam](lanes-that-list-spam.md), and [their tests](passes-tested.md) | |
 | [Where the time goes](where-the-time-goes.md), and [the parts of the wait](parts-of-the-wait.md) | The figures of [why the burst fails](why-the-burst-fails.md) |
 | [The limits, checked again](limits-checked-again.md) | Most of [limits without a cure](limits-without-a-cure.md) |
 

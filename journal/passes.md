@@ -91,7 +91,7 @@ The aim was under 0.1% and 100 ms more. The bound on the feed held each time, bu
 | The same, alternately, at eb59162e, before items 2 and 5 below | 7,500 | 0, 17 and 6% | p99 543 to 1,290, and no p99 |
 | 21 machines, at 79fa7a02, one run | 150,000 | **12%** | p50 602 to **1,483** |
 
-On the 21 machines the feed gained 308 calls of spam. Honest operators asked their peers for 10,000 to 45,000 runs a second, against about 2,000 before, and their voters went from 24% to 60% busy. The liars list their spam by short names, so every operator must fetch it just to store their segments, and cuts wait for that. That is the likely cause, and the host also stole up to half of some machines. The cure would be to stop waiting for such a lane: see item 4.
+On the 21 machines the feed gained 308 calls of spam. Honest operators asked their peers for 10,000 to 45,000 runs a second, against about 2,000 before, and their voters went from 24% to 60% busy. [Another entry](lanes-that-list-spam.md) has the cause, and what was tried.
 
 A Book costs 1.3 µs for each unit, with 100,000 holders (`BenchmarkUnit`). Verifying passes one by one took 7% of an operator, at 60 µs each. Doors now verify them together, at 20 µs among 4 and 3.3 µs among 64 (`BenchmarkPass`, three runs). The table is from before that.
 

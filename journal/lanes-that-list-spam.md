@@ -1,0 +1,79 @@
+# Lanes that list spam
+
+## The problem
+
+With [passes](passes.md), five liars that list a flood get nothing into the feed. But among 21 machines at 150,000 calls a second, holders lost 12% of their calls, and their p50 went from 602 to 1,483 ms. The aim was under 0.1%, and 100 ms more. **That aim is still missed at full size.**
+
+## The cause
+
+The first guess was that cuts wait while operators fetch the liars' runs. That is the smaller part. These are one healthy operator's mean lags on the 21 machines, before the flood and in four spells of 4 s within it.
+
+| Leg | Before, ms | In the flood |
+|---|---|---|
+| n-f lanes are stored | 140 to 160 | 160 to 210 |
+| It has voted for the block | 250 to 260 | 360 to 440 |
+| A quorum has | 340 | 730 to 980 |
+| The result is final | 450 to 470 | 970 to 1,400 |
+
+Honest voters were about twice as busy in the flood. Three honest machines had a slow processor or lost up to half of their time to the host, and their voters filled. Three liars drowned in their own spam. That is more than f, so quorums waited for them, and operators shed load.
+
+A profile of three honest operators among nine gave the voter's 3.5 s in 30:
+
+| Work | Seconds |
+|---|---|
+| Trying each bodiless run twelve times | 1.0 |
+| Storing segments | 0.5 |
+| Pinning what is pending at a checkpoint | 0.3 |
+| Moving the lines | 0.3 |
+| Asking the passes, within the other rows | 0.2 |
+
+## Spending less on them
+
+c1501772 has these four changes. Only the last was kept.
+
+- A run whose bodies are past its lanes' allowance has one try for each lister, and not twelve. It no longer holds up its lane's line for 1.8 s. It is wanted at once if f+1 list it.
+- The passes are asked once for each lister, who may have brought the pass.
+- A lane is spamming only past twice its free part. One declined call was enough before. So a flood that sent each operator other calls had every honest lane limited to 200 fetched calls a second.
+- A checkpoint does not look up a bundle that the pool still holds.
+
+The first three took `BenchmarkSpam` from 12 to 15% of the voter to 9 to 12%, in five alternating pairs on a shared Zen 4. Each pair gained 21 to 37%. The last was not timed by itself. None changes an agreed rule, and the first three do nothing without issuers.
+
+**But the wait grew.** These are `workloads/spam.json` among 21 on 32 cores, at 7,500 calls a second, in four alternating pairs. The host was busy in the first two. No call was lost.
+
+| | More at p50, ms | More at p99, ms |
+|---|---|---|
+| Before | 380, 70, 28, 27 | 591, 137, 67, 94 |
+| After | 109, 46, 32, 31 | 248, 238, 138, 134 |
+
+So on a quiet machine at that rate, the old code meets the aim, and the new did not. The cause was not found. The later start of the limit on fetches is one suspect, and the first change's freer lines another. They should be timed apart, and at full size, where the voter matters.
+
+## Other grades
+
+fa021e45 grades a spamming lane Slow or Out. These are `workloads/spam.json` among 21 on 32 cores, at 7,500 calls a second, under an honest leader. Each ran three times, alternately. No call was lost, and every promise held.
+
+| The spamming lanes are | More at p50, ms | More at p99, ms |
+|---|---|---|
+| As before this work | 259, 41, 32 | 459, 108, 87 |
+| Cheaper, but not yet wanted at once at f+1 | 59, 48, 31 | 184, 246, 138 |
+| The same, and Slow | 53, 56, 37 | 207, 155, 124 |
+| The same, and Out | 68, 60, 60 | 221, 215, 188 |
+
+The host was busy in the first round. The flood is a twentieth of its full size here, so this shows what cuts wait for, and not what the voter spends.
+
+**No defence can keep to 100 ms against every liar.** With the liars' lanes Out, every block waits for the farthest honest lane, as [with f dead](what-a-cut-owes.md#cost). Liars can always have that by falling silent. So the aim that can be met is to be no worse than with f dead.
+
+Slow gained nothing clear. Out saved 6% of an operator's processor, and is not safe:
+
+| Evidence against a lane | Why it will not do |
+|---|---|
+| It lists much that is declined here. | A holder that sends each operator other calls makes every honest lane do so. |
+| The same, for accounts with no known pass | An honest lane does so for its own reserved rates, for a pass that has just expired, and while the issuers change. A liar evades it by having one small holder sign each bundle. |
+| Much of it stays lonely in the ledger. | All would agree, and an honest lane could stop in time, as for [broken frames](charging-for-entries.md). But that takes several checkpoints, and lets a holder make an operator refuse its other clients. |
+
+Only the first was built. To fetch or acknowledge such a lane slowly would hide it just as well.
+
+## What is left
+
+A flood that sends each operator other calls has every honest lane limited to 200 fetched calls a second, since one declined call is enough.
+
+Every operator still fetches, logs and orders the stub of each lonely entry, and keeps it pending until it expires. To end that, a segment would have to be valid without its lonely entries, which needs a new form of segment and a new rule.
