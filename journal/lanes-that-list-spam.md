@@ -36,7 +36,9 @@ c1501772 has these four changes. Only the last was kept.
 - A lane is spamming only past twice its free part. One declined call was enough before. So a flood that sent each operator other calls had every honest lane limited to 200 fetched calls a second.
 - A checkpoint does not look up a bundle that the pool still holds.
 
-The first three took `BenchmarkSpam` from 12 to 15% of the voter to 9 to 12%, in five alternating pairs on a shared Zen 4. Each pair gained 21 to 37%. The last was not timed by itself. None changes an agreed rule, and the first three do nothing without issuers.
+The first three took `BenchmarkSpam` from 12 to 15% of the voter to 9 to 12%, in five alternating pairs on a shared Zen 4. Each pair gained 21 to 37%. None changes an agreed rule, and the first three do nothing without issuers.
+
+Among nine on nine shared cores, with 25,000 calls of spam a second, all four took three honest voters from 3.5 to 1.9 s, and from 3.2 to 2.4 s. Pinning went from 0.3 s to 0.1 s or less. The host was too busy to judge the wait: the flood added 658 ms at p99 before and 923 after, and in the second pair lost 5% of the calls before and added 739 ms after.
 
 **But the wait grew.** These are `workloads/spam.json` among 21 on 32 cores, at 7,500 calls a second, in four alternating pairs. The host was busy in the first two. No call was lost.
 
