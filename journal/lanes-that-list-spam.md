@@ -47,7 +47,7 @@ Among nine on nine shared cores, with 25,000 calls of spam a second, all four to
 | Before | 380, 70, 28, 27 | 591, 137, 67, 94 |
 | After | 109, 46, 32, 31 | 248, 238, 138, 134 |
 
-So on a quiet machine at that rate, the old code meets the aim, and the new did not. The cause was not found. The later start of the limit on fetches is one suspect, and the first change's freer lines another. They should be timed apart, and at full size, where the voter matters.
+So on a quiet machine at that rate, the code as it stands added 67 to 108 ms, which is about the aim, and these changes missed it. The cause was not found. The later start of the limit on fetches is one suspect, and the first change's freer lines another. They should be timed apart, and at full size, where the voter matters.
 
 ## Other grades
 
