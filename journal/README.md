@@ -261,6 +261,7 @@ Start here. The later sections list the other entries by subject.
 | [The fifteenth independent check](independent-check-15.md) | A fix that swapped calls with no fault, and two that were incomplete. |
 | [The sixteenth independent check](independent-check-16.md) | Records under faults after the last fixes, and crowds of slow readers. |
 | [The seventeenth independent check](independent-check-17.md) | Records under faults after edition 8, judged by the operators' stamps. |
+| [The eighteenth independent check](independent-check-18.md) | Forced rewinds, lying sources and the new sums, with two finds in postdating. |
 | Checks of [lines and marks](independent-check-of-lines.md), [the seam to edition 8](check-of-the-seam-to-edition-8.md), [takers, nonces and edges](check-of-takers-nonces-and-edges.md) and [the gateway](gateway-second-look.md) | What testers found in the parts that 0.7.0 adds, and what those cost. |
 | [Ten thousand seeds of edition 8](seeds-of-edition-8.md) | The three that failed. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
