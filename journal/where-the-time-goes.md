@@ -127,3 +127,45 @@ Twice the machines give a host twice the chances to slow an operator. So 1,000,0
 With five dead or lying, which leg of a block's way grows, and whose lane does the leader wait for? One machine cannot say, since its operators are alike and share their cores. Then, after each change to the governor, the lanes or the core: do the step, the aftermath and restarts in turn hold on unequal machines?
 
 A stolen machine spent over a third of its time on memory, 16 s after its start. Do five dead cost less once the heap is warm? Do holders of passes lose nothing while five liars list a flood?
+
+## After the second round of work
+
+Each column is its own set of machines. Only the last column's first healthy run and first run with five dead were checked.
+
+- **93d63076** is the code of 273be3e9, with [the legs](five-faults-leg-by-leg.md) measured.
+- **79fa7a02** adds [ordering before the certificate](ordering-before-the-certificate.md), [a cheaper return](a-cheaper-return.md) and [postdating](postdating.md).
+- **a32f6c5c** adds [the new governor](a-steady-governor.md). Like 79fa7a02, it had a bug by which all lanes could postdate.
+- **37419bc2** has the governor's last changes, and no postdating.
+
+| | 93d63076 | 79fa7a02 | a32f6c5c | 37419bc2 |
+|---|---|---|---|---|
+| Processors | Zen 5 | Zen 4 | Zen 4 | Zen 3 |
+| Time that hosts took, at half and at most | 9%, 49% | 16%, 53% | 12%, 56% | 2%, 12% |
+| The healthy step: ordered | 97.5% | All | | All; 98% |
+| Its p50 and p99 | 609, 778 | 622, 782 | | 582, 707 |
+| To the (2f+1)-th stamp; to the block's time; to the receipt, at p99 | | | | 119; 73; 588 |
+| Certified; executed; published, at half | 323; 346; 461 | 336; 347; 459 | | 322; 326; 431 |
+| The median operator's cores | 3.1 | 3.6 | | 4.4 |
+| The voter; the order; the seal, at half | 32; 28; 16% | 42; 32; 22% | | 39; 29; 18% |
+| Five dead: ordered | All | [28 to 89%](postdating.md#results), on commits near it | 77%; 69% with a warm heap | All; 98% |
+| Their p50 and p99 | 708, 937 | | | 764, 991 |
+| From 3 s after that step | All | | 69%; all | All |
+| Five die in the step; from 3 s after it | | | 82%; all | 76%; all |
+| Five liars, by kind of lie | 98% to all | 26 to 87% | | |
+| All restart in turn at 400,000 | | 45% | 52% | |
+| In step after a pause of 3 s at 400,000 | | 10.5 s | 4 s | |
+| Offered 600,000, 800,000 and 1,000,000, in thousands | | 565, 438, 429 | 357, 203, 284 | 356, 348, 387 |
+| Holders' calls ordered in `spam.json` | | 88% | | 99%; 80% |
+| 273be3e9 there: healthy; five dead | | | Not run; 39% | 98.5%; 98% |
+| 273be3e9 there, overloaded | | | | 420, 431, 166 |
+
+The p99s of unchecked runs are the median generator's. The 97.5% lost calls at one generator whose host made it 0.7 s late, with no limit in force. The first run of spam at 37419bc2 had [a relay that was later removed](lanes-that-list-spam.md), and the second did not, so that relay deserves another trial. Two more runs, of five dead and of a return after 60 s, overlapped by a slip of the timetable and gave nothing.
+
+**The hosts decide more than the code does.** On quiet machines 273be3e9 already carried five dead, or nearly. The work shows where hosts are busy: 77% against 39%, in one pair of runs. The healthy p99 is now 1.6 times its limit, and with five dead 1.8 times. The work is 1.7 to 2.4 times its limit.
+
+What stands in the way:
+
+1. **With five faulty, [a slow machine sets the pace](five-faults-leg-by-leg.md#two-slow-machines).** It stalls, a limit begins, its door refuses what others admit, and it must then fetch that.
+2. **A needed operator never counts as trailing,** so it relays while blocks wait for its vote.
+3. **The budget goes by the median,** so more than f can fall behind before it drops.
+4. **[The order](the-order-on-real-machines.md) is full at 1,000,000,** and with five faulty at about 800,000.
