@@ -82,6 +82,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A call that arrived at its expiry was passed](bug-passed-at-its-expiry.md)
 - [A client that was paused took the operators' clocks to be behind](bug-paused-client-clock.md)
 - [Two callers could never get a proof of never](bug-proofs-that-never-came.md)
+- [An entry from the feed did not equal its receipt's](bug-entries-unequal-after-an-outage.md)
 - [A liar that only the leader ignores delays proofs of never](bug-ignored-liar-delays-proofs.md) (open)
 - [A cancel passed an order that only some operators admitted](bug-r2-own-order-slips.md)
 - [A call that was read just before a pause got no answer](bug-read-just-before-a-pause.md)

@@ -26,10 +26,11 @@ const (
 	// order. The entries of a stage share a time.
 	LongestStage = maxSettledLag * Millisecond
 
-	// maxCode is the highest code of a limit. An entry spends its longest lags on the codes.
-	maxCode Stamp = 63
+	// maxCode is the highest code of a limit. An entry spends its longest lags on the codes, but for the very longest.
+	// Every stage of a long block had that one before edition 8, so it keeps its meaning.
+	maxCode Stamp = 62
 	// LongestLag is the longest that an entry gives from edition 8 on.
-	LongestLag = LongestStage - maxCode*Millisecond
+	LongestLag = LongestStage - (maxCode+1)*Millisecond
 	// LeastServed is the shortest delay that a limit allows. It is the manual's, so that one waits for no limit.
 	LeastServed = 200 * Millisecond
 
@@ -100,7 +101,7 @@ func (e *Entry) Settled() Stamp {
 	return settled + e.code()
 }
 
-func (e *Entry) code() Stamp { return max(maxCode-e.Time%Millisecond, 0) }
+func (e *Entry) code() Stamp { return codeOf(max(maxCode+1-e.Time%Millisecond, 0)) }
 
 // NoteEditions makes the Settled of each entry from before edition 8 mean what it did then.
 // The page must be verified. The client's Follow has done both.

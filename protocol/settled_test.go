@@ -49,7 +49,7 @@ func describeSettled(settled Stamp) settledTime {
 func makeSettledVectors() *settledVectors {
 	v := &settledVectors{CaughtUp: new(CaughtUp).AppendFrame(nil)}
 	var times []Stamp
-	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, LongestLag} {
+	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, LongestLag, LongestStage} {
 		times = append(times, EntryTime(sampleExpiry+4321, sampleExpiry-lag))
 	}
 	for _, served := range []Stamp{0, 200, 299, 350, 400, 1000, 60_000, 3_000_000, 86_400_000} {
@@ -135,7 +135,7 @@ func TestOnlyAnEntryOfEdition8HoldsTakers(t *testing.T) {
 		g.chain.later.Store(&[]*Genesis{seatedAfter(results[0]), seatedAfter(results[1])})
 		page := Proven{Certificate: &Certificate{Commit: Commit{View: 2 << termViewBits, Result: results[2]}}}
 		for position := range uint64(30) {
-			for lag := LongestLag + Millisecond; lag <= LongestStage; lag += Millisecond { // each is a code from edition 8 on
+			for lag := LongestLag + Millisecond; lag < LongestStage; lag += Millisecond { // each is a code from edition 8 on
 				page.Entries = append(page.Entries, Entry{Position: position, Time: EntryTime(sampleExpiry, sampleExpiry-lag)})
 			}
 		}
@@ -146,6 +146,19 @@ func TestOnlyAnEntryOfEdition8HoldsTakers(t *testing.T) {
 				t.Errorf("with edition 8 from term %d, position %d gives %d", firstHolding, e.Position, e.Settled())
 			}
 		}
+	}
+}
+
+// A program of 0.6.0 may compare the feed's entries with those of its saved receipts.
+func TestAnOldEntryAfterALongOutageEqualsItsReceipts(t *testing.T) {
+	saved := Entry{Time: EntryTime(sampleExpiry, sampleExpiry-60*Second)}
+	page := Proven{Certificate: &Certificate{}, Entries: []Entry{saved}}
+	page.NoteEditions(sampleGenesis(5))
+	if read := page.Entries[0]; read != saved || read.Settled() != sampleExpiry-LongestStage {
+		t.Errorf("the feed has %+v, which gives %d", read, read.Settled())
+	}
+	if longest := (Entry{Time: LimitedEntryTime(sampleExpiry, MaxStamp)}); longest.code() != maxCode {
+		t.Errorf("the longest limit has the code %d", longest.code())
 	}
 }
 

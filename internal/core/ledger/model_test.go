@@ -142,9 +142,9 @@ func (m *model) code() protocol.Stamp {
 		return 0
 	}
 	code := protocol.Stamp(1)
-	for unit := 50 * ms; code < 63; unit *= 2 {
+	for unit := 50 * ms; code < 62; unit *= 2 {
 		for _, delay := range []protocol.Stamp{4 * unit, 5 * unit, 6 * unit, 7 * unit} {
-			if code == 63 || m.settledTime < m.heldSince+delay {
+			if code == 62 || m.settledTime < m.heldSince+delay {
 				return code
 			}
 			code++

@@ -12,14 +12,14 @@ const STAMPS_PER_MS = 10_000n;
  */
 const MAX_LAG_MS = 10_000n;
 
-/** An entry spends its longest lags on the codes. */
-const MAX_CODE = 63n;
+/** An entry spends its longest lags on the codes, but for the very longest. */
+const MAX_CODE = 62n;
 const CODES = 64;
 
 /** From edition 8 on, this ends the hash of each checkpoint. It is "holds8". */
 const HOLD_MARK = "686f6c647338";
 
-const hasCode = (time: string) => Number(time.slice(-4)) < MAX_CODE;
+const hasCode = (time: string) => !time.endsWith("0000") && Number(time.slice(-4)) <= MAX_CODE;
 const settledField = (checkpoint: string) => (/^0*$/.test(checkpoint.slice(16)) ? BigInt(`0x${checkpoint.slice(0, 16)}`) : undefined);
 
 /** Code 1 allows no delay, so it tells nothing. */
@@ -37,7 +37,7 @@ function longestDelayMs(code: number): number {
  * promises nothing.
  */
 export function settledBefore({ time, unlimited }: Pick<FeedEntry, "time" | "unlimited">): number {
-  const digits = BigInt(time) % STAMPS_PER_MS, code = hasCode(time) && !unlimited ? MAX_CODE - digits : 0n;
+  const digits = BigInt(time) % STAMPS_PER_MS, code = hasCode(time) && !unlimited ? MAX_CODE + 1n - digits : 0n;
   return limited(BigInt(time) / STAMPS_PER_MS + digits - MAX_LAG_MS, code);
 }
 

@@ -8,12 +8,13 @@ from math import inf
 
 from ._bytes import STAMPS_PER_MS
 
-_MAX_CODE, _CODES = 63, 64
+_MAX_CODE, _CODES = 62, 64
 
 
 def entry_code(time: int) -> int:
-    """From edition 8, an entry spends its longest lags on the codes."""
-    return max(_MAX_CODE - time % STAMPS_PER_MS, 0)
+    """From edition 8, an entry spends its longest lags on the codes, but for the very longest."""
+    digits = time % STAMPS_PER_MS
+    return _MAX_CODE + 1 - digits if 0 < digits <= _MAX_CODE else 0
 
 
 def settled_before(time: int, code: int) -> float:
