@@ -101,7 +101,7 @@ func TestTrapReadersThatSeeDifferentCertificatesDelayAlike(t *testing.T) {
 func TestTrapOldHistoryReleasesTakersAsItDid(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	stalled := protocol.StampOf(time.Now()).WholeMilliseconds() - protocol.LongestStage
-	f.orderAt(protocol.EntryTime(stalled+protocol.LongestStage, stalled), []protocol.Tx{f.tx(t)})
+	f.orderAt(protocol.EntryTime(stalled+protocol.LongestStage-protocol.Millisecond, stalled), []protocol.Tx{f.tx(t)}) // the highest code
 	err := f.dial(t, client.Config{}).Follow(within(t), 0, func(page *protocol.Proven) error {
 		takers, entry := client.Delay[bool]{Length: 24 * time.Hour}, page.Entries[0]
 		takers.Add(protocol.Entry{Time: stalled - protocol.SpanOf(takers.Length)}, true)
