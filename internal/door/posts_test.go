@@ -16,8 +16,10 @@ import (
 	"tidewater/protocol"
 )
 
-func takingBundles(t *testing.T) *sequencer {
-	network := doortest.Start(t, nil)
+func stopStopwatch(c *door.Config, _ *desk.Config) { c.Now = func() time.Duration { return 0 } }
+
+func takingBundles(t *testing.T, configure func(*door.Config, *desk.Config)) *sequencer {
+	network := doortest.Start(t, configure)
 	network.Desks[0].SetDoors(nil) // which tells the door
 	network.KeepSealing()
 	return network
@@ -26,6 +28,13 @@ func takingBundles(t *testing.T) *sequencer {
 func longPost(network *sequencer, nonce uint64) string {
 	bundle := network.SignBundle(nonce, protocol.MaxBundleCalls, network.State().Clock+20*protocol.Second, protocol.ID{})
 	return fmt.Sprintf(`{"bundle": "%x"}`, []byte(bundle))
+}
+
+// postBundle returns the code of the answer's error.
+func postBundle(t *testing.T, network *sequencer, body string) protocol.Code {
+	var answer struct{ Error struct{ Code protocol.Code } }
+	do(t, http.MethodPost, network.URL()+"/v1/bundles", body, &answer)
+	return answer.Error.Code
 }
 
 func TestPostsThatHaveHungUpAreBounded(t *testing.T) {
@@ -51,13 +60,13 @@ func TestPostsThatHaveHungUpAreBounded(t *testing.T) {
 }
 
 func TestAnAddressPaysForTheBundlesThatItPostsAgain(t *testing.T) {
-	network := takingBundles(t)
-	url, body := network.URL()+"/v1/bundles?timeout_ms=1", longPost(network, 1)
-	doortest.Eventually(t, "a repeat is refused", func() bool {
-		var answer struct{ Error struct{ Code protocol.Code } }
-		do(t, http.MethodPost, url, body[:len(body)-4]+`"}`, &answer) // cut short, so that no machine is too slow to overspend
-		return answer.Error.Code == protocol.CodeLimit
-	})
+	network := takingBundles(t, stopStopwatch) // so that no meter refills, however slowly this posts
+	body := longPost(network, 1)
+	for left := 10 * runtime.GOMAXPROCS(0); postBundle(t, network, body[:len(body)-4]+`"}`) != protocol.CodeLimit; left-- {
+		if left == 0 {
+			t.Fatal("no repeat is refused")
+		}
+	}
 	if status, _ := do(t, http.MethodPost, network.URL()+"/v1/bundles", longPost(network, 2), nil); status != http.StatusOK {
 		t.Errorf("a new bundle from that address got status %d", status)
 	}
@@ -66,7 +75,7 @@ func TestAnAddressPaysForTheBundlesThatItPostsAgain(t *testing.T) {
 
 func TestASlowReaderOfReceiptsKeepsLittleMemory(t *testing.T) {
 	const readers = 16
-	network := takingBundles(t)
+	network := takingBundles(t, nil)
 	body := longPost(network, 1)
 	live := func() int64 {
 		var stats runtime.MemStats
@@ -98,19 +107,14 @@ func TestASlowReaderOfReceiptsKeepsLittleMemory(t *testing.T) {
 }
 
 func TestAnAddressPaysForLongBodiesBeforeTheyAreParsed(t *testing.T) {
-	network := doortest.Start(t, func(c *door.Config, _ *desk.Config) { c.Now = func() time.Duration { return 0 } })
+	network := doortest.Start(t, stopStopwatch)
 	body := "!" + strings.Repeat("0", 2*protocol.MaxBundleSize)
-	post := func(body string) protocol.Code {
-		var answer struct{ Error struct{ Code protocol.Code } }
-		do(t, http.MethodPost, network.URL()+"/v1/bundles", body, &answer)
-		return answer.Error.Code
-	}
-	for left := 100 * runtime.GOMAXPROCS(0); post(body) != protocol.CodeLimit; left-- {
+	for left := 100 * runtime.GOMAXPROCS(0); postBundle(t, network, body) != protocol.CodeLimit; left-- {
 		if left == 0 {
 			t.Fatal("none is refused")
 		}
 	}
-	if code := post("!"); code != protocol.CodeMalformed {
+	if code := postBundle(t, network, "!"); code != protocol.CodeMalformed {
 		t.Errorf("a short body from that address got %v", code)
 	}
 }
