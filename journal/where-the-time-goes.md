@@ -169,3 +169,15 @@ What stands in the way:
 2. **A needed operator never counts as trailing,** so it relays while blocks wait for its vote.
 3. **The budget goes by the median,** so more than f can fall behind before it drops.
 4. **[The order](the-order-on-real-machines.md) is full at 1,000,000,** and with five faulty at about 800,000.
+
+## The aftermath on one machine
+
+`aftermath.json` of the shared workloads, with 21 operators of one core at 11% of its rates, once ordered 18% at 3181c103 and did not recover. That looked like the new governor's doing, and was not. While the host took half of the machine, 273be3e9 and 3181c103 ordered 28 and 27%, and both fell short in the warm-up. On a quiet Zen 3, played alternately three times each, both ordered all from 4 s after the step. In the step, in which five die, they ordered 73, 87 and 98%, against 89, 97 and 80%. All eight runs kept every promise.
+
+## The last questions
+
+Unequal machines decide these, so one machine cannot answer them.
+
+1. Which of the last changes gain when five die in the step, beside a slow machine, in restarts in turn, and when liars list a flood?
+2. On the final code, does each row of the tables hold, three times over for the headline rows, and for two minutes?
+3. What do the crowd's own connections cost with five dead, and what does an MTU of 1,500 carry?
