@@ -1,4 +1,5 @@
-// Package links checks that the repository's links to its own files and headings lead somewhere.
+// Package links checks that the repository's links to its own files and headings lead somewhere,
+// and that the known issues and the journal's index leave nothing out.
 package links
 
 import (
@@ -57,7 +58,17 @@ func exists(root fs.FS, target string) bool {
 	})
 }
 
-func brokenLinks(t *testing.T, root fs.FS) (broken []string) {
+func read(t *testing.T, root fs.FS, name string) []byte {
+	t.Helper()
+	text, err := fs.ReadFile(root, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+// walk visits every page and source file.
+func walk(t *testing.T, root fs.FS, visit func(name string)) {
 	t.Helper()
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch ext := path.Ext(name); {
@@ -65,20 +76,25 @@ func brokenLinks(t *testing.T, root fs.FS) (broken []string) {
 			return err
 		case entry.IsDir() && (entry.Name()[0] == '.' || slices.Contains(generated, entry.Name())):
 			return fs.SkipDir
-		case entry.IsDir() || ext != ".md" && !slices.Contains(sources, ext):
-			return nil
+		case !entry.IsDir() && (ext == ".md" || slices.Contains(sources, ext)):
+			visit(name)
 		}
-		text, err := fs.ReadFile(root, name)
-		for _, target := range targets(name, text) {
-			if !exists(root, target) {
-				broken = append(broken, fmt.Sprintf("%s links to %s", name, target))
-			}
-		}
-		return err
+		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func brokenLinks(t *testing.T, root fs.FS) (broken []string) {
+	t.Helper()
+	walk(t, root, func(name string) {
+		for _, target := range targets(name, read(t, root, name)) {
+			if !exists(root, target) {
+				broken = append(broken, fmt.Sprintf("%s links to %s", name, target))
+			}
+		}
+	})
 	return broken
 }
 
