@@ -1,56 +1,57 @@
 # Journal
 
-Why Tidewater is as it is: for each key decision, the problem, the options with their numbers, and the wrong guesses.
-Figures and mechanisms here are those of the time, and some have since been replaced. [The manual](../README.md#manual) describes the present.
-Commits between 87afc58 and 42c9e56 are in the history only as the latter.
+Why Tidewater is as it is: for each key decision, the problem, the options with their numbers, and the wrong guesses. An entry's figures and code are those of its time. [The manual](../README.md#manual) describes the present.
+
+Start with [the current decisions](#current-decisions). The other entries are by subject: [the order](#the-order), [agreement](#reports-and-agreement), [storage](#storage), [clients](#clients), [overload](#admission), [operating](#operating), [speed](#speed), [checking](#checking) and [bugs](#bugs).
+
+Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f9c8c is 0.5.0 and f6eab41c is 0.6.0. Commits between 87afc58 and 42c9e56 are in the history only as the latter.
+
+**Adding an entry:** give it a row on this page, or a line in [the list of bugs](bugs.md). If it replaces another, name that in the last column below, and put `> **Replaced** by` or `> **Partly replaced** by` and a link under that one's title. A design that lost gets `> **Not used.**` there. `go test ./test/links` checks this.
 
 ## Current decisions
 
-Start here. The later sections list the other entries by subject.
+### The order and agreement
 
-| Decision | It replaces |
-|---|---|
-| [The ordering rule](ordering-rule.md), with [its valve](order-valve.md), which [earns steps](a-valve-that-earns.md), and [patient edges](patient-edges.md) | |
-| [Lanes and cuts](lanes-and-cuts.md), and [agreement](agreement-and-quorum.md) | [A commit in one round](one-round-commit.md) |
-| [Own order by the agreed rule](own-order-rule.md), and [one horizon for both formats](one-horizon.md) | [Late relays of format 1](bug-relayed-after-its-expiry.md) |
-| [Nodes keep no order for format 1](no-order-in-nodes.md). [The Go client](format-1-order-in-clients.md) and [TypeScript](format-1-order-in-typescript.md) do. | [Own order](own-order.md), [through a restart](own-order-through-a-restart.md), and the queues of [refusing by the frame](refusing-by-the-frame.md) |
-| [Counting reads](counting-reads.md) | The rule of [too few operators](too-few-operators.md) |
-| [The settled time](settled-time.md), [takers after a stall](takers-after-a-stall.md), and [delays of any length](delays-of-any-length.md) | The end of [holding the settled time](holding-the-settled-time.md) |
-| [Nonces for each key](nonces-for-each-key.md) | The shared window of [grants](grants.md) |
-| [Signed clocks](signed-clocks.md) | [The empty call](bug-lying-upstream.md) |
-| [Editions](editions.md), of which [old ones admit nothing](old-editions.md) | What [rolling upgrades](rolling-upgrades.md) kept for peers before 0.6.0 |
-| [The gateway's queue](gateway-queue.md), and [its sponsor](gateway-sponsor.md) | [Resending from memory](bug-gateway-breaks-ethers.md) |
-| [Allowances](allowances.md), [in the clients](client-allowances.md) too, and [a steady governor](a-steady-governor.md) | [Cutting back](cutting-back.md), which [failed the burst](why-the-burst-fails.md), [no operator to spare](no-operator-to-spare.md), [the advice](advice.md), [the client's window](client-window.md) and [overload](overload.md) |
-| [Cheap holes](cheap-holes.md), [sends to few operators](sends-to-few-operators.md) and [floods at a door](floods-at-a-door.md) | [Getting past holes](getting-past-holes.md) |
-| [A flat order](a-flat-order.md) and [a flat pool](flat-pool.md) | The storage of [the order's index](order-index.md), and [the pool's garbage](pool-garbage.md) |
-| [A cheaper door](a-cheaper-door.md), and [when Tallies are sent](when-tallies-are-sent.md). [Our own TLS records](own-tls-records.md) and [delegated keys](delegated-keys.md) are not used. | |
-| [Direct writes](direct-writes.md), and [hashing beside the seal](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
-| [Being behind](being-behind.md) and [its faults](being-behind-under-faults.md), [spare cores](spare-cores.md) and [feed strands](feed-strands.md) | [Doors first](doors-first.md), and the fixed rates of [a refill](refill-speed.md) |
-| [Ordering before the certificate](ordering-before-the-certificate.md), [the order on real machines](the-order-on-real-machines.md), and [sums and batches](sums-and-batches.md) | |
-| [Five faults, leg by leg](five-faults-leg-by-leg.md), and [a steady governor](a-steady-governor.md). [Postdating](postdating.md) is not used. | The governor of [allowances](allowances.md) |
-| [A cheaper return](a-cheaper-return.md), with [witnessed signatures](witnessed-signatures.md) | |
-| [A million on one operator](a-million-on-one-operator.md), with [scripted clients](scripted-solo.md) | |
-| [A package for executors](executor.md) and [its tests](venue-tested.md), [provable partial reads](partial-reads.md), and [a C library](a-c-library.md) | The book's own store |
-| [Passes](passes.md), [lanes that list spam](lanes-that-list-spam.md), and [their tests](passes-tested.md) | |
-| [Where the time goes](where-the-time-goes.md), and [the parts of the wait](parts-of-the-wait.md) | The figures of [why the burst fails](why-the-burst-fails.md) |
-| [The limits, checked again](limits-checked-again.md) | Most of [limits without a cure](limits-without-a-cure.md) |
+| Decision | Entries | Replaced or not used |
+|---|---|---|
+| A fixed rule turns the reports into the order, and breaks each cycle at its weakest link. | [The rule](ordering-rule.md), [its valve](order-valve.md), [the valve's budget](a-valve-that-earns.md), [waiting for slow relays](patient-edges.md) | |
+| Operators agree only on how far to read each one's signed list, in two rounds of votes. | [Lanes and cuts](lanes-and-cuts.md), [agreement](agreement-and-quorum.md) | [One round](one-round-commit.md) |
+| A trader's calls keep their order by the agreed rule, and calls of both formats expire by one rule. | [Own order](own-order-rule.md), [one horizon](one-horizon.md) | [Late relays](bug-relayed-after-its-expiry.md) |
+| A certified time says what is settled, so that a venue can delay takers behind cancels. | [The settled time](settled-time.md), [after a stall](takers-after-a-stall.md), [long delays](delays-of-any-length.md) | [Holding it](holding-the-settled-time.md) |
+| Rules change by editions that operators approve. Old editions admit nothing. | [Editions](editions.md), [old ones](old-editions.md) | [Rolling upgrades](rolling-upgrades.md), [short names](short-names.md) |
 
-## Bugs
+### Overload
 
-[Bugs by subject](bugs.md) lists the entry of each bug. These span many.
+| Decision | Entries | Replaced or not used |
+|---|---|---|
+| In an overload operators agree on a budget, and tell each connection its allowance before it signs. | [Allowances](allowances.md), [the budget](a-steady-governor.md) | [Shedding alike](overload.md), [shedding by queues](shedding-by-queues.md), [reopening](reopening-the-door.md), [one level](level.md), [full processors](full-processors.md), [late doors' level](one-level-for-late-doors.md), [a limit on the backlog](one-limit-on-the-backlog.md), [limited growth](no-operator-to-spare.md), [pacing chains](admitting-bundles.md), [cutting chains](cutting-chains.md), [lots for chains](lots-for-chains.md), [purses](keeping-promise-4.md) |
+| Each client keeps to its allowance with one token bucket. | [Allowances in the clients](client-allowances.md) | [Advice](advice.md), [a window](client-window.md), [cutting back](cutting-back.md) |
+| A refused bundle holds up its Stream for about a round trip, and floods get a bounded part of a door. | [Cheap holes](cheap-holes.md), [sends to few operators](sends-to-few-operators.md), [floods](floods-at-a-door.md) | [Getting past holes](getting-past-holes.md) |
+| Issuers' passes keep spam out of the feed, and a free part stays open to all. | [Passes](passes.md), [lanes that list spam](lanes-that-list-spam.md), [their tests](passes-tested.md) | |
 
-| Entry | Subject |
-|---|---|
-| [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
-| [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
-| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [ninth](changed-tests-11.md) part | A second reading of every test that a fix changed. |
-| Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
-| [Allowances](testing-allowances.md), [doors](doors-under-test.md), and [disks and strands](disks-and-strands-under-faults.md) under test | What testers found in the new admission, doors, log and readers. |
-| The tests that 0.7.0 changed, for [its fixes](changed-tests-12.md), [its speed](changed-tests-13.md) and [a steadier burst](changed-tests-14.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
-| [Limits without a cure](limits-without-a-cure.md) | A second reading of each argument that nothing can be done. |
-| [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
-| [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
-| [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |
+### Clients and venues
+
+| Decision | Entries | Replaced or not used |
+|---|---|---|
+| Nodes keep no order for format 1. A client sends an account's next call once the last has an outcome. | [In nodes](no-order-in-nodes.md), [in Go](format-1-order-in-clients.md), [in TypeScript](format-1-order-in-typescript.md) | [Holding frames](own-order.md), [through a restart](own-order-through-a-restart.md), [in TypeScript](typescript-call-order.md), [a queue for each connection](refusing-by-the-frame.md), [slips](bug-r2-own-order-slips.md), [another account](bug-another-account-passes-a-waiting-call.md), [a closed stream](bug-late-frame-of-a-closed-stream.md), [at the expiry](bug-passed-at-its-expiry.md), [unreleased refusals](bug-refusal-never-released.md), [resends](bug-w1-resent-out-of-turn.md) |
+| Operators count the frames that they have read, so a client knows whom it reached. | [Counting reads](counting-reads.md), [when counts are sent](when-tallies-are-sent.md) | [Too few operators](too-few-operators.md), [wrong marks](bug-wrong-marks-of-too-few.md) |
+| Followers date the feed by clocks that operators sign. | [Signed clocks](signed-clocks.md) | [An empty call](bug-lying-upstream.md) |
+| A reader of one account or topic gets proof that no call is missing. | [Partial reads](partial-reads.md) | |
+| One package does all that a venue needs but its matching, and keeps nonces for each key. | [The executor](executor.md), [its tests](venue-tested.md), [nonces](nonces-for-each-key.md) | [Nonces for each owner](grants.md), [the book's first nonce rule](bug-w2-order-book.md) |
+| C and Rust wrap the Go client. | [A C library](a-c-library.md) | |
+| The rollup's gateway stores what it accepts, and its sponsor carries new wallets through junk. | [Its queue](gateway-queue.md), [its sponsor](gateway-sponsor.md) | [Resending from memory](bug-gateway-breaks-ethers.md) |
+
+### Speed and recovery
+
+| Decision | Entries | Replaced or not used |
+|---|---|---|
+| The order and the pool keep their state in flat tables, with no pointers. | [A flat order](a-flat-order.md), [a flat pool](flat-pool.md), [on real machines](the-order-on-real-machines.md) | [The index's storage](order-index.md), [the pool's garbage](pool-garbage.md), [generations](generations.md) |
+| An operator orders a block while the votes for it travel. | [Ordering before the certificate](ordering-before-the-certificate.md) | |
+| Doors read from event loops, and check signatures in batches. | [A door and a desk](door-and-desk.md), [a cheaper door](a-cheaper-door.md), [sums and batches](sums-and-batches.md) | [The first gateway](client-gateway.md), [our own TLS records](own-tls-records.md), [delegated keys](delegated-keys.md) |
+| The log bypasses the page cache, and hashing runs on several cores. | [Direct writes](direct-writes.md), [hashing](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
+| An operator that is behind has one named state, and catches up with the cores that trading leaves. | [Being behind](being-behind.md), [its faults](being-behind-under-faults.md), [a cheaper return](a-cheaper-return.md), [witnessed signatures](witnessed-signatures.md), [spare cores](spare-cores.md), [feed strands](feed-strands.md) | [Doors first](doors-first.md), [fixed rates](refill-speed.md) |
+| The burst with five faults, and 1,000,000 tx/s: what holds, and what stands in the way. | [Where the time goes](where-the-time-goes.md), [five faults](five-faults-leg-by-leg.md), [the parts of the wait](parts-of-the-wait.md), [a million](a-million-on-one-operator.md), [its scripted clients](scripted-solo.md) | [Why the burst failed](why-the-burst-fails.md), [postdating](postdating.md) |
+| Some limits lie outside the promises, and have no known cure. | [The limits](limits-checked-again.md) | [Their first check](limits-without-a-cure.md) |
 
 ## The order
 
@@ -58,7 +59,7 @@ Start here. The later sections list the other entries by subject.
 |---|---|
 | [The ordering rule](ordering-rule.md) | Why neither median stamps nor majority edges, and how cycles are broken. |
 | [What limits Phalanx](phalanx.md) | The nearest working fair sequencer, and what really holds it back. |
-| [The order's index](order-index.md) | Finding blockers in microseconds, with frames and a tree of minima. |
+| [The order's index](order-index.md) | *Partly replaced.* Finding blockers in microseconds, with frames and a tree of minima. |
 | [The order's sieve](order-sieve.md) | Bitmaps in key order for when the tree prunes nothing, and why still one core. |
 | [The order's valve](order-valve.md) | Three ways to bound the work on cycles, and the tilt that each gives away. |
 | [What the ledger remembers](ledger-memory.md) | When an ID may be forgotten without getting a second position. |
@@ -84,13 +85,13 @@ Start here. The later sections list the other entries by subject.
 | [Lanes and cuts](lanes-and-cuts.md) | Acks without hashes, lanes that restart, and validity after the order. |
 | [Report encodings](report-encodings.md) | Naming frames instead of transactions, by bytes and by CPU. |
 | [Lanes on the links](lanes-on-the-links.md) | Taking peers' entries off the voting goroutine. |
-| [Generations](generations.md) | Holding a run once for all lanes, so that the voter loads no routine entry. |
+| [Generations](generations.md) | *Partly replaced.* Holding a run once for all lanes, so that the voter loads no routine entry. |
 | [A flat pool](flat-pool.md) | A ring, a table that never deletes, and segments with no pointers. |
 | [Priority for the serial stages](stage-priority.md) | Tried on full machines, and dropped because a late door makes work. |
 | [Splitting the replica](splitting-the-replica.md) | Three parts behind interfaces, imports that run one way, and one meaning for a word. |
 | [Outages and stand-ins](outages-and-stand-ins.md) | Three faults of a lane that no block was taking. |
 | [Agreement and its quorum](agreement-and-quorum.md) | A pipelined stable leader; 15 against 14, and one round against two. |
-| [A commit in one round](one-round-commit.md) | Built, 60 ms faster, and dropped because it is safe with 5 faulty instead of 8. |
+| [A commit in one round](one-round-commit.md) | *Not used.* Built, 60 ms faster, and dropped because it is safe with 5 faulty instead of 8. |
 | [Leaders and timeouts](leaders-and-timeouts.md) | Replacing a dead or slow leader quickly, and no other. |
 | [Lag that all share](shared-lag.md) | Why a surge deposed leader after leader, and how a liar is kept from the seat. |
 | [Waits under liars](waits-under-liars.md) | Where the time goes, what a shorter deadline buys, and why a successor must keep up. |
@@ -111,17 +112,22 @@ Start here. The later sections list the other entries by subject.
 | [Long links](long-links.md) | Keeping a maker's rate under loss: Cubic, BBR and the rest. |
 | [The cost of a tick](cost-of-a-tick.md) | What an idle operator spends on each peer. |
 | [Aligned ticks](aligned-ticks.md) | Sealing and proposing at the same moments, and what an idle network costs. |
+| [Holding the settled time](holding-the-settled-time.md) | *Partly replaced.* Why a leader can no longer choose its taker, and what takers pay for it. |
+| [What a cut owes](what-a-cut-owes.md) | Two cures for a hidden lane, and what each leaves open. |
+| [Short names](short-names.md) | *Partly replaced.* Why a shortened ID is only a hint. |
+| [One unit for both formats](one-unit.md) | Bundles in the pool, the ledger and the archive, and what the ledger's own scratch space costs. |
+| [The lane gate](lane-gate.md) | How an honest lane keeps bundles to their turn, where they wait, and what each limit counts. |
 
 ## Storage
 
 | Entry | Subject |
 |---|---|
 | [The log](log-sync.md) | Plain appends, and telling damage from a torn tail. |
-| [The page cache](page-cache.md) | The limit at 400,000 tx/s was writing to pages never touched before. |
+| [The page cache](page-cache.md) | *Replaced.* The limit at 400,000 tx/s was writing to pages never touched before. |
 | [The archive](archive-layout.md) | A feed and an index by ID in ten bytes a transaction. |
 | [History in a bucket](history-in-a-bucket.md) | What counts as confirmed, and how a volume is found among millions. |
 | [Volumes](volumes.md) | Fetched history in immutable files, and why some copying stays. |
-| [The speed of a refill](refill-speed.md) | Its profile, and a rate that follows what trading leaves. |
+| [The speed of a refill](refill-speed.md) | *Partly replaced.* Its profile, and a rate that follows what trading leaves. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
 | [The speed of an audit](audit-speed.md) | Serving, decoding and judging reports; the lab's checker; the TypeScript `Stream`. |
 | [Reading before asking](reading-before-asking.md) | Why an operator that was behind stayed so; the speed of followers and audits. |
@@ -129,11 +135,11 @@ Start here. The later sections list the other entries by subject.
 | [Fetching reports](fetching-reports.md) | Keeping history auditable while disks are replaced. |
 | [Scrubbing](scrub.md) | Finding damage while a good copy is left. |
 
-## Clients and load
+## Clients
 
 | Entry | Subject |
 |---|---|
-| [Serving clients](client-gateway.md) | Multi-proofs, fixed memory, and sampling signatures at the door. |
+| [Serving clients](client-gateway.md) | *Partly replaced.* Multi-proofs, fixed memory, and sampling signatures at the door. |
 | [A door and a desk](door-and-desk.md) | What replaced the gateway: check in batches, then admit. |
 | [The door link](door-link.md) | Doors in other processes, and the memory setting. |
 | [An event loop](event-loop.md) | 100,000 TLS clients without a goroutine each. |
@@ -142,59 +148,56 @@ Start here. The later sections list the other entries by subject.
 | [Its Stream](typescript-stream.md) | Wallets in a chain, one outcome for a send, and what it costs against format 1. |
 | [The Python client](python-client.md) | What it leaves out, the signature rule on libsodium, and its speed. |
 | [Quiet clients](quiet-clients.md) | Finding a dead connection with no heartbeats. |
-| [Too few operators](too-few-operators.md) | Telling a caller that its position may not be fair, with no acknowledgements and no false alarms. |
+| [Too few operators](too-few-operators.md) | *Partly replaced.* Telling a caller that its position may not be fair, with no acknowledgements and no false alarms. |
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [An EVM rollup](evm-rollup.md) | Blocks from entries alone, and a stream for each sender. |
 | [A Solidity verifier](solidity-verifier.md) | What it costs in gas, and which votes prove a fault. |
 | [A check of partial reads](check-of-partial-reads.md) | Liars, faults and floods; why sorting gives way, and `FollowAccount` keeps its index. |
 | [The feed filtered by account](account-filter.md) | A long poll on followers, its index, and 10,000 readers. |
 | [The page for support staff](support-page.md) | What the browser verifies, and what the follower does. |
-| [Grants](grants.md) | How wallets and passkeys trade, and why a revocation is permanent. |
+| [Grants](grants.md) | *Partly replaced.* How wallets and passkeys trade, and why a revocation is permanent. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
-| [Holding the settled time](holding-the-settled-time.md) | Why a leader can no longer choose its taker, and what takers pay for it. |
-| [What a cut owes](what-a-cut-owes.md) | Two cures for a hidden lane, and what each leaves open. |
-| [Short names](short-names.md) | Why a shortened ID is only a hint. |
 | [Reading bundles](reading-bundles.md) | Who checks signatures, what the audit adds, and what released readers see after the seam. |
-| [One unit for both formats](one-unit.md) | Bundles in the pool, the ledger and the archive, and what the ledger's own scratch space costs. |
-| [The lane gate](lane-gate.md) | How an honest lane keeps bundles to their turn, where they wait, and what each limit counts. |
-| [A cancel that overtook its order](own-order.md) | Keeping a caller's order in the Go client. |
-| [The same in TypeScript](typescript-call-order.md) | Four causes, from Web Crypto to relays. |
-| [Own order through a restart](own-order-through-a-restart.md) | Six causes of swapped calls, in the clients, the desk and the relay. |
-| [Overload](overload.md) | Refusing the same transactions at every operator. |
-| [Shedding by queues](shedding-by-queues.md) | Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
-| [Reopening the door](reopening-the-door.md) | Why the narrow room starts the advice only in a surge, and a trial that could not have shown otherwise. |
-| [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
-| [Refusing at the sender](advice.md) | Why no door could reach the target, and what broke the door that remains. |
-| [A window for the client](client-window.md) | Holding back without losing a burst, and seven wrong guesses. |
-| [Refusing by the frame](refusing-by-the-frame.md) | One mark for a refused frame and one queue for a connection, and why a crowd still costs too much to refuse. |
-| [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
-| [One level](level.md) | One controller, and usual rates in place of heaviest first. |
-| [Full processors](full-processors.md) | Why an overload collapsed when processors were the limit. |
-| [The cure, on one machine](the-cure-on-one-machine.md) | Surges, deaths and liars at five and nine operators, beside release 5c5849b. |
-| [A door's lease](door-lease.md) | Why a door refuses by itself, and how its refusals kept clients from leaving. |
+| [A cancel that overtook its order](own-order.md) | *Replaced.* Keeping a caller's order in the Go client. |
+| [The same in TypeScript](typescript-call-order.md) | *Partly replaced.* Four causes, from Web Crypto to relays. |
+| [Own order through a restart](own-order-through-a-restart.md) | *Replaced.* Six causes of swapped calls, in the clients, the desk and the relay. |
 | [One stamp, and the 202](one-stamp-and-the-202.md) | Answering by the same facts that the promises count. |
-| [Admitting bundles](admitting-bundles.md) | Lots for some and an allowance for chains, and why chains with no window collapsed. |
-| [Cutting chains](cutting-chains.md) | Doors serve some chains whole and refuse the rest, and what still falls short. |
-| [Lots for chains](lots-for-chains.md) | One lot for a chain replaces pacing and the cut, and trouble makes no handshakes. The targets are still missed. |
-| [One limit on the backlog](one-limit-on-the-backlog.md) | Listing no more than has just become final, and the limits that it could not replace. |
-| [No operator to spare](no-operator-to-spare.md) | Letting the load grow only step by step while f are out. |
-| [Keeping promise 4 in a flood of chains](keeping-promise-4.md) | Eight causes of a breach, a purse for each connection, and why Streams with no window still get little. |
-| [Cutting back](cutting-back.md) | Why the level swung, and one agreed signal in place of a window for chains. |
-| [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
-| [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
-| [Bundles at full size](bundles-at-full-size.md) | What 21 real operators did with bundles, and each collapse that they showed. |
-| [The proof at full size](proof-at-full-size.md) | Each question that needed many machines after that, and its answer. |
-| [Getting past holes](getting-past-holes.md) | Why most of what doors admit from Streams with no window dies at the gate, and a trial that is not used. |
-| [Figures of earlier commits](figures-of-earlier-commits.md) | The runs that other entries cite, with their methods. |
-| [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window recovers slowly, and a cure that failed. |
 | [Outages with bundles](outages-with-bundles.md) | What held Streams back after a split or a blackout, and how long recovery takes. |
 | [The Go client's Stream](the-go-stream.md) | Signing a chain in parallel, keeping it from expiring, and gathering proofs. |
-| [Fixed costs](fixed-costs.md) | Two syncs fewer, an idle network's wake-ups, and when to take the heap's room. |
-| [Touching memory](touching-memory.md) | Taking a burst's memory in the time that trading leaves. |
-| [A simulator that can collapse](finite-processors.md) | Charging for work, and three mistakes in the model. |
-| [Late doors lower one level](one-level-for-late-doors.md) | All refuse the same frames, and feedback finds the capacity of full processors. |
-| [The backlog after an outage](backlog-after-an-outage.md) | What clients save up, and how it kept a network down. |
 | [Saying never](never.md) | Signing that an ID has no position, and three ways to get it wrong. |
+
+## Admission
+
+Most of these led to [allowances](allowances.md), which replaced them.
+
+| Entry | Subject |
+|---|---|
+| [Overload](overload.md) | *Replaced.* Refusing the same transactions at every operator. |
+| [Shedding by queues](shedding-by-queues.md) | *Replaced.* Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
+| [Reopening the door](reopening-the-door.md) | *Replaced.* Why the narrow room starts the advice only in a surge, and a trial that could not have shown otherwise. |
+| [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
+| [Refusing at the sender](advice.md) | *Replaced.* Why no door could reach the target, and what broke the door that remains. |
+| [A window for the client](client-window.md) | *Replaced.* Holding back without losing a burst, and seven wrong guesses. |
+| [Refusing by the frame](refusing-by-the-frame.md) | *Partly replaced.* One mark for a refused frame and one queue for a connection, and why a crowd still costs too much to refuse. |
+| [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
+| [One level](level.md) | *Replaced.* One controller, and usual rates in place of heaviest first. |
+| [Full processors](full-processors.md) | *Partly replaced.* Why an overload collapsed when processors were the limit. |
+| [The cure, on one machine](the-cure-on-one-machine.md) | Surges, deaths and liars at five and nine operators, beside release 0.4.0. |
+| [A door's lease](door-lease.md) | Why a door refuses by itself, and how its refusals kept clients from leaving. |
+| [Admitting bundles](admitting-bundles.md) | *Partly replaced.* Lots for some and an allowance for chains, and why chains with no window collapsed. |
+| [Cutting chains](cutting-chains.md) | *Replaced.* Doors serve some chains whole and refuse the rest, and what still falls short. |
+| [Lots for chains](lots-for-chains.md) | *Replaced.* One lot for a chain replaces pacing and the cut, and trouble makes no handshakes. The targets are still missed. |
+| [One limit on the backlog](one-limit-on-the-backlog.md) | *Partly replaced.* Listing no more than has just become final, and the limits that it could not replace. |
+| [No operator to spare](no-operator-to-spare.md) | *Replaced.* Letting the load grow only step by step while f are out. |
+| [Keeping promise 4 in a flood of chains](keeping-promise-4.md) | *Partly replaced.* Eight causes of a breach, a purse for each connection, and why Streams with no window still get little. |
+| [Cutting back](cutting-back.md) | *Replaced.* Why the level swung, and one agreed signal in place of a window for chains. |
+| [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
+| [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
+| [Getting past holes](getting-past-holes.md) | *Not used.* Why most of what doors admit from Streams with no window dies at the gate, and a trial that is not used. |
+| [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window recovers slowly, and a cure that failed. |
+| [Late doors lower one level](one-level-for-late-doors.md) | *Replaced.* All refuse the same frames, and feedback finds the capacity of full processors. |
+| [The backlog after an outage](backlog-after-an-outage.md) | What clients save up, and how it kept a network down. |
+| [The overload that is left](overload-that-is-left.md) | Where promise 4 and recovery still fail, and the cures that did not work. |
 
 ## Operating
 
@@ -203,6 +206,9 @@ Start here. The later sections list the other entries by subject.
 | [Daily work](daily-work.md) | A mistyped data folder, a renewed certificate, and other ordinary slips. |
 | [Signals and logs](signals-and-logs.md) | Why neither can stop a node. |
 | [Warnings and the manual](warnings-and-the-manual.md) | Defaults that a warning excused, and what was cut from the docs. |
+| [Rolling upgrades](rolling-upgrades.md) | *Partly replaced.* Links that agree on a version, and doors that drain and fill again. |
+| [One command for a release](one-command-release.md) | The tools, and what was run. |
+| [Whose word names a caller](trusted-proxies.md) | Forwarding headers and the PROXY protocol. |
 
 ## Speed
 
@@ -210,7 +216,7 @@ Start here. The later sections list the other entries by subject.
 |---|---|
 | [Real machines](machine-tuning.md) | Packets, cache misses, page faults and receive windows. |
 | [Five seconds of doubt](holding-lanes.md) | A defence against liars that slowed honest networks after every stall. |
-| [The pool's garbage](pool-garbage.md) | Holding millions of transactions cheaply for the collector. |
+| [The pool's garbage](pool-garbage.md) | *Replaced.* Holding millions of transactions cheaply for the collector. |
 | [The burst](the-burst.md) | Why one operator collapsed at 400,000 tx/s, cause by cause. |
 | [The burst with doors](the-burst-with-doors.md) | 100,000 clients, and two machines that disagreed. |
 | [The cost of a frame](cost-of-a-frame.md) | Doors at their memory limit, signatures in AVX2, and the timings of `POST` and `Stream`. |
@@ -218,21 +224,27 @@ Start here. The later sections list the other entries by subject.
 | [The crowd on real machines](the-crowd-on-real-machines.md) | Eight runs, and why an operator that trails stays behind. |
 | [Late frames](late-frames.md) | Making a late or missing frame cost once, and not once for each lane. |
 | [The cost of a unit](cost-of-a-unit.md) | Small gains in a flat profile, the room of a large heap, and why the voter was not halved. |
-| [Doors first](doors-first.md) | How a slow or restarted operator gets back during a burst. |
+| [Doors first](doors-first.md) | *Partly replaced.* How a slow or restarted operator gets back during a burst. |
 | [An operator that is behind](trailing.md) | Five ways in which a frame cost more the later it was. |
-| [The figures of release 87afc58](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
+| [The figures of release 0.3.0](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
 | [Figures of release 0.5.0](figures-of-0-5-0.md) | Runs at full size that the manual used to give. |
 | [The baseline](baseline.md) | The first working version, beside the present one. |
 | [Timing what users call](interface-timings.md) | Submits, lookups, replay, audits, and a crowd of 10,000 clients. |
 | [Beside CometBFT](cometbft.md) | Rate and wait on one machine, with the same map. |
 | [Figures of the parts](figures-of-the-parts.md) | Benchmarks of the order, agreement, storage, audits and the clients. |
+| [Bundles at full size](bundles-at-full-size.md) | What 21 real operators did with bundles, and each collapse that they showed. |
+| [The proof at full size](proof-at-full-size.md) | Each question that needed many machines after that, and its answer. |
+| [Figures of earlier commits](figures-of-earlier-commits.md) | The runs that other entries cite, with their methods. |
+| [Fixed costs](fixed-costs.md) | Two syncs fewer, an idle network's wake-ups, and when to take the heap's room. |
+| [Touching memory](touching-memory.md) | Taking a burst's memory in the time that trading leaves. |
 
 ## Checking
 
 | Entry | Subject |
 |---|---|
 | [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
+| [A simulator that can collapse](finite-processors.md) | Charging for work, and three mistakes in the model. |
 | [Simulating bundles](simulating-bundles.md) | Liars that stay in, judges that can fail, and a restart that lost positions. |
 | [What more seeds found](simulator-findings.md) | Two halts, and the causes of slow resumption. |
 | [Three seeds](three-seeds.md) | Four causes of late resumption, and a halt that liars could cause. |
@@ -272,6 +284,19 @@ Start here. The later sections list the other entries by subject.
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |
 | [What the code relies on](dependency-review.md) | Syncs, TLS, WebSocket and signatures, read against their sources. |
-| [Rolling upgrades](rolling-upgrades.md) | Links that agree on a version, and doors that drain and fill again. |
-| [One command for a release](one-command-release.md) | The tools, and what was run. |
-| [Whose word names a caller](trusted-proxies.md) | Forwarding headers and the PROXY protocol. |
+
+## Bugs
+
+[Bugs by subject](bugs.md) lists the entry of each bug. These span many.
+
+| Entry | Subject |
+|---|---|
+| [The outside checks](outside-checks.md) | One script for each bug of release 0.3.0, before and after the fixes. |
+| [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 0.3.0. |
+| Changed tests, [first](changed-tests.md), [second](changed-tests-2.md), [third](changed-tests-3.md), [fourth](changed-tests-4.md), [fifth](changed-tests-5.md), [sixth](changed-tests-6.md), [seventh](changed-tests-9.md), [eighth](changed-tests-10.md) and [ninth](changed-tests-11.md) part | A second reading of every test that a fix changed. |
+| Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
+| [Allowances](testing-allowances.md), [doors](doors-under-test.md), and [disks and strands](disks-and-strands-under-faults.md) under test | What testers found in the new admission, doors, log and readers. |
+| The tests that 0.7.0 changed, for [its fixes](changed-tests-12.md), [its speed](changed-tests-13.md) and [a steadier burst](changed-tests-14.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
+| [Limits without a cure](limits-without-a-cure.md) | *Partly replaced.* A second reading of each argument that nothing can be done. |
+| [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
+| [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |

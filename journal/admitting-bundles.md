@@ -1,5 +1,7 @@
 # Admitting bundles
 
+> **Partly replaced** by [Allowances](allowances.md). Its pacing of chains is gone.
+
 ## The problem
 
 Admission refused frames by lot, the same at every operator. A lot punches holes in a chain of bundles, and all behind a hole is stuck until the horizon passes it. By then those have expired too.

@@ -1,5 +1,7 @@
 # Refusing at the sender
 
+> **Replaced** by [Allowances in the clients](client-allowances.md).
+
 ## The problem
 
 Offered 800,000 tx/s, 21 machines that carry 400,000 [ordered 111,000 and broke promise 4](congestion-collapse.md#at-800000-txs). Two rounds of work on

@@ -48,7 +48,7 @@ These are from the queue model in `admit`'s tests, unless they say otherwise.
 
 So the old one was deleted. `burst-with-f-down-is-refused` held: none of 5,946,752 calls was held back, and the longest wait was 486 ms.
 
-**At 21 operators on Zen 3,** from the lead's runs of d1b91442:
+**At 21 operators on Zen 3,** from runs of d1b91442:
 
 | Workload | Result |
 |---|---|

@@ -1,5 +1,7 @@
 # Another account's call passed one that waited
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 | | |
 |---|---|
 | Found by | A model fixer, in the witness's `client-order`. |

@@ -1,5 +1,7 @@
 # The gateway ended an ethers program, and served its batches one send at a time
 
+> **Partly replaced** by [A gateway keeps what it gave a hash for, and says "pending" only when it knows](gateway-queue.md). The gateway now resends from its disk, with no limit of ten minutes.
+
 **Found by** a model tester, with an unchanged ethers on real processes.
 
 ## A failure after the hash

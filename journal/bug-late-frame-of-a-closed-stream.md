@@ -1,5 +1,7 @@
 # A late frame of a closed stream was passed by the next
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 | | |
 |---|---|
 | Found by | A model tester of the doors, in [the fix for stalls](bug-a-stall-lists-out-of-turn.md). |

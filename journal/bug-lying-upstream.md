@@ -1,5 +1,7 @@
 # One lying upstream made a follower deny receipts
 
+> **Partly replaced** by [Signed clocks date a reader's certificates](signed-clocks.md). The empty call is gone.
+
 A model tester listed this at 5e0f9c8c, by reading. Heads are unsigned. So a node named with `--via` could withhold the feed and say that it was current, and the follower then said `ready` and `not_found` for receipted calls.
 
 ## The fix

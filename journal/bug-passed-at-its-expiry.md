@@ -1,5 +1,7 @@
 # A call that arrived at its expiry was passed
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 | | |
 |---|---|
 | Found by | A model tester of the record of clients' requests. |

@@ -1,5 +1,7 @@
 # A cancel passed an order that only some operators admitted
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 | | |
 |---|---|
 | Found by | The witness, in runs by the model that wrote the rework. The manual was then changed to allow it. |

@@ -1,5 +1,7 @@
 # A refusal that never counted kept its account waiting
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 | | |
 |---|---|
 | Found by | A model tester of answers, within the hour after [ordered streams](bug-r2-own-order-slips.md) came. |

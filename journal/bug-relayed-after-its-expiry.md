@@ -1,5 +1,7 @@
 # Honest lanes relayed an expired format 1 call, and it was never ordered
 
+> **Partly replaced** by [One horizon for both formats](one-horizon.md). This fix now holds only for calls that expired before edition 8.
+
 From edition 8, [one horizon](one-horizon.md) replaces this.
 
 | | |

@@ -1,5 +1,7 @@
 # A resend put an order behind its own cancel
 
+> **Replaced** by [Format 1's order is kept by the client alone](format-1-order-in-clients.md).
+
 - **Found by** a model tester from outside (W1), and by the author of the rework, who had allowed what was left of it in the manual (R2).
 - **How it showed.** The rework keeps the order of the calls on every connection. But when operators or a relay refused an order and admitted its cancel, the client sent the order again 3 s later, or to the next relay. It was then ordered after the cancel, with no error. In an overload that was [24% to 83% of all slips](own-order.md#overload).
 - **Cause.** A resend looked only at its own transaction. And Go went on writing to operators that had been behind for the order, so they got the cancel first when they recovered.

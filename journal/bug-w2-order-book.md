@@ -1,5 +1,7 @@
 # The example order book filled a nonce twice
 
+> **Partly replaced** by [Nonces for each key](nonces-for-each-key.md). Its nonce rule is gone.
+
 | | |
 |---|---|
 | Found by | A model's outside review of release 87afc58. |

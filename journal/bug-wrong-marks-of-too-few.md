@@ -1,5 +1,7 @@
 # The mark of reaching too few was wrong both ways
 
+> **Replaced** by [Counting reads](counting-reads.md).
+
 | | |
 |---|---|
 | Found by | Model testers. |

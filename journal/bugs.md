@@ -1,6 +1,6 @@
 # Bugs by subject
 
-Each entry is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. Those that are open are the [known issues](../docs/known-issues.md).
+Each entry is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. A fix is that of its time, and later designs have removed some, above all in admission. Those that are open are the [known issues](../docs/known-issues.md).
 
 ## Order, lanes and agreement
 
@@ -33,7 +33,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Clients dropped what they had accepted in an outage](bug-r3-backlog-dropped.md)
 - [Under faults, very many transactions share a batch](bug-r5-long-batches.md)
 - [A relay's clock switched off the marks on swapped calls](bug-relay-clock-hid-swaps.md)
-- [Honest lanes relayed an expired format 1 call, and it was never ordered](bug-relayed-after-its-expiry.md)
+- [Honest lanes relayed an expired format 1 call, and it was never ordered](bug-relayed-after-its-expiry.md) *(partly replaced)*
 - [Repeated answers kept slow links full long after a burst](bug-repeated-segments-fill-slow-links.md)
 - [A segment too large to send kept the network halted through restarts](bug-segment-too-large.md)
 - [Two IDs that ended alike stopped all ordering](bug-short-names-halt.md)
@@ -43,7 +43,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An operator that woke did not find out that a stand-in had used its key](bug-unnoticed-stand-in.md)
 - [A stolen key could not be replaced](bug-v6-stolen-key.md)
 - [Suspected levers for one operator or one client](bug-v7-suspicions.md)
-- [A resend put an order behind its own cancel](bug-w1-resent-out-of-turn.md)
+- [A resend put an order behind its own cancel](bug-w1-resent-out-of-turn.md) *(replaced)*
 - [Liars who plant cycles win close races (open: no rule can end it)](bug-w6-r9-tilt.md)
 - [A process that woke could vote where its stand-in did](bug-waking-beside-a-stand-in.md)
 
@@ -52,7 +52,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A 202 from an operator that was cut off came to nothing](bug-accepted-then-cut-off.md)
 - [A client gave up on calls that a relay had admitted](bug-admitted-call-given-up.md)
 - [An ID that began like an ordered one got no proof of never](bug-alike-id-gets-no-proof.md)
-- [Another account's call passed one that waited](bug-another-account-passes-a-waiting-call.md)
+- [Another account's call passed one that waited](bug-another-account-passes-a-waiting-call.md) *(replaced)*
 - [One liar halted the network with bare references](bug-bare-answers.md)
 - [The first call after a trader's wall clock stepped was refused](bug-client-clock-step.md)
 - [A bundle took a position in a closed period](bug-closed-expiry-took-a-position.md)
@@ -66,7 +66,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [After a sleep, a client called every fresh ID too far](bug-fresh-id-too-far-after-a-sleep.md)
 - [A full bundle was sent for each of its positions](bug-full-bundle-for-each-position.md)
 - [An idle client was stranded if all operators move at once](bug-idle-client-stranded.md)
-- [A late frame of a closed stream was passed by the next](bug-late-frame-of-a-closed-stream.md)
+- [A late frame of a closed stream was passed by the next](bug-late-frame-of-a-closed-stream.md) *(replaced)*
 - [`submit` signed by a wrong clock](bug-m3-submit-clock.md)
 - [The API description and the module gave no client that compiles](bug-m4-generated-clients.md)
 - [Clients called an ordered transaction expired](bug-n18-clients-say-expired.md)
@@ -79,12 +79,12 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Watches went unanswered, or closed the stream](bug-n28-unanswered-watches.md)
 - [One node could strand, fill or throttle a Python client](bug-one-node-holds-a-python-client.md)
 - [One operator's URL stopped all clients from starting](bug-one-url-stops-all-clients.md)
-- [A call that arrived at its expiry was passed](bug-passed-at-its-expiry.md)
+- [A call that arrived at its expiry was passed](bug-passed-at-its-expiry.md) *(replaced)*
 - [A client that was paused took the operators' clocks to be behind](bug-paused-client-clock.md)
 - [Two callers could never get a proof of never](bug-proofs-that-never-came.md)
 - [An entry from the feed did not equal its receipt's](bug-entries-unequal-after-an-outage.md)
 - [A liar that only the leader ignores delays proofs of never](bug-ignored-liar-delays-proofs.md) (open)
-- [A cancel passed an order that only some operators admitted](bug-r2-own-order-slips.md)
+- [A cancel passed an order that only some operators admitted](bug-r2-own-order-slips.md) *(replaced)*
 - [A call that was read just before a pause got no answer](bug-read-just-before-a-pause.md)
 - [After a slow spell, one hung operator stalled a Go reader for as long](bug-reader-stalled-after-a-slow-spell.md)
 - [A refusal with no verdict held a whole client](bug-refusal-with-no-verdict.md)
@@ -102,7 +102,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Passwords in errors, hidden causes, wrong clocks and slow pages](bug-v5-m2-m3-client-causes.md)
 - [Transactions got neither receipt nor refusal](bug-w3-w4-unanswered.md)
 - [An operator that woke from a pause called valid expiries too far](bug-woken-says-expiry-too-far.md)
-- [The mark of reaching too few was wrong both ways](bug-wrong-marks-of-too-few.md)
+- [The mark of reaching too few was wrong both ways](bug-wrong-marks-of-too-few.md) *(replaced)*
 
 ## Overload and admission
 
@@ -174,7 +174,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Followers passed on no advice](bug-followers-pass-on-no-advice.md)
 - [An idle follower missed a change of committee](bug-idle-follower-misses-handover.md)
 - [A follower that keeps reports never pruned on an idle network](bug-idle-follower-never-prunes.md)
-- [One lying upstream made a follower deny receipts](bug-lying-upstream.md)
+- [One lying upstream made a follower deny receipts](bug-lying-upstream.md) *(partly replaced)*
 - [Followers said `ready` and `not_found` for receipted transactions](bug-n24-stale-followers.md)
 - [`follow --from` was not stored](bug-n25-from.md)
 - [Two followers bounced each transaction](bug-n27-bouncing.md)
@@ -254,7 +254,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An operator that had moved came back on its old ports](bug-moved-operator-old-ports.md)
 - [Under `ulimit -v`, operators died of their next thread](bug-no-addresses-for-threads.md)
 - [A healthy leader was replaced 2 s after all keys changed](bug-r7-leader-lost-after-rotation.md)
-- [A refusal that never counted kept its account waiting](bug-refusal-never-released.md)
+- [A refusal that never counted kept its account waiting](bug-refusal-never-released.md) *(replaced)*
 - [A release's checksums depended on the builder's umask](bug-release-depends-on-umask.md)
 - [Retired keys forged receipts and proofs of never (partly open)](bug-retired-keys-forge.md)
 - [The note beside the key was ignored just after a rotation](bug-retired-keys-note-ignored.md)
@@ -292,7 +292,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The support page showed another account's call for a ref, and judged by the browser's clock](bug-support-page-shows-another-call.md)
 - [Any trader could back out of a taker that the example book held](bug-taker-backs-out.md)
 - [Default nonces had two scales](bug-two-scales-of-nonces.md)
-- [The example order book filled a nonce twice](bug-w2-order-book.md)
+- [The example order book filled a nonce twice](bug-w2-order-book.md) *(partly replaced)*
 
 ## The rollup
 
@@ -302,7 +302,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An executor on a full disk spun in silence](bug-executor-spins-on-a-full-disk.md)
 - [Five faults at the edges of the gateway's fixes](bug-gateway-behind-edges.md)
 - [A gateway that read from followers was behind for ever](bug-gateway-behind-followers.md)
-- [The gateway ended an ethers program, and served its batches one send at a time](bug-gateway-breaks-ethers.md)
+- [The gateway ended an ethers program, and served its batches one send at a time](bug-gateway-breaks-ethers.md) *(partly replaced)*
 - [The gateway differed from go-ethereum, and passed probes while behind](bug-gateway-differs-from-go-ethereum.md)
 - [The gateway said "no" and "latest" when it did not know](bug-gateway-false-answers.md)
 - [A gateway simulated calls by its wall clock](bug-gateway-simulates-by-its-wall-clock.md)

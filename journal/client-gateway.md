@@ -1,5 +1,7 @@
 # Serving clients in fixed memory
 
+> **Partly replaced** by [A door and a desk, in place of the gateway](door-and-desk.md). Its multi-proofs remain, but its door is gone.
+
 ## Receipts
 
 A receipt of its own for each transaction is about 1 KB of certificate and 20 to 30 hashes of path, which is several times the transaction. So a stream sends each

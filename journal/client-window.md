@@ -1,5 +1,7 @@
 # A window for the client
 
+> **Replaced** by [Allowances in the clients](client-allowances.md).
+
 ## The problem
 
 At 5c5849b, five operators with a peak of 100,000 tx/s carried 4,000 to 12,000 when offered twice that, and did not recover. Clients kept sending whatever came back, and the advice went blind. An ablation showed that one change cured it: keep open only about 0.9 s of the client's recent receipts.

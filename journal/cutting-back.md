@@ -1,5 +1,7 @@
 # Cutting back
 
+> **Replaced** by [Allowances in the clients](client-allowances.md).
+
 ## The problem
 
 Past their peak, [21 operators](bundles-at-full-size.md) ordered a third of it, and the level swung between all and nothing. A trace of five real operators, four times a second, showed a period of 2.7 s and its cause.

@@ -1,5 +1,7 @@
 # Cutting chains
 
+> **Replaced** by [Allowances](allowances.md).
+
 [Lots for chains](lots-for-chains.md) has replaced both the cut and pacing.
 
 ## The problem

@@ -1,5 +1,7 @@
 # One signature for each bundle
 
+> **Not used.** For what is, see [A cheaper door](a-cheaper-door.md).
+
 **Question.** A maker with eight accounts signs each bundle once for each account in it, so the crowd has two signatures a frame. Signatures are 22% of an operator with AVX-512 IFMA, and were 44% on Zen 3. Should one delegated key sign for all of a maker's accounts?
 
 **Answer.** It would halve that work. It is **not built**, because every released reader would stop at the first such bundle.

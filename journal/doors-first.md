@@ -1,5 +1,7 @@
 # Doors first
 
+> **Partly replaced** by [Being behind](being-behind.md).
+
 [Being behind](being-behind.md) has since removed the backlog's wait for the doors, and replaced the rule for awaiting a checkpoint.
 
 ## The problem

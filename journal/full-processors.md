@@ -1,5 +1,7 @@
 # Overload when processors are the limit
 
+> **Partly replaced** by [Allowances](allowances.md). Its steering is gone.
+
 ## The problem
 
 [The level](level.md) held 95% of the capacity when the order was the limit. With one core for each operator, twice the capacity collapsed and broke promise 4.

@@ -1,5 +1,7 @@
 # Generations, and what the voter never loads
 
+> **Partly replaced** by [A flat pool, and segments with no pointers](flat-pool.md).
+
 [The flat pool](flat-pool.md) has since replaced the two tables, and given entries numbers in place of pointers.
 
 ## The problem

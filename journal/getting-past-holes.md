@@ -1,5 +1,7 @@
 # Getting past holes
 
+> **Not used.** For what is, see [Cheap holes](cheap-holes.md).
+
 ## The problem
 
 [Streams that ignore advice](keeping-promise-4.md#streams-with-no-window) got about a tenth of the peak in a surge.

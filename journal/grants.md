@@ -1,5 +1,7 @@
 # Grants
 
+> **Partly replaced** by [Nonces for each key](nonces-for-each-key.md). Keys of one owner no longer share a window of nonces.
+
 ## The problem
 
 Traders hold Ethereum keys and passkeys, and the network takes only Ed25519. Checking those curves at the doors would cost each operator 27 cores for secp256k1, or 13 for P-256, at 150,000 tx/s. A wallet would also ask its user about every order.

@@ -1,5 +1,7 @@
 # Holding the settled time
 
+> **Partly replaced** by [Takers after a stall](takers-after-a-stall.md). That replaces the two trials and "What is left".
+
 ## The problem
 
 A model reviewer and model testers showed two ways to beat a cancel despite a venue's delay.

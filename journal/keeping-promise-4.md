@@ -1,5 +1,7 @@
 # Keeping promise 4 in a flood of chains
 
+> **Partly replaced** by [Allowances](allowances.md). Its purses and its lots for chains are gone.
+
 ## The problem
 
 [A crowd of single calls](lots-for-chains.md#on-real-operators) with no window broke promise 4 now and then, and nobody had traced why. A flood could also try chains until one won its lot, and so got 8 to 16 times its share.

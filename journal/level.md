@@ -1,5 +1,7 @@
 # One level, and who is served in an overload
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 [Two controllers](advice.md) and [two overrides](reopening-the-door.md) steered one rate, with 27 timing constants, and shed the heaviest accounts first. Accounts are free, so a flood with

@@ -1,5 +1,7 @@
 # Do the limits that are said to have no cure really have none?
 
+> **Partly replaced** by [The limits, checked again](limits-checked-again.md). That has the present verdict on most rows.
+
 A model that had written none of the arguments read each one, and looked for a cure that keeps the other promises. No cure below was built or run, but for those called tried, and [parts of the two for a follower's clock](bug-lying-upstream.md#a-slow-wall-clock).
 A quorum is q operators: 4 of 5, 7 of 9, or 15 of 21.
 

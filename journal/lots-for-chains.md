@@ -1,5 +1,7 @@
 # Lots for chains
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 Chains were [paced](admitting-bundles.md), and [cut](cutting-chains.md) if that failed. The cut had an agreed number of its own, applied only while chains were a tenth of the load, and refused innocent chains and cancels.

@@ -1,5 +1,7 @@
 # When the quorum has no operator to spare
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 [The window](one-limit-on-the-backlog.md) ended the collapse with [one operator dead and one slow](bug-one-dead-one-slow.md), but most runs still broke promise 4 by a second or two. Traces of five real operators, 20 times a second, showed three causes.

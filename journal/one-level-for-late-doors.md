@@ -1,5 +1,7 @@
 # Late doors lower one level
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 Offered twice its peak by clients with no window, 5c5849b ordered about a tenth of it. [Ordered streams](own-order.md) caused most of that. With them turned off, five operators of one core still ordered only 37,000 to 60,000 tx/s in most seconds, where 100,000 had held. A trace showed why:

@@ -1,5 +1,7 @@
 # One limit on a lane's backlog
 
+> **Partly replaced** by [Allowances](allowances.md). Its steering is gone.
+
 ## The problem
 
 A model tester found that [one dead operator and one slow one stall a burst](bug-one-dead-one-slow.md) for up to 21 s. Five limits already stood on the backlog. Four were rates that only shaped a wish, which the poll could outvote, and the strictest was off for a second after any stall.

@@ -1,5 +1,7 @@
 # A commit in one round
 
+> **Not used.** For what is, see [The agreement protocol and its quorum](agreement-and-quorum.md).
+
 **Problem.** At 150,000 tx/s on the world map a receipt takes 439 ms at p50 and 519 at p99, and the aim is 400 and 500. Nearly all of
 that is the network. [An estimate](agreement-and-quorum.md) said that one round of votes in place of two would save 63 and 56 ms.
 

@@ -1,5 +1,7 @@
 # The order's index
 
+> **Partly replaced** by [A flat order](a-flat-order.md). The grouping by stamps remains, on other storage.
+
 **Problem.** The study took 3 to 4 us a transaction with 32-bit stamps and nothing ever freed. An operator has 7 to 15 us
 for everything, and the real rule needs 62-bit stamps, ties and snapshots.
 

@@ -1,5 +1,7 @@
 # Shedding load alike at every operator
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 Whatever one operator admits, all must order. So the network carries the union of what its operators admit, and a limit that each sets from its own

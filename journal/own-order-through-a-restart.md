@@ -1,5 +1,7 @@
 # One account's order through a restart of every operator
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 **Problem.** A model tester had eight Go clients, of one account each, send 3,000 tx/s to five operators on two cores. Five times the operators all hung, were killed and came back.
 Up to 3,476 of about 90,000 calls were then ordered behind a later call of their account. Both calls had receipts, and nobody lied.
 

@@ -1,5 +1,7 @@
 # A cancel that overtook its own order
 
+> **Replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md).
+
 ## The problem
 
 With a cancel sent 50 ms after its order and three 300 ms drops of the trader's line, the Go client put the cancel first 21 times in 700, with no error.

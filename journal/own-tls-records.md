@@ -1,5 +1,7 @@
 # A stream's own TLS records
 
+> **Not used.** For what is, see [A cheaper door](a-cheaper-door.md).
+
 **Built (708b9cf6), and [removed](#why-it-was-removed).** `crypto/tls` protects every record again. Up to that section, this entry describes the design as it was.
 
 **Problem.** `crypto/tls` took 2.3 µs of the 22 that a frame cost a door, mostly in cache misses on a connection that is in no cache. It allocated two objects for each read, and kept its handshake's buffers for good. With 100,000 clients those made [the collector's work](cost-of-a-frame.md#the-collector). That entry declined a record layer of our own, as a protocol that we would have to get right.

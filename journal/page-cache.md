@@ -1,5 +1,7 @@
 # The log and the page cache
 
+> **Replaced** by [Direct writes, and one copy of the newest bodies](direct-writes.md).
+
 ## How I knew
 
 On 21 machines at a steady 400,000 tx/s, the share of time spent syncing rose from 33% to 80% within ten seconds, and the lag with it. Nothing else had changed.

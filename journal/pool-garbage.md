@@ -1,5 +1,7 @@
 # The pool's cost to the garbage collector
 
+> **Replaced** by [A flat pool, and segments with no pointers](flat-pool.md).
+
 **Problem.** At 220,000 tx/s on real machines, allocation and marking took about 2 µs a transaction, and half of the marking was in finding the object behind a pointer.
 
 **Choice.** The pool's hash slots hold a number, and the pointers lie in pages in about the order of arrival, so the collector meets neighbours together (9093b6c).

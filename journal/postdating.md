@@ -1,5 +1,7 @@
 # Postdating a short machine's lane
 
+> **Not used.** For what is, see [Five faults, leg by leg](five-faults-leg-by-leg.md).
+
 **This design lost, and is removed.** c47ba714 is the last commit that changed it. It cut the p99 by a fifth beside one slow machine, on one host. But it gained nothing in any burst on 21 machines, and it weakened promise 7, which had to say that a call reaches a postdated operator at its stamp. A tester also found that one lying leader could make short lanes postdate, and that four machines of 13 that fell short together all did so. The tilt below rests on there being only one.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The speed of a refill
 
+> **Partly replaced** by [Old data on spare cores](spare-cores.md).
+
 [Spare cores](spare-cores.md) replaced the rates that this entry describes.
 
 The target for a refill from peers is 400 MB/s on 8 cores. It is **missed**: a refill runs at about 65.

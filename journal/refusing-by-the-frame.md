@@ -1,5 +1,7 @@
 # Refusing by the frame
 
+> **Partly replaced** by [Nodes keep no order for format 1](no-order-in-nodes.md). Its queues are gone.
+
 ## The problem
 
 In 5c5849b a refused transaction cost more than an admitted one. On an ordered stream each ID went into two maps and a watch, and each that waited into two more maps at the replica.

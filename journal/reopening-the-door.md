@@ -1,5 +1,7 @@
 # Reopening the door without starting the advice
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 After an outage the door [reopens by degrees](fault-runs-on-real-machines.md#four-more-runs), so that saved-up retries cannot break promise 4. The governor took that narrow room for

@@ -1,5 +1,7 @@
 # Rolling upgrades, and doors that come back
 
+> **Partly replaced** by [Old editions admit nothing, and old peers get no code](old-editions.md). What served peers before 0.6.0 is gone.
+
 ## The problem
 
 In an operator's trial of 5c5849b, two of five upgrading early halted the network, since links demanded equal versions.

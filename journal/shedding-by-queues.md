@@ -1,5 +1,7 @@
 # Shedding by the node's own queues
 
+> **Replaced** by [Allowances](allowances.md).
+
 ## The problem
 
 On [21 machines](fault-runs-on-real-machines.md), refusals outlasted a blackout by 15 s, with over half of the capacity idle. The governor

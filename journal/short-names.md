@@ -1,5 +1,7 @@
 # What to do when a short name clashes
 
+> **Partly replaced** by [Old editions admit nothing, and old peers get no code](old-editions.md). What served peers before 0.6.0 is gone.
+
 A lane mentions most runs by five bytes of their digest. A client finds two runs with one short name in about a second, and thousands of pairs in a minute: 2^28 hashes gave 32,686 pairs and one group of three. It chooses who gets each, and when. One pair [halted the network](bug-short-names-halt.md).
 
 The cure had to work beside peers of the last release, in either role, and for segments that are already in logs.

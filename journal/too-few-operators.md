@@ -1,5 +1,7 @@
 # Telling a caller who reached too few operators
 
+> **Partly replaced** by [Counting reads](counting-reads.md). The mark remains, with another rule.
+
 ## The problem
 
 A model that tested release 5c5849b as an operator closed four of five client ports to one trader. `submit` gave a receipt and no warning, though one operator alone had seen the order and could have held it.

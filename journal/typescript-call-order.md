@@ -1,5 +1,7 @@
 # Keeping a caller's order in the TypeScript client
 
+> **Partly replaced** by [Format 1's order, and the mark of reaching too few, in TypeScript and Python](format-1-order-in-typescript.md). Its order of signing and its replay still hold.
+
 ## The problem
 
 A cancel overtook its own order, with no error. There were four causes.

@@ -1,5 +1,7 @@
 # Why the burst fails
 
+> **Partly replaced** by [Where the time goes](where-the-time-goes.md). These figures are of the admission that 0.7.0 replaced.
+
 A step from 150,000 to 400,000 tx/s is partly refused, half refused with five dead, and trouble outlasts its cause. This entry traces that, and changes nothing. It replaces [the figures of 0.5.0](figures-of-0-5-0.md) as the account of the burst.
 
 In short:
