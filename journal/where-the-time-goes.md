@@ -181,3 +181,15 @@ Unequal machines decide these, so one machine cannot answer them.
 1. Which of the last changes gain when five die in the step, beside a slow machine, in restarts in turn, and when liars list a flood?
 2. On the final code, does each row of the tables hold, three times over for the headline rows, and for two minutes?
 3. What do the crowd's own connections cost with five dead, and what does an MTU of 1,500 carry?
+
+## An MTU of 1,500
+
+At 3181c103, 21 operators and 12 generators had 8 cores each, with AVX-512. The load rose in steps of 8 to 10 s, in one unchecked run.
+
+| Offered, in thousands | 50 | 100 | 150 | 250 | 400 |
+|---|---|---|---|---|---|
+| Ordered | 49 | 92 | 121 | 168 | 172 |
+| The median generator's p99, ms | 956 | 622 | 1,021 | | |
+| The worst generator was late by, s | 0.5 | 0.3 | 3.3 | 7.1 | 5.4 |
+
+Just before, the operators' machines sent each other plain TCP as fast as it went, with nothing else running. Each took in 210 to 706 Mbit/s, and the median one 376. An operator needs 340 at 150,000 and 800 at 400,000, and the mean generator must send 440 at 150,000. So the test network is full at about 150,000, before the product is. The median operator used about 3 of its 8 cores. The run does not show that the product carries more at that MTU.
