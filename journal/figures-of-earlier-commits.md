@@ -186,7 +186,7 @@ These are of 99d8330, on idle 32-core AMD EPYC machines without IFMA. Two networ
 
     bin/tidelab run workloads/collapse-surge.json --cores 1 --tick 8ms --sessions 2 --drain 3s --out runs/surge
 
-"No window" adds `--ignore-advice`, so clients [hold nothing back](../docs/errors.md#overload). Deaths are `collapse-die.json` without `--drain`, and lies are `collapse-liars.json` with `--liars-lead`. Other rows change the rates and the number of operators.
+"No window" adds `--ignore-advice`, so clients [hold nothing back](advice.md). Deaths are `collapse-die.json` without `--drain`, and lies are `collapse-liars.json` with `--liars-lead`. Other rows change the rates and the number of operators.
 
 The peak is the most that a healthy network held for 4 s with nothing refused. In three runs of 5ecc238 it was 46,000, 52,000 and 52,000 tx/s at five operators, and 44,000 each time at nine. The table uses the medians.
 Trouble lasts 9 s, and the offer before and after is 40% of the peak. The dead stay dead. Each figure is one run, and a transaction counts where it was scheduled.

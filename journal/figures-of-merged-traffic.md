@@ -72,7 +72,7 @@ The target is to order 90% of the capacity when offered twice that, and to recov
 
 | Clients | Ordered, tx/s | Unanswered | Target |
 |---|---|---|---|
-| Follow [the advice](../docs/errors.md#overload), as both clients do | 412,000 | None | Met. Refusals ended within 2 s of the offer falling. |
+| Follow [the advice](advice.md), as both clients do | 412,000 | None | Met. Refusals ended within 2 s of the offer falling. |
 | Ignore it (`--ignore-advice`, at a1c7769) | 257,000 | 1.3 million, nearly all at one saturated generator | **Missed** |
 
 Five operators on one core each of a shared AMD EPYC machine hold 88,000 tx/s. Offered 176,000 by clients that ignore the advice, they ordered 75,000, and 84,000 with their heaps touched beforehand.

@@ -93,7 +93,7 @@ func (n *network) executeWith(t *testing.T, dir string, file Config) (result run
 	return result
 }
 
-// executeAsReleased is execute by 5e0f9c8c, which checks everything and keeps no record of a ration.
+// executeAsReleased is execute by 0.5.0, which checks everything and keeps no record of a ration.
 func (n *network) executeAsReleased(t *testing.T, dir string) {
 	unrationed := *n
 	unrationed.rationFrom = never

@@ -64,7 +64,7 @@ func TestADamagedFolderIsRefusedAndLeftAsItIs(t *testing.T) {
 	}
 }
 
-// The folder is from the release 5e0f9c8c, which executed the first four positions of lottery, with a restart after two.
+// The folder is from release 0.5.0, which executed the first four positions of lottery, with a restart after two.
 func TestAFolderOfTheFirstReleaseGoesOn(t *testing.T) {
 	r := open(t, copyOf(t, "testdata/5e0f9c8c"))
 	if number := r.chain.CurrentHeader().Number; number.Int64() != 3 || r.chain.Cursor() != 4 {

@@ -46,7 +46,7 @@ func (n *node) incomplete() string {
 		reason := fmt.Sprintf("no peer offers %d positions between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
 		// That release did not record the start that a backfill left out on purpose.
 		if start := (archive.Range{To: h.LostWithin.To}); slices.Equal(n.archive.Holes(start), []archive.Range{start}) {
-			reason += "; if retain was raised at the upgrade from release 87afc58, start once with the old size, which prunes to that size"
+			reason += "; if retain was raised at the upgrade from release 0.3.0, start once with the old size, which prunes to that size"
 		}
 		return reason
 	case n.scrubber.Status().Stuck:

@@ -64,7 +64,7 @@ func (a *Archive) Floor() wal.Floor {
 }
 
 // NoteLogged says that the log has a bundle of these blocks. The block just below the floor went
-// with its file, so if it is one of them, 5c5849b has fetched past the floor.
+// with its file, so if it is one of them, 0.4.0 has fetched past the floor.
 func (a *Archive) NoteLogged(blocks Range) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -362,7 +362,7 @@ func (a *Archive) recallPruning() error {
 	if err != nil {
 		return err
 	}
-	// The position just below a floor went with its file. If it is here, 5c5849b has fetched
+	// The position just below a floor went with its file. If it is here, 0.4.0 has fetched
 	// it again, which lowers no floor, or a crash has spared the file.
 	if back, held := a.held.merged.find(floor.Position - 1); held && !hollowed {
 		floor, a.first = wal.Floor{Position: back.From}, min(a.first, back.From)

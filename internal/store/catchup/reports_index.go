@@ -16,7 +16,7 @@ const (
 	// sparseFlag is in the byte before a place, which earlier releases left 0 and ignore.
 	sparseFlag = 1
 	// expectedMark stands for both blocks of a place that is none. Its addresses are instead a range of blocks that volumes have,
-	// or that are being mended. 5c5849b drops it as a bundle that is not held.
+	// or that are being mended. 0.4.0 drops it as a bundle that is not held.
 	expectedMark = math.MaxUint64
 	// indexEvery bounds the log that is surveyed again after a restart, in multiples of startEvery.
 	indexEvery = 8
