@@ -4,8 +4,8 @@ package tune
 
 import "math"
 
-func makeRoomy(_, _, _ int64) {}
-func useHugePages(int64)      {}
+func makeRoomy(_, _, _ int64, _ bool) {}
+func useHugePages(int64)              {}
 
 // Available knows of no limit on this system.
 func Available() int64 { return math.MaxInt64 }

@@ -22,6 +22,8 @@ const (
 type room struct {
 	most    uint64 // that is touched
 	touched uint64
+	// eager says that room for a burst is touched before the heap is busy. A load may leave no idle cores for that.
+	eager bool
 	// stride is the share of its room that this process fills between two collections. Operators allocate
 	// alike, so with the same stride they would all collect at once.
 	stride float64
@@ -42,7 +44,7 @@ func (r *room) look(live, unread uint64) {
 	r.busy = !r.quiet && live >= busyHeap+r.unread || r.busy && live >= busyHeap
 	r.live, r.unread = live, unread
 	// The runtime gives back what a shrunken heap does not need.
-	r.touched = min(r.touched, r.wanted()) / faultStep * faultStep
+	r.touched = min(r.touched, r.most, extent(r.ample())) / faultStep * faultStep
 }
 
 // least returns the goal below which the heap would thrash.
@@ -58,8 +60,11 @@ func (r *room) ample() uint64 {
 	if !r.busy {
 		return r.least()
 	}
-	return max(2*r.live, min(6*r.live, max(burstHeap, r.most/2)))
+	return max(2*r.live, min(6*r.live, r.burst()))
 }
+
+// burst returns the goal for a burst.
+func (r *room) burst() uint64 { return max(burstHeap, r.most/2) }
 
 // extent returns the memory that a heap takes at a goal. The runtime's own tables and the gaps take about an eighth more.
 func extent(goal uint64) uint64 { return goal + goal/8 + lead }
@@ -69,7 +74,12 @@ func extent(goal uint64) uint64 { return goal + goal/8 + lead }
 func (r *room) needed() uint64 { return min(extent(r.least()), r.most) }
 
 // wanted returns how much is touched in the end.
-func (r *room) wanted() uint64 { return min(extent(r.ample()), r.most) }
+func (r *room) wanted() uint64 {
+	if r.eager {
+		return min(max(extent(r.ample()), min(extent(r.burst()), mostEarly)), r.most)
+	}
+	return min(extent(r.ample()), r.most)
+}
 
 // goal returns how large the heap may grow before it is collected.
 func (r *room) goal() uint64 {

@@ -77,3 +77,21 @@ func TestABurstFindsItsRoomTouched(t *testing.T) {
 		t.Errorf("a burst finds %d MiB touched, and needs %d", r.touched/mib, r.needed()/mib)
 	}
 }
+
+func TestAnEagerHeapIsMadeReadyForABurstByIdleCores(t *testing.T) {
+	for most, want := range map[uint64]uint64{3400: 2912, 5984: 3398, 48000: 6144} {
+		r := room{most: most * mib, eager: true, quiet: true, stride: 1}
+		r.look(50*mib, 0)
+		r.touched = r.needed()
+		upTo, allowed := r.toTouch(0, 8)
+		if _, loaded := r.toTouch(0.5, 8); upTo/mib != want || allowed == 0 || loaded != 0 {
+			t.Errorf("with room for %d MiB it touches %d, for %v when idle and %v under load", most, upTo/mib, allowed, loaded)
+		}
+		if r.touched = upTo; r.goal() != 100*mib {
+			t.Errorf("a quiet heap's goal is %d MiB", r.goal()/mib)
+		}
+		if r.look(40*mib, 0); r.touched > extent(80*mib) {
+			t.Error("it does not touch again what the runtime may have given back")
+		}
+	}
+}
