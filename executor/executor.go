@@ -27,6 +27,7 @@ import (
 
 const (
 	defaultKeys            = 1 << 21
+	defaultGrants          = 1 << 26
 	defaultKeep, leastKeep = 64 << 30, 1 << 20
 )
 
@@ -39,6 +40,9 @@ type Config struct {
 	// Keys is how many keys may use any nonces, and at least 10,000. As many more may
 	// use fresh default nonces at a time. The default is 2,097,152.
 	Keys int
+	// Grants is how many grants and revocations are kept before new keys are refused. A key that has a grant can always
+	// be revoked. The default is 67,108,864. It can be changed only until it is reached.
+	Grants int
 	// KeepBytes is how much of the log stays on disk, and how much of the owners' events. The default is 64 GiB of each.
 	KeepBytes int64
 
@@ -89,6 +93,7 @@ type rules struct {
 	Origins []string      `json:"origins"`
 	Version int           `json:"version"`
 	Keys    int           `json:"keys"`
+	Grants  int           `json:"grants"`
 	Orders  int           `json:"orders"`
 	Delay   time.Duration `json:"delay"`
 }
@@ -153,10 +158,11 @@ func New(config Config) *Executor {
 	if c.files == nil {
 		c.files = disk.OS{}
 	}
-	x.state = state{Network: c.Venue.Network, Rules: rules{Name: c.Venue.Name, Version: c.Version, Keys: c.Keys}}
+	c.Grants = cmp.Or(c.Grants, defaultGrants)
+	x.state = state{Network: c.Venue.Network, Rules: rules{Name: c.Venue.Name, Version: c.Version, Keys: c.Keys, Grants: c.Grants}}
 	x.state.Rules.Origins = slices.Sorted(slices.Values(c.Venue.Origins))
 	x.nonces = newNonces(&x.store, c.Keys, &x.state.Time)
-	x.grants = grant.Table{Venue: c.Venue, Shelf: &x.shelf}
+	x.grants = grant.Table{Venue: c.Venue, Shelf: &x.shelf, MaxRecords: c.Grants}
 	x.sound, x.fail = context.WithCancelCause(context.Background())
 	c.KeepBytes = cmp.Or(c.KeepBytes, defaultKeep)
 	x.log.file = parts{files: c.files, path: x.path(logFile), keep: c.KeepBytes}

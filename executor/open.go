@@ -37,6 +37,8 @@ func (x *Executor) Open(execute func(*Call)) (err error) {
 		return errors.New("an executor needs a Dir, a Venue with its Network, and a function that executes calls")
 	case c.Keys < firstKeys:
 		return fmt.Errorf("an executor needs room for at least %d keys", firstKeys)
+	case c.Grants < 0:
+		return errors.New("an executor's limit of grants cannot be negative")
 	case c.KeepBytes < leastKeep:
 		return fmt.Errorf("an executor keeps at least %d MiB of events", leastKeep>>20)
 	case x.store.Err != nil:
@@ -86,8 +88,11 @@ func (x *Executor) openFiles() error {
 	case stored.Version > wanted.Version, stored.Version < wanted.Version && x.config.Upgrade == nil:
 		return fmt.Errorf("version %d of the venue's rules made it, and this program has version %d", stored.Version, wanted.Version)
 	}
-	if err := x.shelf.open(x.path(shelfFile), kept.Records, kept.Shelved); err != nil {
+	if x.grants.Recorded, err = x.shelf.open(x.path(shelfFile), kept.Records, kept.Shelved); err != nil {
 		return fmt.Errorf("%s: %w", shelfFile, err)
+	}
+	if x.grants.Recorded >= stored.Grants && wanted.Grants > stored.Grants {
+		return fmt.Errorf("it has reached its limit of %d grants, and may since have refused revocations, so that limit cannot rise", stored.Grants)
 	}
 	if err := x.mail.open(kept.Mail, x.state.Next); err != nil {
 		return fmt.Errorf("%s: %w", mailFile, err)

@@ -29,6 +29,8 @@ type Snapshot struct {
 	Released uint64 `json:"released"`
 	// Hash covers the tables, the nonces, the grants and the settings on which results depend.
 	Hash protocol.Hash `json:"hash"`
+	// Grants counts the grants and revocations that are kept, towards Config.Grants.
+	Grants int `json:"grants"`
 }
 
 func (s Snapshot) String() string {
@@ -63,7 +65,7 @@ func (s *saver) isFree() bool {
 func (s *saver) isRested() bool { return s.isFree() && time.Now().After(s.rested) }
 
 func (x *Executor) progress() Snapshot {
-	return Snapshot{Position: x.state.Next, Released: x.state.Released}
+	return Snapshot{Position: x.state.Next, Released: x.state.Released, Grants: x.grants.Recorded}
 }
 
 func (x *Executor) hasChanged() bool { return x.progress() != x.saver.at }

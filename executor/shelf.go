@@ -23,7 +23,7 @@ const filterBits = 1 << 27
 
 var shelfBucket = []byte("grants")
 
-// shelf keeps grants and revocations on disk, so that free owners cannot fill a table. It grows with the feed.
+// shelf keeps grants and revocations on disk, up to Config.Grants.
 // A record goes there only once a snapshot has it, so the shelf is never ahead of the snapshot.
 type shelf struct {
 	db *bbolt.DB
@@ -62,36 +62,37 @@ func createShelf(path string) error {
 }
 
 // open puts the last snapshot's records on the shelf, in case a crash came first, and checks that it then has a sum.
-func (s *shelf) open(path string, records map[string][]byte, sum uint32) error {
+// It returns how many records it has.
+func (s *shelf) open(path string, records map[string][]byte, sum uint32) (count int, err error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := createShelf(path); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if err := guarded(func() (err error) {
 		s.db, err = bbolt.Open(path, 0o600, nil)
 		return err
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	if err := s.put(records); err != nil {
-		return err
+		return 0, err
 	}
-	err := s.view(func(bucket *bbolt.Bucket) error {
+	err = s.view(func(bucket *bbolt.Bucket) error {
 		return bucket.ForEach(func(name, stored []byte) error {
 			var key protocol.PublicKey
 			if len(name) == 2*len(key) && key.UnmarshalText(name) == nil {
 				s.note(&key)
 			}
 			record, err := unseal(name, stored)
-			sum -= checksum(name, record)
+			sum, count = sum-checksum(name, record), count+1
 			return err
 		})
 	})
 	if err == nil && sum != 0 {
-		return ErrDamaged
+		return 0, ErrDamaged
 	}
-	return err
+	return count, err
 }
 
 func (s *shelf) note(key *protocol.PublicKey) {

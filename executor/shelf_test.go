@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"go.etcd.io/bbolt"
 
 	"tidewater/grant"
 	"tidewater/protocol"
@@ -143,5 +146,89 @@ func TestAShelfThatWasCutShortAtItsMakingIsMadeAgain(t *testing.T) {
 	runOnce(t, dir, granted, "granted")
 	if _, err := os.Stat(temporary); err == nil {
 		t.Error("the shelf was made in place, where a full disk could have left it unusable")
+	}
+}
+
+func TestAFullShelfTakesNoNewKeyAndLetsNoRevokedOneTrade(t *testing.T) {
+	t.Parallel()
+	const limit = 3
+	spare, late, withheld := keyOf(1), keyOf(2), keyOf(3)
+	until := func(key protocol.PublicKey, seconds protocol.Stamp) []byte {
+		return must(wallet.Grant(testVenue, key, (today + seconds*protocol.Second).Time()))
+	}
+	revoke, noRoom := func(key protocol.PublicKey) []byte { return must(wallet.Revoke(testVenue, key)) }, grant.ErrNoRoom.Error()
+	limited := func(dir string, grants int) *sums { return newSums(dir, nil, func(c *Config) { c.Grants = grants }) }
+	play := func(dir string, restarts bool) Snapshot {
+		s := limited(dir, limit)
+		must(0, s.open())
+		for position, step := range []struct {
+			key     protocol.PublicKey
+			payload []byte
+			want    string
+		}{
+			{desk, granted, "granted"}, {desk, granted, "granted"}, {desk, revoke(withheld), "revoked"}, {desk, revoke(withheld), "revoked"},
+			{spare, until(spare, 50), "granted"}, // which fills it
+			{late, until(late, 50), noRoom}, {desk, revoke(late), noRoom}, {withheld, until(withheld, 50), "the key is revoked"},
+			{spare, until(spare, 99), "granted"}, {spare, revoked, "revoked"}, {spare, revoked, "revoked"},
+			{desk, []byte("1"), "the key is revoked"}, {spare, []byte("1"), wallet.Account().String()}, {late, until(late, 50), noRoom},
+		} {
+			if got := must(s.send(step.key, step.payload)); !strings.Contains(got, step.want) {
+				t.Errorf("position %d: got %q, want %q", position, got, step.want)
+			}
+			if restarts && position%3 != 1 {
+				must(0, s.Close())
+				s = limited(dir, limit)
+				must(0, s.open())
+			}
+		}
+		must(0, s.Close())
+		return s.saved[len(s.saved)-1]
+	}
+	dir := t.TempDir()
+	if steady, restarted := play(t.TempDir(), false), play(dir, true); steady != restarted || steady.Grants != limit+1 {
+		t.Errorf("the copies saved %#v and %#v", steady, restarted)
+	}
+	if err := limited(dir, 100).open(); err == nil || !strings.Contains(err.Error(), "cannot rise") {
+		t.Errorf("raising a limit that was reached gives %v", err)
+	}
+}
+
+func TestALimitOfGrantsCanRiseUntilItIsReached(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for key := range 3 {
+		s := newSums(dir, nil, func(c *Config) { c.Grants = key + 2 })
+		must(0, s.open())
+		got := must(s.send(desk, must(wallet.Revoke(testVenue, keyOf(key)))))
+		if must(0, s.Close()); !strings.Contains(got, "revoked") {
+			t.Errorf("key %d: %s", key, got)
+		}
+	}
+}
+
+// BenchmarkShelf reports the size of grants.db for each record, and how long opening it takes. Give it -benchtime 1x.
+func BenchmarkShelf(b *testing.B) {
+	const records = 16 * maxUnshelved
+	for b.Loop() {
+		var s shelf
+		path, sum := filepath.Join(b.TempDir(), shelfFile), uint32(0)
+		must(s.open(path, nil, 0))
+		for count := 0; count < records; {
+			table := grant.Table{Revoked: map[string]bool{}} // revocations are the longer, and owners in order leave pages half empty
+			for range maxUnshelved {
+				table.Revoked[fmt.Sprintf("%064x/%v", count, desk)], count = true, count+1
+			}
+			sum += must(s.change(table.Records()))
+			must(0, s.put(table.Records()))
+		}
+		must(0, s.view(func(bucket *bbolt.Bucket) error {
+			b.ReportMetric(float64(bucket.Tx().Size())/records, "B/record")
+			return nil
+		}))
+		must(0, s.db.Close())
+		began := time.Now()
+		must(s.open(path, nil, sum))
+		b.ReportMetric(float64(time.Since(began))/records, "open-ns/record")
+		must(0, s.db.Close())
 	}
 }

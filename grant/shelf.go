@@ -7,7 +7,7 @@ import (
 )
 
 // Shelf is a store, usually on disk, for the records that a Table no longer keeps in memory.
-// A table that has one is never full, so strangers can shut no owner out.
+// A table that has one is bounded only by its MaxRecords.
 type Shelf interface {
 	// Get returns a record, or nil if there is none. After a failed read the venue must stop, and publish nothing more.
 	Get(name string) []byte

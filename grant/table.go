@@ -19,6 +19,9 @@ var (
 	ErrRevoked = errors.New("the key is revoked")
 )
 
+// ErrNoRoom refuses a new key once a Table has MaxRecords.
+var ErrNoRoom = errors.New("the venue has reached its limit of grants and revocations, and takes no new key")
+
 var (
 	errSender = errors.New("a grant must be sent by the key that it names")
 	errTaken  = errors.New("the key belongs to another owner")
@@ -41,6 +44,10 @@ type Table struct {
 	Opened map[protocol.PublicKey]int `json:"opened,omitempty"`
 	// Unshared counts the grants and revocations of opened owners.
 	Unshared int `json:"unshared,omitempty"`
+	// MaxRecords bounds a Shelf, unless it is zero. Recorded counts the keys that are granted and those that are revoked, on the Shelf
+	// too, so set it on loading. From MaxRecords on, no new key is taken. Any that has a grant can still be revoked, which
+	// at most doubles the count. Never raise a limit that was reached: a grant could then outlive its refused revocation.
+	MaxRecords, Recorded int `json:"-"`
 
 	verdicts map[string]*error // by payload
 }
@@ -86,9 +93,15 @@ func (t *Table) Apply(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 	switch {
 	case t.Opened[m.Owner] > KeysOfOwner:
 	case m.Revokes():
+		if !t.revoked(m.Owner, m.Key) {
+			t.Recorded++
+		}
 		put(&t.Revoked, pair(m.Owner, m.Key), true)
 	default:
-		earlier, _ := t.terms(m.Key)
+		earlier, known := t.terms(m.Key)
+		if !known {
+			t.Recorded++
+		}
 		put(&t.Grants, m.Key, Terms{m.Owner, max(m.Expiry, earlier.Expiry)})
 	}
 	if opened && t.Shelf == nil {
@@ -111,6 +124,8 @@ func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 	switch named, opened := t.Opened[m.Owner]; {
 	case t.Shelf == nil && !opened && !owned && t.size()-t.Unshared >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
 		return errFull
+	case t.MaxRecords > 0 && t.Recorded >= t.MaxRecords && !t.names(m):
+		return ErrNoRoom
 	case m.Revokes():
 		return nil
 	case named >= KeysOfOwner && !t.names(m):
