@@ -139,7 +139,7 @@ const trailStep, trailCalls, trailBlocks = 20 * time.Millisecond, 20_000, 300
 
 // timeReader returns how long after its block was due each selected call was read.
 func (n *network) timeReader(follower *Keeper, selector protocol.Selector, began time.Time) (trails []time.Duration) {
-	for next := uint64(0); next < trailBlocks*trailCalls && time.Since(began) < time.Minute; {
+	for next := uint64(0); next < trailBlocks*trailCalls && time.Since(began) < 15*time.Second; {
 		body, err := follower.Select(request(n.t.Context(), 1, fmt.Sprintf("%v&from=%d&wait=true", selector, next)))
 		if err != nil {
 			n.t.Log(err)
