@@ -61,3 +61,27 @@ func FuzzIssuersFile(f *testing.F) {
 		}
 	})
 }
+
+func TestHalfWrittenIssuersOpenNothingAndAHalfWrittenPassIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	eachCut := func(text string, check func(cut string)) {
+		for end := range len(text) {
+			for _, cut := range []string{text[:end], text[:end] + strings.Repeat("\x00", len(text)-end)} { // a power cut can leave zeros
+				must(t, os.WriteFile(path, []byte(cut), 0o600))
+				check(cut)
+			}
+		}
+	}
+	text := "free_calls = 300\nfree_bytes = 200000\n" + sampleIssuer + strings.ReplaceAll(sampleIssuer, testKey(1).Public().String(), testKey(2).Public().String())
+	eachCut(text, func(cut string) {
+		got, err := (&IssuersFile{path: path}).Read()
+		if err == nil && (!got.Names(testKey(1).Public()) || got.Free != protocol.Quota{Calls: 300, Bytes: 200_000}) {
+			t.Errorf("%q gives %v", cut, got)
+		}
+	})
+	pass := protocol.SignPass(protocol.Hash{1}, testKey(1), testKey(2).Public(), protocol.LeastFree, protocol.Second)
+	eachCut(pass.String(), func(string) {
+		_, err := ReadPass(path, protocol.Hash{1})
+		wantError(t, err, path)
+	})
+}
