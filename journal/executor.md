@@ -36,6 +36,21 @@ On 60 random feeds with grants, counters, default nonces and full sides, the new
 
 On five real operators, one copy was killed 20 times during 120,000 calls, and another ran into a limit on file size. Their logs and hashes equalled those of a steady copy and a replay. A reader that reconnected through the kills got the same 148,009 events as one that did not.
 
+## A limit for grants
+
+`grants.db` grew until the disk was full, which stops the whole venue. Owners are free, so strangers can fill any limit. What matters is what a full table does.
+
+| Option | Why, or why not |
+|---|---|
+| Forget grants that have expired | A flood chooses far expiries. A forgotten key could also trade for itself, or take another owner. |
+| Forget the oldest revocations | A grant carries no time of signing, so a thief could replay one. |
+| A limit in the file's bytes | Those differ among copies, with the moments of their snapshots. |
+| **Count records, and take no new key past the limit** | Chosen. A key that has a grant can still be revoked, which at most doubles the count. A revocation in advance is refused, but so is the grant that it would stop. |
+
+That last argument fails if the limit rises afterwards, so `Open` refuses to raise one that was reached. The price is that a flood can shut out new wallet keys for good. The default of 2^26 is therefore large: 33 keys for each of 2 million accounts. Four cores can check that many in an hour. Among issuers, strangers who get the whole default free part need nine hours, and ten days if they send the same calls to all 21 operators.
+
+The count is taken from the file at each start, and the limit is among the hashed settings. `BenchmarkShelf` gave 339 bytes and 625 ns at opening for each of 2 million revocations, in one run on a busy Zen 4. Nothing was run at the default limit.
+
 ## Speed
 
 A read that misses the cache takes 235 ns on these virtual machines, and 13 ns if many overlap. A call follows about ten links, so the floor is about 130 ns with perfect overlap, and 2.3 µs for a call that misses every time.

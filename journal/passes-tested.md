@@ -51,10 +51,22 @@ The manual promised more than holds in three places, and now says so. Bundles th
 
 In the first and third of those losses the generator ran 0.5 and 1.2 s late, so the machine was starved. The second is unexplained. The last runs of the second row alternated with the third row, at a quieter time, and show no difference.
 
+## Disk faults
+
+Another model that wrote none of passes added these, on five real operators. A holder renews its pass for each bundle, and a stranger sends bundles that are too large for the free part. The feed must hold exactly the holder's calls. Nothing broke. Both network tests fail if an unreadable file is made to count as an empty list.
+
+| Test | Faults while an issuer is replaced |
+|---|---|
+| `TestAnIssuerIsReplacedThroughBrokenFilesAndKills` | All five files at once: empty, cut in a key, ending in zeros, gone, and a folder. Each operator is killed, and refuses to start until its file is mended. One returns with no file, one with a number cut short, and then all are killed together. |
+| `TestAnIssuerIsReplacedThroughFullDisks` | A real full disk under all five files and one operator's data, with kills. `keygen` and `pass issue` fail on it, and leave nothing that passes for whole. |
+| `TestHalfWrittenIssuersOpenNothing…` | Every cut of an issuers file and of a pass, with and without zeros after it |
+
+A file that is cut at the end of a line or inside a number can still parse. It then names fewer issuers or smaller totals, and counts as one dissenting operator. Nothing can tell it from a file that was meant so.
+
 ## Not tried
 
 - Lying operators, beyond `workloads/spam.json`. A liar's forged passes cost 60 µs each on its own link, with no limit, as its other bad signatures do.
-- More than five operators, disk faults and table eviction.
+- More than five operators, table eviction, and a disk that hangs or gives EIO under the issuers' file.
 - The rollup's gateway, beyond its own test. C and Rust.
 - The cost with no issuer was only read: an atomic load for each unit, a lock for each tick, and a short message to each peer every second.
 - An operator that has not yet heard the issuers keeps what it refuses as behind, for a later bundle to pick up. Two tries got no spam in that way.

@@ -53,5 +53,5 @@ None of the book's tests is gone. One asks less: a torn line at the log's end wa
 
 - **1,000,000 calls a second** with 2 million accounts. A quarter of the executing goroutine waits in the prefetch instruction. I guessed that issuing each call's prefetches together would overlap their page walks. It took 21.3 s against 21.5 s in one pair of runs, so it was dropped. The fixes above were not timed on a quiet machine.
 - A taker passes over 10,000 later prices in 100 µs. Avoiding that needs a second index of levels on every order's path.
-- `grants.db` has no limit. Forgetting a revocation would revive its key, and refusing one would let strangers stop it.
+- `grants.db` had no limit, and [has one now](executor.md#a-limit-for-grants).
 - Not tried: power cuts on a real disk, a follower that forges whole pages, passkeys, and the memory of a flood at every limit.
