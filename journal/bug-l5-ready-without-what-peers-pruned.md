@@ -5,7 +5,7 @@
 | Found by | A model tester, in an earlier round. |
 | How it showed | `ready` and `lost_positions 0`, with `retain = all`. |
 | Cause | What f+1 peers had pruned was excused whatever the setting. |
-| Fix | Fixed before this round’s fixes began: such positions are lost to it. |
+| Fix | Fixed before these bugs were taken up: such positions are lost to it. |
 | Test | `TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll` |
 | Cost | It stays not ready until it is given a `retain`. |
 | Tried and failed | Nothing. |

@@ -1,13 +1,13 @@
 # Gaps and contradictions
 
-A model listed where the manual of release 87afc58 promised less than the brief, excused a loss, or contradicted itself. Each is settled here by reading today's manual and tests; none had a run of its own.
-**Open** means that it is among the [known issues](../README.md#known-issues). A **limit** is outside the brief's promises, and stays in the manual.
+A model listed where the manual of release 87afc58 promised less than the requirements, excused a loss, or contradicted itself. Each is settled here by reading today's manual and tests; none had a run of its own.
+**Open** means that it is among the [known issues](../docs/known-issues.md). A **limit** is outside the required promises, and stays in the manual.
 
 | | The caveat | Today |
 |---|---|---|
 | G1 | Liars who plant cycles win close races | **Open**: [tilt](bug-w6-r9-tilt.md). |
 | G2 | Cycles keep one batch open | No bound is possible under promise 3, and [a batch now closes when it may](bug-r5-long-batches.md). |
-| G3 | "Received" leaves out what was refused | Kept, as the brief lets new transactions be refused. A refusal no longer lets [a cancel pass its order](bug-r2-own-order-slips.md) unless an operator lies, which is **open**. |
+| G3 | "Received" leaves out what was refused | Kept, as promise 5 lets new transactions be refused. A refusal no longer lets [a cancel pass its order](bug-r2-own-order-slips.md) unless an operator lies, which is **open**. |
 | G4 | No secrecy or priority for cancels; a forwarded POST is not fair | Limits. A forwarded answer [says so](bug-m5-silent-defaults.md). |
 | G5 | Waits pass 5 s | Fixed for five [lying leaders](bug-t2-lying-leaders.md) at ticks up to 100 ms. **Open** beyond that, and on saturated processors. |
 | G6 | 400,000 tx/s is missed | A limit: it has not run at 21 operators. |

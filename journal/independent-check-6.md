@@ -32,4 +32,4 @@ Two runs ended with an alarm, where the checker asks for more than the documents
 - In 522745 the clock in a new door's Heads stepped back 11 ms, before it was ready.
 - In 891010 a blackout came just after two operators were replaced. Both refused to start again, saying that their keys were retired, and the rest recovered unaided. So a leaver that has stopped no longer serves the handover.
 
-The [known issues](../README.md#known-issues) were not provoked, and this check closes none of them.
+The [known issues](../docs/known-issues.md) were not provoked, and this check closes none of them.

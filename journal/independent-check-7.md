@@ -48,4 +48,4 @@ It used two earlier checkers, with three to eight cores of one busy machine for 
 All counts but the last row's are from the ten runs without separate doors. Order is judged by what operators had read: 290 pairs were overturned while still unread in the sockets, by leads of up to 87 ms.
 
 **Not run:** liars and tilt (8), but for twins; overload and full load; many machines; slow links; upgrades; retention; full disks; wrong clocks.
-The [known issues](../README.md#known-issues) were not provoked on purpose, and this check closes none of them.
+The [known issues](../docs/known-issues.md) were not provoked on purpose, and this check closes none of them.

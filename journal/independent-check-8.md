@@ -62,4 +62,4 @@ Nothing sent after the surge got a receipt in any of the five overloaded runs wi
 | Outbound proxies | Squid, a password, Node's variables, and proxies that refuse, hang or send junk. | Held. A refusal whose body never ends is reported as no answer. |
 
 **Not run:** 21 operators; TypeScript under faults; liars and tilt (8), but for twins; many machines; retention; full disks; wrong clocks.
-This check closes none of the [known issues](../README.md#known-issues).
+This check closes none of the [known issues](../docs/known-issues.md).

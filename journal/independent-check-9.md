@@ -45,7 +45,7 @@ Use from the manual alone, with bad IDs, proofs, expiries and bodies, gave clear
 - Before the seam, a stream with an open call can be shed as `busy`, where the manual says `not_enabled`.
 
 **Not run:** 21 operators; several liars; tilt, and promises 3, 6 and 7 between traders; wrong clocks; power cuts; full disks; browsers; many machines.
-This check closes none of the [known issues](../README.md#known-issues).
+This check closes none of the [known issues](../docs/known-issues.md).
 
 ## After the core's rework
 

@@ -47,7 +47,7 @@ These were only read, and not played:
 ## What is left
 
 - **Receipts can be late after an overload.** At 21 operators, two of twelve generators got receipts for calls of the overload 6 to 13 s after sending them. Operator 13 joined from a checkpoint just then. Five operators with a pause and a restart did not show it.
-- **A new network of both releases makes no first block.** That was so before this round too. Upgrading a running network works.
+- **A new network of both releases makes no first block.** That was so before allowances too. Upgrading a running network works.
 - **A socket that stays full counts as a wait of 250 ms at the door,** and its client can bring that about. Two tries to begin a limit in that way failed.
 - A client that forwards can be cut to a newcomer's share by its one operator, in a real overload.
 - Not played: lying operators' wishes and slow leaders, splits, blackouts, moves between separate doors in an overload, and floods in format 1.

@@ -41,7 +41,7 @@ func TestClientsAloneOpenTheValveAndOverturnNothing(t *testing.T) {
 	}
 }
 
-// The brief lets no operator push its own trade ahead. With planted cycles, liars win the closest races.
+// No operator should be able to push its own trade ahead. With planted cycles, liars win the closest races.
 func TestLiarsOverturnNoLead(t *testing.T) {
 	for _, setting := range []string{"one-frankfurt/calm", "five-spread/calm"} {
 		t.Run(setting, func(t *testing.T) {
