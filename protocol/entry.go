@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -14,8 +15,20 @@ type Entry struct {
 	ID       ID     `json:"id"`
 	Ref      Ref    `json:"ref"`
 
-	unlimited bool // see Proven.NoteEditions
+	unlimited mark // see Proven.NoteEditions
 }
+
+// mark is a flag that == does not see, so that an entry equals its saved copies. It is the sign of a zero.
+type mark float32
+
+func markIf(set bool) mark {
+	if set {
+		return mark(math.Copysign(0, -1))
+	}
+	return 0
+}
+
+func (m mark) isSet() bool { return math.Signbit(float64(m)) }
 
 // EntrySize is the size of an Entry's binary form.
 const EntrySize = 3*8 + len(ID{}) + len(Ref{})

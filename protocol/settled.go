@@ -95,7 +95,7 @@ func Releases(settled, placed Stamp, delay time.Duration) bool {
 // enabled bundles, it promises nothing: it is an arbitrary time in the 10 s before e.Time.
 func (e *Entry) Settled() Stamp {
 	settled := e.Time.WholeMilliseconds() - Millisecond - (maxSettledLag-e.Time%Millisecond)*Millisecond
-	if e.unlimited {
+	if e.unlimited.isSet() {
 		return settled
 	}
 	return settled + e.code()
@@ -108,7 +108,7 @@ func (e *Entry) code() Stamp { return codeOf(max(maxCode+1-e.Time%Millisecond, 0
 func (p *Proven) NoteEditions(g *Genesis) {
 	for i := range p.Entries {
 		if e := &p.Entries[i]; e.code() > 0 {
-			e.unlimited = !p.resultInTermOf(g, e.Position).HoldsTakers()
+			e.unlimited = markIf(!p.resultInTermOf(g, e.Position).HoldsTakers())
 		}
 	}
 }

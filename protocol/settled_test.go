@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"sort"
 	"testing"
 	"time"
@@ -91,7 +92,7 @@ func TestEntriesGiveTheSettledTimeAndTheirTimesNeverFall(t *testing.T) {
 	watermark, settled, last := sampleExpiry, Stamp(0), sampleExpiry
 	for range 100_000 {
 		watermark += Stamp(random.Int64N(int64([]Stamp{1, Millisecond, 30 * Millisecond, 12 * Second}[random.IntN(4)])))
-		entry := Entry{Time: EntryTime(watermark, settled), unlimited: true}
+		entry := Entry{Time: EntryTime(watermark, settled), unlimited: markIf(true)}
 		if entry.Time < last || entry.Time <= watermark || entry.Time >= watermark+2*Millisecond {
 			t.Fatalf("the time is %d after %d, at the watermark %d", entry.Time, last, watermark)
 		}
@@ -151,11 +152,15 @@ func TestOnlyAnEntryOfEdition8HoldsTakers(t *testing.T) {
 
 // A program of 0.6.0 may compare the feed's entries with those of its saved receipts.
 func TestAnOldEntryAfterALongOutageEqualsItsReceipts(t *testing.T) {
-	saved := Entry{Time: EntryTime(sampleExpiry, sampleExpiry-60*Second)}
-	page := Proven{Certificate: &Certificate{}, Entries: []Entry{saved}}
-	page.NoteEditions(sampleGenesis(5))
-	if read := page.Entries[0]; read != saved || read.Settled() != sampleExpiry-LongestStage {
-		t.Errorf("the feed has %+v, which gives %d", read, read.Settled())
+	g := sampleGenesis(5)
+	for lag := Stamp(0); lag <= 60*Second; lag += Millisecond {
+		saved := Entry{Time: EntryTime(sampleExpiry, sampleExpiry-lag)}
+		page := Proven{Certificate: &Certificate{}, Entries: []Entry{saved}}
+		page.NoteEditions(g)
+		read := page.Entries[0]
+		if read != saved || !reflect.DeepEqual(read, saved) || !map[Entry]bool{saved: true}[read] || read.Settled() != sampleExpiry-min(lag, LongestStage) {
+			t.Fatalf("the feed has %+v, which gives %d", read, read.Settled())
+		}
 	}
 	if longest := (Entry{Time: LimitedEntryTime(sampleExpiry, MaxStamp)}); longest.code() != maxCode {
 		t.Errorf("the longest limit has the code %d", longest.code())

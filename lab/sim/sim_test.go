@@ -5,8 +5,6 @@ import (
 	"maps"
 	"strings"
 	"testing"
-
-	"tidewater/internal/knownbug"
 )
 
 func mustPass(t *testing.T, s Scenario) Outcome {
@@ -22,19 +20,10 @@ func TestSeeds(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed != lateProofSeed {
-				mustPass(t, Draw(seed))
-			} else if broken := Run(Draw(seed), nil).Violation; broken == nil || broken.Rule != RuleOutcome {
-				t.Fatalf("got %v; if the known bug is gone, take it out of docs/known-issues.md", broken)
-			} else {
-				knownbug.Always(t, broken)
-			}
+			mustPass(t, Draw(seed))
 		})
 	}
 }
-
-// lateProofSeed has a liar that only the leader ignores.
-const lateProofSeed = 6
 
 func TestField18OneSeedGivesOneHistory(t *testing.T) {
 	t.Parallel()
