@@ -122,7 +122,7 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 	// And so they would an old one, if a need that has lapsed still let it in.
 	needed := c.fetch.needed > 0 && l.now.Since-c.fetch.neededAt <= needLasts &&
 		(h.Height <= c.fetch.needed+maxCutSegments || len(from(c.segments, c.fetch.needed+1)) < maxCutSegments)
-	return needed || h.Height >= c.least && (timely && !l.out(h.Lane) || h.Height <= l.ackedBy(h.Lane, l.g.F()+1))
+	return needed || h.Height >= c.least && (timely && (!l.out(h.Lane) || l.soonOwed(h)) || h.Height <= l.ackedBy(h.Lane, l.g.F()+1))
 }
 
 // Add takes in a segment that is in the log.

@@ -30,6 +30,21 @@ type conduct struct {
 
 func (l *Lanes) out(lane int) bool { return l.standing.Grade(lane) == standing.Out }
 
+// soonOwed reports whether f+1 lanes go on acknowledging a lane that is out here, and h is within one cut of their acks.
+// Cuts will owe that segment, and a leader or voter that had dropped it would hold up each block for a round trip.
+func (l *Lanes) soonOwed(h *Header) bool {
+	c, acked := &l.chains[h.Lane], l.ackedBy(h.Lane, l.g.F()+1)
+	last := c.at(acked)
+	if len(last) == 0 || l.now.Clock-last[0].arrived > protocol.SpanOf(ackPatience) || h.Height > acked+maxCutSegments || c.forked() {
+		return false
+	}
+	ahead := stretch{wide: l.wideCuts}
+	for _, s := range from(c.segments, acked+1) {
+		ahead.units, ahead.calls = ahead.units+s.Txs, ahead.calls+s.Calls
+	}
+	return !ahead.full()
+}
+
 // Note takes a signed header, stored or not. A lane that is out is still heard.
 func (l *Lanes) Note(h *Header) {
 	c := &l.chains[h.Lane]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
 )
 
@@ -83,6 +84,37 @@ func TestALaneThatIsOutIsHeardButNotLetOffOnItsOwnWord(t *testing.T) {
 	}
 	if !w.lanes.out(4) {
 		t.Error("it is let off, with all its backlog, because one lane is 600 ms late")
+	}
+}
+
+func TestALaneThatIsOutIsTakenAheadOfItsAcksOnlyWhileTheyGoOnAndOnlyByACut(t *testing.T) {
+	for name, c := range map[string]struct {
+		shunned        time.Duration
+		runs, segments int // the runs in each segment, and how many are taken
+	}{
+		"empty":   {0, 0, maxCutSegments - 1},
+		"full":    {0, MaxSegmentTxs / pool.MaxRun, maxCutTxs / MaxSegmentTxs},
+		"shunned": {ackPatience, 0, 0},
+	} {
+		w := newWorld(t)
+		w.rounds(100*time.Millisecond, w.round(nothing, all...))
+		w.lanes.standing.Charge(4, standing.Burdened)
+		w.pass(c.shunned)
+		taken := 0
+		for range 2 * maxCutSegments {
+			for range c.runs {
+				w.writers[4].List(w.run(pool.MaxRun), w.now.Clock)
+			}
+			s := w.writers[4].Seal(w.now.Clock+1, nothing)
+			if !w.lanes.Wanted(&s.Header, s.Hash) {
+				break
+			}
+			w.lanes.Add(s)
+			taken++
+		}
+		if taken != c.segments {
+			t.Errorf("%s: %d segments are taken, not %d", name, taken, c.segments)
+		}
 	}
 }
 
