@@ -14,7 +14,7 @@ func (b *bench) blockAt(frontier protocol.Stamp) *consensus.Block {
 	return &consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Frontier: frontier}}, b.Genesis.N())}
 }
 
-// What one lane lists alone is not relayed until blocks come again, which can take longer than all of a relay's tries.
+// What one lane lists alone is not relayed until blocks can come again, which can take longer than all of a relay's tries.
 func TestARelayKeepsItsTurnUntilTheFirstBlockAfterAnOutage(t *testing.T) {
 	b := newBench(t).ready()
 	order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
@@ -26,6 +26,22 @@ func TestARelayKeepsItsTurnUntilTheFirstBlockAfterAnOutage(t *testing.T) {
 	b.pass(2 * relayRetry)
 	if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
 		t.Errorf("relayed %v", got)
+	}
+}
+
+// The first block starts their grace, and may be final only a second later.
+func TestRelaysBeginOnceTheLanesAllowABlockAfterAnOutage(t *testing.T) {
+	b := benchOf(t, 5).ready()
+	b.now.Clock, b.resumeUntil = maxLag+1, 1
+	for lister := 1; lister <= 4; lister++ {
+		if got := b.listed(); len(got) > 0 {
+			t.Fatalf("with %d lanes it relayed %v", lister-1, got)
+		}
+		b.hear(lister, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, uint64(10+lister))))
+		b.pass(2 * relayRetry)
+	}
+	if got := b.listed(); len(got) != 4 || b.state != Resuming {
+		t.Errorf("while %v it relayed %v", b.state, got)
 	}
 }
 

@@ -232,8 +232,8 @@ func (rl *relay) relays(few bool, stamp protocol.Stamp) bool {
 		return true
 	case Late:
 		return !few
-	case Resuming:
-		return !few || rl.finalLag() <= maxLag
+	case Resuming: // a grace begins with the cut, which may be final only a second later
+		return !few || rl.now.Clock-max(rl.lanes.Watermark(), rl.lanes.Supported()) <= maxLag
 	case Trailing: // only as the predecessor of what is swept
 		return rl.now.Clock-stamp <= maxLag
 	}
