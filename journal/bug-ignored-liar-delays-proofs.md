@@ -1,21 +1,43 @@
-# A liar that only the leader ignores delays proofs of never
+# A lane that the leader lacked delayed proofs of never
 
-**This is open.** Simulator seed 6 began to show it when [postdating](postdating.md) was removed, which moved its timing. It is an expected failure, with the same seed and limit. The run stops there, so its later checks are not made.
+Simulator seed 6 began to show this when [postdating](postdating.md) was removed, which moved its timing. Release 0.6.0 has the same rules for fetching and for counting.
 
-## What happens
+## What happened
 
 Five operators have a tick of 100 ms, and links of up to 99 ms.
 
-1. The liar gives the leader a badly signed bundle, so the leader alone puts its lane Out.
-2. The others still acknowledge that lane, so each cut owes it. The leader drops the author's copies, and must fetch them once f+1 acknowledge them. It then proposes nothing for 300 to 500 ms, about once a second.
-3. A block counts for at most 200 ms. So a grace period of 1 s took 1.5 s, and a unit's grace lasts up to two of those.
+1. The liar gave the leader a badly signed bundle, so the leader alone put its lane Out.
+2. The others still acknowledged that lane, so each cut owed it. The leader dropped the author's copies, and had to fetch them once f+1 acknowledged them. Its watermark then moved in steps of 300 to 500 ms.
+3. A block counts for at most 200 ms. So a grace period of 1 s took 1.5 s, and a unit's grace lasted up to two of those.
 
-A call that was never sent then had no proof 3 s after its expiry. Release 0.6.0 has the same rules for fetching and for counting, but I did not show the delay there.
+A call that was never sent then had no proof 3 s after its expiry. A liar does not need the forgery: it gets the same steps if it keeps its lane from the leader. So may a cut link.
 
-## Cures
+## The two fixes
+
+**An Out lane is stored ahead of its acks, while f+1 go on giving them.** It is stored by at most one cut, and still gets no ack and no relay. Once the acks have stopped for 1 s, it is dropped as before. So a flood that everyone shuns gains one cut at the start of its term.
+
+**The grace slides, from edition 8.** Let the last two restarts of the count be at the watermarks A and B, with x counted since B. At most x was counted between A and A + x, so whatever expired before A + x has had a whole period. It now dies once the watermark is also 2 s past it. A checkpoint holds no more than it did, and short blocks give the 1 to 2 s that they gave.
+
+`TestALaneThatTheLeaderLacksDelaysNoProofOfNever` gives the longest lags at the leader in 20 s, while the liar plants a bundle with no body in every tick:
+
+| Fix | Lane put Out: watermark | horizon | Lane withheld: watermark | horizon |
+|---|---|---|---|---|
+| None | 0.9 s | 2.8 s | 1.0 s | 3.5 s |
+| Storing ahead | 0.5 s | 2.5 s | 1.0 s | 3.5 s |
+| The sliding grace | 0.9 s | 2.8 s | 1.0 s | 2.8 s |
+| Both | 0.5 s | 2.4 s | 1.0 s | 2.8 s |
+
+Seed 6 passes with either.
+
+## What lost
 
 | Idea | Result |
 |---|---|
 | Fetch an Out lane's segments without the 40 ms of patience | The proof was still late. Not committed. |
-| The leader keeps an Out lane's own copies, unread, until f+1 acknowledge them | Not built. It ends the stalls, and needs a bound on what a liar can make it hold. |
-| Count the grace in quarters, so that it lasts 1 to 1.25 s | Not built. It changes the rules and the checkpoint. |
+| Keep an Out lane's copies unread until f+1 acknowledge them | Not built. It needs another queue, and what the copies lack is fetched only then. |
+| Count the grace in quarters, or slide it without the limit of 2 s | Not built. Either takes up to 1 s from honest relays on a healthy network. |
+| Count more than 200 ms for a block | Not built. The blocks of a backlog come at once, and would use up the grace. |
+
+## What is left
+
+If every block is 400 ms long, a period takes 2 s and the grace up to 3 s, where it took 4 s. A lying leader may be able to keep its seat at that pace. This was not played.

@@ -134,9 +134,11 @@ func TestACallThatExpiresBeforeItsRelayKeepsItsTurnAmongOtherAccounts(t *testing
 
 // Only one lane has an order and its cancel when all stop, and both expire before they are back. The client replays them.
 // No body comes from a peer for a while, so a stranger's call ahead of them holds up their relay. The outage uses up no grace.
+// That wait ends within the grace, so they die only if the replay is late too.
 func TestACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *testing.T) {
 	t.Parallel()
-	for withheld, inGrace := range map[time.Duration]bool{400 * ms: true, 2500 * ms: false} {
+	for _, c := range []struct{ replayed, withheld time.Duration }{{0, 400 * ms}, {0, 2500 * ms}, {2500 * ms, 2500 * ms}} {
+		inGrace := c.replayed < 2*second
 		direct(t, story(10*second), func(w *world) {
 			w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
 			w.runUntil(3 * second)
@@ -151,11 +153,12 @@ func TestACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *testing.T
 			}
 			unready := func(m *machine) bool { return m.process == nil || m.process.desk.Unready() != "" }
 			w.runWhile(10*second, func() bool { return slices.ContainsFunc(w.machines, unready) })
+			w.runUntil(w.now + c.replayed)
 			for _, m := range w.machines {
 				m.process.write([]pool.Item{order}, 0, false)
 				m.process.write([]pool.Item{cancel}, 0, false)
 			}
-			w.runUntil(w.now + withheld)
+			w.runUntil(w.now + c.withheld - c.replayed)
 			w.network.loses = nil
 			if !inGrace {
 				w.proveNever(order.ID, w.trueTime())

@@ -141,6 +141,35 @@ func TestWhatTheOneSurvivorOfAnOutageAdmittedIsOrdered(t *testing.T) {
 	}
 }
 
+// The survivor's lane comes in time, but the others must check all of it and relay it within its grace.
+func TestSlowOperatorsRelayWhatTheOneSurvivorOfAnOutageAdmitted(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(5) {
+		t.Run(fmt.Sprint(phase*200*ms), func(t *testing.T) {
+			t.Parallel()
+			const outage, calls = 8 * second, 100
+			w := newWorld(story(time.Minute), nil)
+			outcome := w.guard(func() {
+				w.begin()
+				w.clients.stopped = true
+				w.runUntil(3*second + phase*200*ms)
+				for _, operator := range w.genesis.Leaders[:4] {
+					w.machines[operator].end(Kill, outage)
+					w.machines[operator].slowStage[replica.Check] = spell{time.Minute, 2 * second}
+				}
+				w.admitFresh(calls, 4*second, w.machines[w.genesis.Leaders[4]])
+				w.runUntil(w.now + outage + 10*second)
+				if size := w.judge.head.Result.Size; size < calls {
+					t.Errorf("%d of %d were ordered", size, calls)
+				}
+			})
+			if outcome.Violation != nil {
+				t.Error(outcome.Violation)
+			}
+		})
+	}
+}
+
 // admitFresh has some operators take one frame of new transactions.
 func (w *world) admitFresh(count int, life time.Duration, machines ...*machine) {
 	frame := make([]pool.Item, count)

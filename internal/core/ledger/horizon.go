@@ -77,14 +77,27 @@ func (o *Orderer) noteDue(slot order.Slot, expiry protocol.Stamp) {
 	}
 }
 
-// countTime takes the time that a block counts for.
-func (o *Orderer) countTime(counted, watermark protocol.Stamp) {
-	if o.sinceGrace += counted; o.sinceGrace >= gracePeriod {
+// countTime takes the time that a block counts for, and the watermark before it.
+func (o *Orderer) countTime(counted, before protocol.Stamp, out *Ordered) {
+	watermark := out.Watermark
+	if out.Rules.SteadyGrace && watermark-before > protocol.MaxLag && before-o.nextGrace <= protocol.MaxLag {
+		// Nobody has relayed during this outage, so the period begins again. It does so only once.
+		o.sinceGrace = 0
+	} else if o.sinceGrace += counted; o.sinceGrace >= gracePeriod {
 		o.grace, o.nextGrace, o.sinceGrace = o.nextGrace, watermark, 0
 	}
 	for lane, frontier := range o.frontiers {
 		o.lags[lane] = min(o.lags[lane]+counted, max(watermark-frontier, 0))
 	}
+}
+
+// graceFrom returns the least expiry that is in its grace. A leader that must fetch a lane makes long blocks, and two
+// periods then last far over 2 s. Whatever expired within sinceGrace after grace has had a whole period already.
+func (o *Orderer) graceFrom(out *Ordered) protocol.Stamp {
+	if !out.Rules.SteadyGrace {
+		return o.grace
+	}
+	return max(o.grace, min(o.grace+o.sinceGrace, out.Watermark-2*gracePeriod))
 }
 
 // raiseHorizon moves the horizon as far as it can go, and drops what it passes.
@@ -103,7 +116,7 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 		for len(d.rest) > 0 && d.rest[0].expiry <= o.horizon {
 			d.front = append(d.front, heap.Pop(&d.rest).(due).name)
 		}
-		if o.horizon >= out.Watermark || o.holdsHorizon() {
+		if o.horizon >= out.Watermark || o.holdsHorizon(o.graceFrom(out)) {
 			break
 		}
 		for _, name := range d.front {
@@ -120,12 +133,12 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 // horizon from rising. It leaves that unit first in due.front, so that later
 // blocks find it at once. If there is no such unit, it leaves only pending
 // units there.
-func (o *Orderer) holdsHorizon() bool {
+func (o *Orderer) holdsHorizon(grace protocol.Stamp) bool {
 	d := &o.due
 	for range len(d.front) {
 		name := d.front[0]
 		pending := o.rule.Holds(name)
-		if pending && (o.horizon >= o.grace || o.viable(name.Slot())) {
+		if pending && (o.horizon >= grace || o.viable(name.Slot())) {
 			return true
 		}
 		if d.front = d.front[1:]; pending {

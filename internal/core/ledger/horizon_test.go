@@ -23,6 +23,58 @@ func idle(s *script, n *node, until protocol.Stamp, stuck ...int) (last *Ordered
 	return last
 }
 
+// Blocks of 300 ms count for two thirds of their time. A unit that one lane lists expires every 100 ms.
+func TestLongBlocksLengthenNoGraceFromEdition8(t *testing.T) {
+	for crosses, want := range map[bool]protocol.Stamp{false: 2700 * ms, true: 2000 * ms} {
+		s, n := setUpBundles(t)
+		if crossAt(s, n, start+second); !crosses {
+			s.oneHorizonFrom = 0
+		}
+		shortest, longest := protocol.MaxStamp, protocol.Stamp(0)
+		for now := start + 1300*ms; now < start+15*second; now += 300 * ms {
+			for expiry := now - 200*ms; expiry <= now; expiry += 100 * ms {
+				s.list(s.newBundle(expiry, protocol.ID{}, 1), expiry, 1)
+			}
+			if last, _ := n.final(s.cut(slices.Repeat([]protocol.Stamp{now}, len(s.coming))...)); now > start+5*second {
+				shortest, longest = min(shortest, now-last.Horizon), max(longest, now-last.Horizon)
+			}
+		}
+		if shortest != 1500*ms || longest != want {
+			t.Errorf("edition 8 %t: the grace lasts from %v to %v", crosses, shortest.Duration(), longest.Duration())
+		}
+	}
+}
+
+func TestWhatExpiresInAnOutageHasTwoSecondsToBeRelayed(t *testing.T) {
+	for phase := range protocol.Stamp(10) {
+		s, n := setUpBundles(t)
+		crossAt(s, n, start+second)
+		stop := idle(s, n, start+3*second+phase*100*ms).Watermark
+		back, relayed, lonely := stop+10*second, s.newBundle(stop+5*second, none, 1), s.newBundle(stop+6*second, none, 1)
+		s.list(relayed, stop+ms, 1)
+		s.list(lonely, stop+2*ms, 1)
+		n.final(s.cut(back))
+		s.list(relayed, back+1999*ms, 2, 3, 4)
+		if last := idle(s, n, back+2*second); last.Horizon != last.Watermark {
+			t.Errorf("2 s after the outage, the horizon trails by %v", (last.Watermark - last.Horizon).Duration())
+		}
+		n.wantFeed(relayed)
+	}
+}
+
+func TestOneOutageAfterAnotherPinsNoHorizon(t *testing.T) {
+	s, n := setUpBundles(t)
+	crossAt(s, n, start+second)
+	s.list(s.newBundle(start+2*second, none, 1), start+1500*ms, 1)
+	var last *Ordered
+	for block := range protocol.Stamp(12) {
+		last, _ = n.final(s.cut(start + (block+2)*3*second))
+	}
+	if last.Horizon != last.Watermark {
+		t.Errorf("the horizon trails by %v", (last.Watermark - last.Horizon).Duration())
+	}
+}
+
 // A "never" needs the horizon past the expiry, and then a commit and a trip. Together those have 3 s.
 func TestALonelyIDCannotDelayAProof(t *testing.T) {
 	for liar, limit := range map[bool]protocol.Stamp{false: 0, true: 2 * second} {

@@ -132,7 +132,7 @@ func (m *model) run(step step) {
 		}
 	}
 	if m.horizon = m.rule.Watermark(); bundles {
-		m.holdHorizon(min(m.horizon-before, 200*ms))
+		m.holdHorizon(before, held)
 	}
 }
 
@@ -240,16 +240,23 @@ func (m *model) closeBatch() {
 }
 
 // holdHorizon lowers the horizon from the watermark to where pending units hold it, and drops those below.
-func (m *model) holdHorizon(counted protocol.Stamp) {
+func (m *model) holdHorizon(before protocol.Stamp, steady bool) {
 	watermark := m.rule.Watermark()
-	if m.sinceGrace += counted; m.sinceGrace >= second {
+	counted := min(watermark-before, 200*ms)
+	if m.sinceGrace += counted; steady && watermark > before+2*second && m.nextGrace >= before-2*second {
+		m.sinceGrace = 0
+	}
+	if m.sinceGrace >= second {
 		m.grace, m.nextGrace, m.sinceGrace = m.nextGrace, watermark, 0
 	}
 	for lane, frontier := range m.frontiers {
 		m.lags[lane] = max(0, min(m.lags[lane]+counted, watermark-frontier))
 	}
+	inGrace := func(expiry protocol.Stamp) bool {
+		return expiry >= m.grace && (!steady || expiry >= m.grace+m.sinceGrace || expiry >= watermark-2*second)
+	}
 	for name := range m.slots {
-		if id := protocol.ID(name); m.mortal(id) && (id.UnitExpiry() >= m.grace || m.viable(id)) {
+		if id := protocol.ID(name); m.mortal(id) && (inGrace(id.UnitExpiry()) || m.viable(id)) {
 			m.horizon = min(m.horizon, id.UnitExpiry())
 		}
 	}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/replica"
+	"tidewater/protocol"
+)
+
+// The others go on acknowledging the liar's lane, so every cut owes it. A leader that must fetch it makes long blocks, which count
+// for only 200 ms each. Meanwhile the liar lists bundles that it gives to nobody, and each holds the horizon for its grace.
+func TestALaneThatTheLeaderLacksDelaysNoProofOfNever(t *testing.T) {
+	t.Parallel()
+	for name, forges := range map[string]bool{"the leader has put it out": true, "it is kept from the leader": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := story(time.Minute)
+			s.Tick, s.Bundles = 100*ms, true
+			var told strings.Builder
+			w := newWorld(s, &told)
+			outcome := w.guard(func() {
+				w.begin()
+				for operator := range s.Operators {
+					for _, p := range w.pairsOf(operator) {
+						p.delay = 99 * ms
+					}
+				}
+				w.clients.stopped = true
+				leader, liar := w.genesis.Leaders[0], w.genesis.Leaders[2]
+				if w.runUntil(3 * second); forges {
+					w.supplyForgery(liar, leader)
+				}
+				w.network.loses = func(from, to int, message []byte) bool {
+					return from == liar && (message[0] == replica.TagSupply || !forges && to == leader && message[0] == replica.TagSegment)
+				}
+				var watermark, horizon time.Duration // their longest lags
+				for end := w.now + 20*second; w.now < end; w.runUntil(w.now + 100*ms) {
+					w.admit(w.bundlers.sign(protocol.ID{}, 100*ms, 1), liar)
+					status := w.status(leader)
+					watermark, horizon = max(watermark, (w.trueTime()-status.Result.Time).Duration()), max(horizon, (w.trueTime()-status.Horizon).Duration())
+				}
+				t.Logf("the watermark trailed by up to %v, and the horizon by %v", watermark, horizon)
+				if ignored := strings.Contains(told.String(), "it supplies badly signed bundles"); ignored != forges || w.status(leader).Consensus.Leader != leader {
+					t.Error("the set-up failed")
+				}
+				if horizon >= neverWithin || forges && watermark > 600*ms {
+					t.Error("that is too long")
+				}
+			})
+			if outcome.Violation != nil {
+				t.Error(outcome.Violation)
+			}
+		})
+	}
+}
+
+// supplyForgery has an operator list a bundle, and give one peer a badly signed copy.
+func (w *world) supplyForgery(liar, victim int) {
+	w.network.loses = func(from, to int, message []byte) (forged bool) {
+		if from != liar || to != victim || message[0] != replica.TagSupply {
+			return false
+		}
+		message = slices.Clone(message)
+		for bundle := range bundlesIn(message, w.genesis.Network()) {
+			bundle[len(bundle)-1] ^= 1
+			forged = true
+		}
+		if forged {
+			w.after(0, func() { w.deliver(from, to, message) })
+		}
+		return forged
+	}
+	w.admit(w.bundlers.sign(protocol.ID{}, 4*second, 1), liar)
+	w.runUntil(w.now + 2*second)
+}
