@@ -129,7 +129,7 @@ func (m *Machine) deadlocked() []int {
 }
 
 // tooManyStale returns the stale operators if no quorum is left to renew the view for them.
-// A blank disk is stale too, once there is a sign that the network has run.
+// A blank disk is stale too, once there is a sign that the network has run, unless the rest can vouch for it.
 func (m *Machine) tooManyStale() (stale []int) {
 	var blank []int
 	hasRun := false
@@ -147,7 +147,7 @@ func (m *Machine) tooManyStale() (stale []int) {
 			blank = append(blank, operator)
 		}
 	}
-	if hasRun {
+	if known := m.genesis.N() - len(stale) - len(blank); hasRun && !m.suffice(known, len(blank)-1, Blank) {
 		stale = append(stale, blank...)
 		slices.Sort(stale)
 	}

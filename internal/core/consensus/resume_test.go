@@ -108,6 +108,26 @@ func TestOnlyAnOperatorThatSaysSoIsNamedAsStale(t *testing.T) {
 	}
 }
 
+// An operator that lost its power as the network began has a blank disk. It has signed nothing, and needs only a quorum with itself.
+func TestABlankDiskIsNamedAsStaleOnlyIfTheRestCannotVouchForIt(t *testing.T) {
+	for _, c := range []struct {
+		n, named int
+		pasts    []Past
+	}{
+		{5, 0, []Past{Lost, Blank}}, {5, 0, []Past{Blank, Blank}}, {5, 3, []Past{Lost, Blank, Blank}}, {5, 3, []Past{Blank, Blank, Blank}},
+		{9, 0, []Past{Lost, Lost, Blank}}, {9, 4, []Past{Lost, Lost, Lost, Blank}}, {9, 5, []Past{Lost, Blank, Blank, Blank, Blank}},
+	} {
+		w := running(t, 1, c.n)
+		m := w.nodes[0].machine
+		for i, past := range c.pasts {
+			m.Step(w.now, 1+i, &Progress{Past: past})
+		}
+		if named := m.tooManyStale(); len(named) != c.named {
+			t.Errorf("with the pasts %v among %d, it names %v", c.pasts, c.n, named)
+		}
+	}
+}
+
 // The leader dies just after one operator has timed out for a renewal, so the next
 // view has no quorum. The request for another renewal once came after the new leader
 // was blamed, and was ignored, view after view.

@@ -179,16 +179,21 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 }
 
 // vouchedFor reports whether enough peers have answered who would remember this operator.
-// Blank disks pass for a committee's newcomers, of whom there are at most f.
 func (m *Machine) vouchedFor() bool {
-	s, newcomers := m.startup, m.genesis.F()
 	if m.promises.stale {
-		return s.from(Known) >= m.genesis.Quorum()
+		return m.startup.from(Known) >= m.genesis.Quorum()
 	}
-	if m.past() != Known {
+	return m.suffice(m.startup.from(Known), m.startup.from(Blank), m.past())
+}
+
+// suffice reports whether so many peers are enough for an operator that has no proof of a stale disk.
+// Blank disks pass for a committee's newcomers, of whom there are at most f.
+func (m *Machine) suffice(known, blank int, past Past) bool {
+	newcomers := m.genesis.F()
+	if past != Known {
 		newcomers--
 	}
-	return s.from(Known)+min(s.from(Blank), newcomers) >= m.genesis.Quorum()-1
+	return known+min(blank, newcomers) >= m.genesis.Quorum()-1
 }
 
 // founding reports whether, for all that this operator knows, the network is new.
