@@ -83,7 +83,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A client that was paused took the operators' clocks to be behind](bug-paused-client-clock.md)
 - [Two callers could never get a proof of never](bug-proofs-that-never-came.md)
 - [An entry from the feed did not equal its receipt's](bug-entries-unequal-after-an-outage.md)
-- [A liar that only the leader ignores delays proofs of never](bug-ignored-liar-delays-proofs.md)
+- [A lane that the leader lacked delayed proofs of never](bug-ignored-liar-delays-proofs.md)
+- [A false alarm, and two faults of the simulator's judge](bug-three-false-verdicts.md)
 - [A cancel passed an order that only some operators admitted](bug-r2-own-order-slips.md) *(replaced)*
 - [A call that was read just before a pause got no answer](bug-read-just-before-a-pause.md)
 - [After a slow spell, one hung operator stalled a Go reader for as long](bug-reader-stalled-after-a-slow-spell.md)

@@ -20,7 +20,7 @@ func (j *judge) unanswered(m *machine) string {
 }
 
 // checkListedInTime demands that a running operator stamped by its expiry all that it admitted. Promise 4 counts no later report.
-// What other lanes have ordered first needs no report, though a later frame that repeats it may be listed whole.
+// What other lanes have ordered first, or the horizon has passed, needs no report, though a later frame that repeats it may be listed whole.
 func (j *judge) checkListedInTime(m *machine) {
 	for _, item := range j.clients.units {
 		at, listed := j.reports[m.operator][item.ID]

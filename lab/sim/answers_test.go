@@ -151,3 +151,19 @@ func TestARepeatInALaterFrameIsNoLateReport(t *testing.T) {
 		}
 	})
 }
+
+// The operator's door was so slow that the call was dead before its lane could list it.
+func TestADeadRepeatInALaterFrameIsNoLateReport(t *testing.T) {
+	t.Parallel()
+	direct(t, story(5*second), func(w *world) {
+		w.clients.stopped, w.shedsNothing = true, true
+		w.runUntil(3 * second)
+		item := w.fresh(second)
+		w.runUntil(6 * second)
+		w.machines[2].process.wire(0).admitted[item.ID] = true
+		w.submit([]pool.Item{w.fresh(2 * second), w.fresh(2 * second), item}, everyone, 0, false)
+		if w.runUntil(7 * second); w.judge.reports[2][item.ID] <= item.ID.Expiry() {
+			t.Errorf("the lane has no late repeat of %s", w.judge.describe(item.ID, w.judge.reports))
+		}
+	})
+}

@@ -133,7 +133,7 @@ func (j *judge) segment(p *lane.Packed) {
 			j.listed(tx.ID)
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {
 				reports[tx.ID] = e.Stamp + protocol.Stamp(i)
-				if _, placed := j.positions[tx.ID]; !ok && placed && len(e.Run.Txs) > 1 {
+				if _, placed := j.positions[tx.ID]; !ok && len(e.Run.Txs) > 1 && (placed || j.deadAmongLive(tx, e)) {
 					j.repeats[report{p.Lane, tx.ID}] = true
 				}
 			}
@@ -237,4 +237,15 @@ func (j *judge) final(hash protocol.Hash, height uint64) {
 	slices.Reverse(added)
 	j.chain = append(j.chain, added...)
 	j.noteReach()
+}
+
+// deadAmongLive reports whether a final horizon has passed a transaction, though most of its entry is in time.
+func (j *judge) deadAmongLive(tx *pool.Tx, e lane.Entry) bool {
+	live := 0
+	for _, other := range e.Run.Txs {
+		if other.Expiry() >= e.Stamp {
+			live++
+		}
+	}
+	return j.head != nil && tx.Expiry() < j.horizon[j.head.Result.Height] && 2*live > len(e.Run.Txs)
 }

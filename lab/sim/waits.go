@@ -119,9 +119,15 @@ func (j *judge) noteVotes() {
 func (j *judge) lacksVote(m *machine) bool { return m.stale && j.votedAt[m.operator] <= m.staleSince }
 
 // staleLacksQuorum reports whether an operator on a stale disk cannot vote yet, since faults leave it no quorum of others.
+// Stale disks cannot vouch for each other.
 func (j *judge) staleLacksQuorum(hit, out set.Set) bool {
-	return j.Operators-1-hit.Len() < j.genesis.Quorum() &&
-		slices.ContainsFunc(j.machines[:j.Operators], func(m *machine) bool { return j.lacksVote(m) && out.Without(hit).Has(m.operator) })
+	stale := 0
+	for operator := range out.Without(hit).All() {
+		if j.lacksVote(j.machines[operator]) {
+			stale++
+		}
+	}
+	return stale > 0 && j.Operators-stale-hit.Len() < j.genesis.Quorum()
 }
 
 // unordered names something without a position that f+1 honest operators received.

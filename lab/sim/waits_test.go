@@ -43,6 +43,15 @@ func TestAnEmptyDiskComesBackOnceAQuorumOfOthersIsUp(t *testing.T) {
 	}
 }
 
+// Each needs seven others, and the other empty disk is none of them.
+func TestTwoEmptyDisksAmongNineComeBackOnceAllTheRestAreUp(t *testing.T) {
+	t.Parallel()
+	s := story(20*second, Fault{Kind: EmptyDisk, Who: []int{2, 3}, At: 3 * second, For: second},
+		Fault{Kind: Kill, Who: []int{4}, At: 3500 * ms, For: 13 * second})
+	s.Operators = 9
+	mustSee(t, mustPass(t, s), "stale disks exposed", 2)
+}
+
 // The feed stops at 12 s, as the last fault that could excuse a stale disk ends.
 func TestTheJudgeExcusesAStaleDiskOnlyWhileItLacksAQuorum(t *testing.T) {
 	t.Parallel()
