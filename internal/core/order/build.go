@@ -32,8 +32,12 @@ const (
 	unheardDelay = 30 * protocol.Millisecond
 )
 
-// refreshIndex takes in the entries that reached f+1 listings in this block.
-func (o *Order) refreshIndex() {
+// refreshIndex takes in the entries that are ripe by the end of this block.
+func (o *Order) refreshIndex(end Stamp) {
+	if o.owesAll {
+		end = Missing - 1 // that rule owes all that f+1 lanes list
+	}
+	o.ripen(end)
 	switch x := &o.index; {
 	case x.live == 0:
 		o.rebase(o.watermark)

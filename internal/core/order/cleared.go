@@ -10,6 +10,7 @@ func (o *Order) Cleared(above []Stamp) Stamp {
 		c.aim()
 		c.descend(o.index.top(), 0)
 	}
+	o.ripen(c.until)
 	for _, id := range o.fresh { // parts of entries that Drop has split
 		c.examine(id)
 	}

@@ -29,7 +29,7 @@ type level struct {
 	masks [][maskKinds]uint16 // by tile: the columns with such an entry at or below them
 }
 
-// index holds the entries that f+1 lanes list. A leaf's column is one entry's stamps, as codes, and
+// index holds the ripe entries: see nursery. A leaf's column is one entry's stamps, as codes, and
 // for most entries the only copy. An inner column holds the lane-wise minima of the codes below it, so
 // one with too many dissenters against it has no blocker below it. An empty column has missing codes.
 //

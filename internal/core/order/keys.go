@@ -29,17 +29,11 @@ func (o *Order) keyAt(column int, code int32) Stamp {
 func (o *Order) refreshKeys() {
 	x, q := &o.index, &o.roots
 	reached := x.code(o.watermark)
-	woken := o.woken[:0]
-	for leaf, wake := range x.wake {
-		if wake <= reached {
-			woken = append(woken, int32(leaf))
-		}
-	}
+	woken := o.wakeTiles(x.wake, reached)
 	for i, leaf := range woken {
 		simd.TouchAll(x.tile(0, int(woken[min(i+1, len(woken)-1)])))
 		o.wakeLeaf(int(leaf), reached)
 	}
-	o.woken = woken
 	kept := q.fresh[:0]
 	for i, r := range q.fresh {
 		if i%lookahead == 0 {
@@ -54,18 +48,39 @@ func (o *Order) refreshKeys() {
 	q.merge()
 }
 
+// wakeTiles returns the tiles whose wake has been reached, until the next call.
+func (o *Order) wakeTiles(wakes []int32, reached int32) []int32 {
+	woken := o.woken[:0]
+	for tile, wake := range wakes {
+		if wake <= reached {
+			woken = append(woken, int32(tile))
+		}
+	}
+	o.woken = woken
+	return woken
+}
+
+// reachedAmong returns the columns whose codes have been reached, and the lowest of the other codes.
+func reachedAmong(codes *[fan]int32, reached int32) (columns uint16, wake int32) {
+	wake = missingCode
+	for i, code := range codes {
+		is := oneIf(code <= reached)
+		columns |= uint16(is) << i
+		wake = min(wake, max(code, int32(is)*missingCode|int32(is-1)<<31))
+	}
+	return columns, wake
+}
+
 // wakeLeaf adds to the fresh roots those of a leaf's ready entries that may not be filed under their keys.
 func (o *Order) wakeLeaf(leaf int, reached int32) {
 	x := &o.index
 	keys, filed := o.leafKeys(leaf), (*[fan]int32)(x.filed[leaf*fan:])
-	wake, changed := int32(missingCode), uint(0)
-	for i, key := range keys {
-		ready := oneIf(key <= reached)
-		changed |= uint(ready&oneIf(key != filed[i])) << i
-		wake = min(wake, max(key, int32(ready)*missingCode|int32(ready-1)<<31))
-	}
-	for ; changed != 0; changed &= changed - 1 {
-		i := bits.TrailingZeros(changed) % fan
+	ready, wake := reachedAmong(keys, reached)
+	for ; ready != 0; ready &= ready - 1 {
+		i := bits.TrailingZeros16(ready) % fan
+		if keys[i] == filed[i] {
+			continue
+		}
 		key := o.keyAt(leaf*fan+i, keys[i])
 		if key > o.watermark {
 			wake = min(wake, keys[i])
@@ -115,6 +130,17 @@ func (o *Order) lowestKey() Stamp {
 		for i, code := range o.leafKeys(leaf) {
 			if x.wake[leaf] = min(x.wake[leaf], code); code <= bound {
 				lowest, bound = min(lowest, o.keyAt(leaf*fan+i, code)), code
+			}
+		}
+	}
+	for tile, wake := range o.nursery.wake {
+		waiting := o.nursery.waiting[tile]
+		if wake > bound || waiting == 0 {
+			continue
+		}
+		for i, code := range o.median.Of(o.kernel, o.nurseryTile(tile)) {
+			if code <= bound && waiting>>i&1 != 0 {
+				lowest, bound = min(lowest, o.searcher.nth(o.peek(o.nursery.entries[tile*fan+i]), 2*o.f)), code
 			}
 		}
 	}

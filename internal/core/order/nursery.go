@@ -1,11 +1,55 @@
 package order
 
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/core/order/simd"
+)
+
 // nursery holds the codes of entries that are not in the index, in tiles like its leaves. Its columns are
 // handed out in order of arrival, so a lane's reports mostly fall in few cache lines. An entry's
 // column is the complement of its place here.
+//
+// An entry is ripe once f+1 of its stamps are at or below the watermark. Until then it is not ready, and blocks
+// nothing that is: a ready entry has 2f+1 such stamps, and a blocker leads it in all but f of those lanes.
+// So only ripe entries are indexed. They are far fewer, and more lanes have listed them.
 type nursery struct {
-	codes []int32
-	free  freeSet
+	codes   []int32
+	entries []entryID // by column, if that is waiting
+	waiting []uint16  // by tile: the columns that f+1 lanes list, and that are not in Order.fresh
+	wake    []int32   // by tile: none of those has a lower (f+1)-th lowest code
+	free    freeSet
+	low     *simd.Selector // of that code
+}
+
+func (o *Order) nurseryTile(tile int) []int32 {
+	return o.nursery.codes[tile*o.index.tileCells:][:o.index.tileCells]
+}
+
+// await takes an entry of the nursery that f+1 lanes list. Whatever writes its codes must lower the wake.
+func (v *nursery) await(id entryID, column int32) {
+	v.entries[^column] = id
+	v.waiting[^column>>4] |= 1 << (^column & (fan - 1))
+}
+
+// ripen adds to o.fresh every entry of the nursery with f+1 stamps at or below until, and perhaps others that have f+1.
+func (o *Order) ripen(until Stamp) {
+	v, reached := &o.nursery, o.index.code(until)
+	woken := slices.DeleteFunc(o.wakeTiles(v.wake, reached), func(tile int32) bool {
+		v.wake[tile] = missingCode
+		return v.waiting[tile] == 0
+	})
+	for i, tile := range woken {
+		simd.TouchAll(o.nurseryTile(int(woken[min(i+1, len(woken)-1)])))
+		var ripe uint16
+		ripe, v.wake[tile] = reachedAmong(v.low.Of(o.kernel, o.nurseryTile(int(tile))), reached)
+		for columns := ripe & v.waiting[tile]; columns != 0; columns &= columns - 1 {
+			o.fresh = append(o.fresh, v.entries[int(tile)*fan+bits.TrailingZeros16(columns)])
+		}
+		v.waiting[tile] &^= ripe
+	}
 }
 
 // cells returns the codes of an entry. Each lane's comes fan after the last.
@@ -22,7 +66,8 @@ func (o *Order) enterNursery(e *entry) {
 	size := len(v.codes) / o.n
 	column := v.free.take(size)
 	if column == size {
-		v.codes = extendWith(v.codes, tileCells, missingCode)
+		v.codes, v.entries = extendWith(v.codes, tileCells, missingCode), extend(v.entries, fan)
+		v.waiting, v.wake = append(v.waiting, 0), append(v.wake, missingCode)
 		for spare := column + 1; spare < column+fan; spare++ {
 			v.free.give(spare)
 		}
@@ -33,6 +78,7 @@ func (o *Order) enterNursery(e *entry) {
 
 func (o *Order) leaveNursery(e *entry) {
 	erase(o.cells(e))
+	o.nursery.waiting[^e.column>>4] &^= 1 << (^e.column & (fan - 1))
 	o.nursery.free.give(int(^e.column))
 }
 
@@ -52,6 +98,9 @@ func (o *Order) setStamps(e *entry, stamps []Stamp, by scale) {
 	}
 	for lane, code := range codes {
 		cells[lane*fan] = code
+	}
+	if !e.indexed() {
+		o.nursery.wake[^e.column>>4] = math.MinInt32
 	}
 }
 

@@ -123,7 +123,7 @@ func (o *Order) list(id entryID, lane int, at Stamp) {
 func (o *Order) endLoneliness(id entryID) {
 	e := &o.entries[id]
 	e.lanes.count(o.lonely, -int(e.length))
-	o.fresh = append(o.fresh, id)
+	o.nursery.await(id, e.column)
 }
 
 // oneIf compiles to no branch.
@@ -161,7 +161,7 @@ func (o *Order) split(id entryID, keep int) entryID {
 		o.owed++
 	}
 	if int(back.listings) > o.f {
-		o.fresh = append(o.fresh, rest)
+		o.nursery.await(rest, back.column)
 	}
 	return rest
 }

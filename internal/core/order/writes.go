@@ -9,7 +9,7 @@ import (
 // A write is a code on its way to an entry's column. Many miss the cache, and in a tight loop of their own the misses overlap.
 type write struct{ column, code int32 }
 
-type cellWrite struct{ cell, code int32 }
+type cellWrite struct{ cell, code, tile int32 }
 
 const maxWrites = math.MaxUint8 + 1
 
@@ -45,8 +45,9 @@ func (o *Order) flush() {
 	if o.written = 0; len(toLeaves) > 0 {
 		o.index.lowerAbove(o.lane, o.writes[:len(toLeaves)])
 	}
+	wake := o.nursery.wake
 	for _, w := range toNursery {
-		nursed[w.cell] = w.code
+		nursed[w.cell], wake[w.tile] = w.code, min(wake[w.tile], w.code)
 	}
 	for _, w := range toLeaves {
 		leaves[w.cell] = w.code
@@ -61,7 +62,7 @@ func (o *Order) sortWrites() (toLeaves, toNursery []cellWrite) {
 	for _, w := range o.writes[:o.written] {
 		sign := w.column >> 31
 		column := w.column ^ sign
-		to := cellWrite{column>>4*tileCells + first + column&(fan-1), w.code}
+		to := cellWrite{column>>4*tileCells + first + column&(fan-1), w.code, column >> 4}
 		o.toLeaves[uint8(indexed)], o.toNursery[uint8(nursed)], o.writes[uint8(indexed)] = to, to, w
 		indexed, nursed = indexed+uint(sign+1), nursed+uint(-sign)
 	}
