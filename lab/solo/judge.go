@@ -64,6 +64,9 @@ func Judge(ctx context.Context, s *scene.Scene, e Evidence) (*Verdict, error) {
 	v.judgeSigners(certificates)
 	v.judgeListing(fetched)
 	v.note("the stand-ins took %.1f cores in their busiest phase, and were %v late at p99", e.StandInCores, report.MillisOf(e.StandIns.Lateness))
+	if e.StandIns.Doubted > 0 {
+		v.note("while operator 0 had a budget or was late, the stand-ins waited for it to list %d frames, and so never listed %d", e.StandIns.Doubted, e.StandIns.Dropped)
+	}
 	if e.StandIns.Failure != "" {
 		v.fail("%s", e.StandIns.Failure)
 	}

@@ -17,6 +17,8 @@ type doubts struct {
 
 	byKey map[key]*doubt
 	all   fifo.Queue[*doubt] // in the order of tapping
+
+	held, released int // frames, so far
 }
 
 type doubt struct {
@@ -43,6 +45,7 @@ func (d *doubts) hold(f *frame) bool {
 	}
 	d.byKey[run{f, whole}.key()] = held
 	d.all.Push(held)
+	d.held++
 	return true
 }
 
@@ -58,8 +61,8 @@ func (d *doubts) predecessor(f *frame) *doubt {
 // release appends the frames that waited for the subject to list a run. Its predecessors
 // go first, since the subject may have listed those before they were tapped.
 func (d *doubts) release(frames []*frame, listed key) []*frame {
+	start := len(frames)
 	if held := d.byKey[listed]; held != nil {
-		start := len(frames)
 		for before := d.predecessor(held.frame); before != nil; before = d.predecessor(frames[len(frames)-1]) {
 			frames = append(frames, d.take(before))
 		}
@@ -68,6 +71,7 @@ func (d *doubts) release(frames []*frame, listed key) []*frame {
 	for held := d.byKey[listed]; held != nil && held.frame != nil; held = held.next {
 		frames = append(frames, d.take(held))
 	}
+	d.released += len(frames) - start
 	return frames
 }
 

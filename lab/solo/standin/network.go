@@ -123,6 +123,8 @@ type Findings struct {
 	Lateness time.Duration
 	// Fetched has, by first reference, the runs that the subject listed on the strength of a supply.
 	Fetched map[protocol.Ref]Fetch
+	// Doubted counts the frames that waited for the subject to list them, as it might have refused them, and Dropped those that waited in vain.
+	Doubted, Dropped int
 }
 
 // Findings returns those so far.
@@ -140,6 +142,7 @@ func (n *Network) Findings() (f Findings) {
 	n.traffic.mu.Lock()
 	defer n.traffic.mu.Unlock()
 	f.Lateness, f.Fetched = lateness[len(lateness)*99/100], maps.Clone(n.traffic.fetched)
+	f.Doubted, f.Dropped = n.traffic.doubts.held, n.traffic.doubts.held-n.traffic.doubts.released
 	return f
 }
 
