@@ -91,13 +91,7 @@ func (n *Network) hearSegment(body []byte) error {
 	n.traffic.mu.Lock()
 	err := readEntries(in, n.genesis.Network(), func(stamp protocol.Stamp, m mention) {
 		// Cuts count calls, which a bundle's name does not show.
-		s.units += m.count
-		if s.txs += m.count; n.scene.Workload.Bundles() {
-			if r, found := n.traffic.find(m); found {
-				s.txs += r.calls() - m.count
-			}
-		}
-		n.traffic.listed(stamp, m)
+		s.units, s.txs = s.units+m.count, s.txs+n.traffic.listed(stamp, m)
 	})
 	n.traffic.mu.Unlock()
 	s.hash = s.Sum()

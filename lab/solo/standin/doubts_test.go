@@ -44,3 +44,22 @@ func TestStandInsRefuseWhatTheSubjectDoesAndKeepAChainsOrder(t *testing.T) {
 		t.Errorf("%d frames of a chain of two are to be listed, or out of turn", len(frames))
 	}
 }
+
+func TestStandInsListWhatTheSubjectListedBeforeItWasTapped(t *testing.T) {
+	traffic := newTraffic()
+	traffic.doubts.shedding.Store(true)
+	b, err := protocol.SignBundle(protocol.Hash{}, protocol.Second, protocol.ID{}, []protocol.UnsignedCall{{Key: protocol.KeyFromSeed([32]byte{})}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	id := b.Header().ID()
+	traffic.listed(0, mention{key: keyOf(1, (*protocol.Hash)(&id)), count: 1})
+	f := &frame{count: 1, data: slices.Concat(id[:], b), client: traffic.newClient()}
+	traffic.add(f)
+	if frames, _ := traffic.since(0); !slices.Equal(frames, []*frame{f}) {
+		t.Error("the stand-ins wait for a listing that has come")
+	}
+	if traffic.forget(1); len(traffic.untapped) > 0 {
+		t.Error("the listing is remembered for ever")
+	}
+}

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,8 @@ type frame struct {
 	site    uint8
 	spelled bool // it goes with its stubs
 	forged  bool
-	count   int // of units
+	listed  bool // by the subject; under traffic's lock
+	count   int  // of units
 	calls   int
 	bundle  bool
 	digest  protocol.Hash
@@ -122,6 +124,8 @@ type traffic struct {
 	fetched map[protocol.Ref]Fetch // by first reference
 
 	doubts doubts
+	// untapped has what the subject listed before the tap told of it, with the stamps.
+	untapped map[key]protocol.Stamp
 }
 
 type awaited struct {
@@ -132,7 +136,7 @@ type awaited struct {
 func newTraffic() *traffic {
 	return &traffic{
 		names: newNames(), ration: rate.NewLimiter(spelledPerS, spelledBurst),
-		awaited: map[key]awaited{}, fetched: map[protocol.Ref]Fetch{},
+		awaited: map[key]awaited{}, fetched: map[protocol.Ref]Fetch{}, untapped: map[key]protocol.Stamp{},
 	}
 }
 
@@ -163,7 +167,8 @@ func (t *traffic) add(f *frame) {
 			t.dryUntil = f.sent + drySpell
 		}
 	}
-	if t.sentBy[f.client] += f.count; !t.doubts.hold(f) {
+	_, early := t.untapped[run{f, whole}.key()]
+	if t.sentBy[f.client] += f.count; early || f.listed || !t.doubts.hold(f) {
 		t.frames = append(t.frames, f)
 	}
 }
@@ -177,6 +182,7 @@ func (t *traffic) since(number int) (_ []*frame, next int) {
 
 func (t *traffic) forget(horizon protocol.Stamp) {
 	t.mu.Lock()
+	maps.DeleteFunc(t.untapped, func(_ key, stamp protocol.Stamp) bool { return stamp < horizon })
 	old := t.frames
 	for ; len(t.frames) > 0 && t.frames[0].sent < horizon; t.frames, t.forgotten = t.frames[1:], t.forgotten+1 {
 		for r := range t.frames[0].runs {
@@ -203,12 +209,17 @@ func (t *traffic) supplied(runs []run, asked, arrival protocol.Stamp) {
 	}
 }
 
-// listed takes an entry of the subject's lane. The caller holds mu.
-func (t *traffic) listed(stamp protocol.Stamp, m mention) {
+// listed takes an entry of the subject's lane, and returns its calls as far as those are known. The caller holds mu.
+func (t *traffic) listed(stamp protocol.Stamp, m mention) (calls int) {
+	if r, found := t.find(m); found {
+		r.frame.listed, calls = true, r.calls()
+	} else {
+		t.untapped[m.key], calls = stamp, m.count
+	}
 	t.frames = t.doubts.release(t.frames, m.key)
 	a, ok := t.awaited[m.key]
 	if !ok {
-		return
+		return calls
 	}
 	delete(t.awaited, m.key)
 	switch {
@@ -219,4 +230,5 @@ func (t *traffic) listed(stamp protocol.Stamp, m mention) {
 	case stamp >= a.supplied:
 		t.fetched[protocol.Ref(a.refs())] = Fetch{m.count, a.asked.Time()}
 	}
+	return calls
 }
