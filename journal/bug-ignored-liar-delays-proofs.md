@@ -29,6 +29,21 @@ A call that was never sent then had no proof 3 s after its expiry. A liar does n
 
 Seed 6 passes with either.
 
+## A leader that makes long blocks on purpose
+
+Those fixes (973e373b) still counted 200 ms for a block. I had feared that the blocks of a backlog, which come at once, would otherwise use up the grace. But cuts read relays at the pace of the watermark, so only an outage, in which nobody relays, must not count.
+
+One lying leader could use that. It proposes as seldom as it can without losing its seat, and plants bundles. So a block of up to 2 s now counts in full for the grace. And a unit dies as soon as one more such block would take it past 2 s. `TestALeaderThatMakesLongBlocksDelaysNoProofOfNever` plays three of these rows, which give the horizon's longest lag:
+
+| Tick | Links | Block | At 973e373b | Now |
+|---|---|---|---|---|
+| 20 ms | 10 ms | 300 ms | 2.3 s | 2.1 s |
+| 20 ms | 10 ms | 400 ms | 3.2 s | 2.1 s |
+| 20 ms | 80 ms | 500 ms | 4.5 s | 2.3 s |
+| 100 ms | 99 ms | 700 ms | 6.9 s | 2.7 s |
+
+With the lane withheld from an honest leader, the lag is now 2.6 s. The cost is that an outage of under 2 s uses up the grace of a call that f or fewer operators have.
+
 ## What lost
 
 | Idea | Result |
@@ -36,8 +51,3 @@ Seed 6 passes with either.
 | Fetch an Out lane's segments without the 40 ms of patience | The proof was still late. Not committed. |
 | Keep an Out lane's copies unread until f+1 acknowledge them | Not built. It needs another queue, and what the copies lack is fetched only then. |
 | Count the grace in quarters, or slide it without the limit of 2 s | Not built. Either takes up to 1 s from honest relays on a healthy network. |
-| Count more than 200 ms for a block | Not built. The blocks of a backlog come at once, and would use up the grace. |
-
-## What is left
-
-If every block is 400 ms long, a period takes 2 s and the grace up to 3 s, where it took 4 s. A lying leader may be able to keep its seat at that pace. This was not played.

@@ -10,8 +10,8 @@ import (
 	"tidewater/protocol"
 )
 
-// The others go on acknowledging the liar's lane, so every cut owes it. A leader that must fetch it makes long blocks, which count
-// for only 200 ms each. Meanwhile the liar lists bundles that it gives to nobody, and each holds the horizon for its grace.
+// The others go on acknowledging the liar's lane, so every cut owes it. A leader that must fetch it makes long blocks.
+// Meanwhile the liar lists bundles that it gives to nobody, and each holds the horizon for its grace.
 func TestALaneThatTheLeaderLacksDelaysNoProofOfNever(t *testing.T) {
 	t.Parallel()
 	for name, forges := range map[string]bool{"the leader has put it out": true, "it is kept from the leader": false} {
@@ -23,11 +23,7 @@ func TestALaneThatTheLeaderLacksDelaysNoProofOfNever(t *testing.T) {
 			w := newWorld(s, &told)
 			outcome := w.guard(func() {
 				w.begin()
-				for operator := range s.Operators {
-					for _, p := range w.pairsOf(operator) {
-						p.delay = 99 * ms
-					}
-				}
+				w.setDelays(99 * ms)
 				w.clients.stopped = true
 				leader, liar := w.genesis.Leaders[0], w.genesis.Leaders[2]
 				if w.runUntil(3 * second); forges {
@@ -54,6 +50,44 @@ func TestALaneThatTheLeaderLacksDelaysNoProofOfNever(t *testing.T) {
 				t.Error(outcome.Violation)
 			}
 		})
+	}
+}
+
+// The leader makes its blocks as long as it can without losing its seat, and lists bundles that nobody has.
+func TestALeaderThatMakesLongBlocksDelaysNoProofOfNever(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ tick, delay, dawdle time.Duration }{{20 * ms, 10 * ms, 400 * ms}, {20 * ms, 80 * ms, 500 * ms}, {100 * ms, 99 * ms, 700 * ms}} {
+		s := story(time.Minute)
+		s.Tick, s.Bundles = c.tick, true
+		w := newWorld(s, nil)
+		outcome := w.guard(func() {
+			w.begin()
+			w.setDelays(c.delay)
+			w.clients.stopped = true
+			m, honest := w.machines[w.genesis.Leaders[0]], w.genesis.Leaders[2]
+			m.twin, m.liar = true, &liar{machine: m}
+			w.runUntil(3 * second)
+			m.liar.dawdle, m.liar.bodiless = c.dawdle, 1
+			w.clients.exposed = append(w.clients.exposed, w.bundlers.sign(protocol.ID{}, second, 1).Body.Bundle())
+			var lag time.Duration
+			for end := w.now + 10*second; w.now < end; w.runUntil(w.now + 20*ms) {
+				lag = max(lag, (w.trueTime() - w.status(honest).Horizon).Duration())
+			}
+			if leader := w.status(honest).Consensus.Leader; lag < second || lag >= neverWithin || leader != m.operator {
+				t.Errorf("with %+v the horizon trailed by %v, and operator %d leads", c, lag, leader)
+			}
+		})
+		if outcome.Violation != nil {
+			t.Error(outcome.Violation)
+		}
+	}
+}
+
+func (w *world) setDelays(delay time.Duration) {
+	for operator := range w.Operators {
+		for _, p := range w.pairsOf(operator) {
+			p.delay = delay
+		}
 	}
 }
 

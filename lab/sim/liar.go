@@ -18,11 +18,13 @@ type liar struct {
 	*machine
 	omit, phantom, acks, frontier, restart, stray, censor, invent, garble int
 	bundleLies
+	// As leader it proposes only once in each dawdle, and last did at proposed.
+	dawdle, proposed time.Duration
 }
 
 func (m *machine) newLiar() *liar {
 	rate := func() int { return pick(dice{m.random}, 0, 0, 0, 1, 4, 30) }
-	l := &liar{m, rate(), rate(), rate(), rate(), rate(), rate(), rate(), rate(), 4 * rate(), bundleLies{}}
+	l := &liar{m, rate(), rate(), rate(), rate(), rate(), rate(), rate(), rate(), 4 * rate(), bundleLies{}, 0, 0}
 	if m.Bundles {
 		l.bundleLies = m.drawBundleLies()
 	}
@@ -102,6 +104,10 @@ func (l *liar) Seal(w *lane.Writer, horizon protocol.Stamp, acks []uint64) *lane
 
 // Propose implements replica.Author.
 func (l *liar) Propose(lanes *lane.Lanes, parent []consensus.Tip) ([]consensus.Tip, bool) {
+	if l.now < l.proposed+l.dawdle {
+		return nil, false
+	}
+	l.proposed = l.now
 	cut, ok := lanes.Propose(parent)
 	if i := l.random.IntN(len(parent)); ok && l.tells(l.censor) {
 		cut[i] = parent[i]

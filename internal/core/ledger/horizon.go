@@ -77,31 +77,34 @@ func (o *Orderer) noteDue(slot order.Slot, expiry protocol.Stamp) {
 	}
 }
 
-// countTime takes the time that a block counts for, and the watermark before it.
-func (o *Orderer) countTime(counted, before protocol.Stamp, out *Ordered) {
-	watermark := out.Watermark
-	if out.Rules.SteadyGrace && watermark-before > protocol.MaxLag && before-o.nextGrace <= protocol.MaxLag {
-		// Nobody has relayed during this outage, so the period begins again. It does so only once.
+// countTime takes the time that a block counts for, and the watermark before it. It returns the least expiry that is in its grace.
+func (o *Orderer) countTime(counted, before protocol.Stamp, out *Ordered) (grace protocol.Stamp) {
+	watermark, advance := out.Watermark, out.Watermark-before
+	switch {
+	case !out.Rules.SteadyGrace:
+		o.sinceGrace += counted
+	case advance <= protocol.MaxLag: // operators relay all the while, and a leader must gain nothing by long blocks
+		o.sinceGrace += advance
+	case before-o.nextGrace <= protocol.MaxLag: // nobody has relayed in this outage, so the period begins again, though only once
 		o.sinceGrace = 0
-	} else if o.sinceGrace += counted; o.sinceGrace >= gracePeriod {
+	default:
+		o.sinceGrace += counted
+	}
+	if o.sinceGrace >= gracePeriod {
 		o.grace, o.nextGrace, o.sinceGrace = o.nextGrace, watermark, 0
 	}
 	for lane, frontier := range o.frontiers {
 		o.lags[lane] = min(o.lags[lane]+counted, max(watermark-frontier, 0))
 	}
-}
-
-// graceFrom returns the least expiry that is in its grace. A leader that must fetch a lane makes long blocks, and two
-// periods then last far over 2 s. Whatever expired within sinceGrace after grace has had a whole period already.
-func (o *Orderer) graceFrom(out *Ordered) protocol.Stamp {
 	if !out.Rules.SteadyGrace {
 		return o.grace
 	}
-	return max(o.grace, min(o.grace+o.sinceGrace, out.Watermark-2*gracePeriod))
+	// What expired within sinceGrace after grace has had a period already. It is not left for a block that would make that over two.
+	return max(o.grace, min(o.grace+o.sinceGrace, watermark+advance-2*gracePeriod))
 }
 
 // raiseHorizon moves the horizon as far as it can go, and drops what it passes.
-func (o *Orderer) raiseHorizon(out *Ordered) {
+func (o *Orderer) raiseHorizon(grace protocol.Stamp, out *Ordered) {
 	d := &o.due
 	if from := d.until; out.Watermark > from {
 		d.until = out.Watermark + dueAhead
@@ -116,7 +119,7 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 		for len(d.rest) > 0 && d.rest[0].expiry <= o.horizon {
 			d.front = append(d.front, heap.Pop(&d.rest).(due).name)
 		}
-		if o.horizon >= out.Watermark || o.holdsHorizon(o.graceFrom(out)) {
+		if o.horizon >= out.Watermark || o.holdsHorizon(grace) {
 			break
 		}
 		for _, name := range d.front {

@@ -23,9 +23,9 @@ func idle(s *script, n *node, until protocol.Stamp, stuck ...int) (last *Ordered
 	return last
 }
 
-// Blocks of 300 ms count for two thirds of their time. A unit that one lane lists expires every 100 ms.
+// Before edition 8, blocks of 300 ms counted for two thirds of their time. A unit that one lane lists expires every 100 ms.
 func TestLongBlocksLengthenNoGraceFromEdition8(t *testing.T) {
-	for crosses, want := range map[bool]protocol.Stamp{false: 2700 * ms, true: 2000 * ms} {
+	for crosses, want := range map[bool][2]protocol.Stamp{false: {1500 * ms, 2700 * ms}, true: {1200 * ms, 1700 * ms}} {
 		s, n := setUpBundles(t)
 		if crossAt(s, n, start+second); !crosses {
 			s.oneHorizonFrom = 0
@@ -39,7 +39,7 @@ func TestLongBlocksLengthenNoGraceFromEdition8(t *testing.T) {
 				shortest, longest = min(shortest, now-last.Horizon), max(longest, now-last.Horizon)
 			}
 		}
-		if shortest != 1500*ms || longest != want {
+		if shortest != want[0] || longest != want[1] {
 			t.Errorf("edition 8 %t: the grace lasts from %v to %v", crosses, shortest.Duration(), longest.Duration())
 		}
 	}
@@ -287,6 +287,6 @@ func BenchmarkHeldHorizon(b *testing.B) {
 	n.final(s.cut(start + 100*ms))
 	out := idle(s, n, start+4*second)
 	for b.Loop() {
-		n.orderer.raiseHorizon(out)
+		n.orderer.raiseHorizon(n.orderer.grace, out)
 	}
 }

@@ -243,7 +243,9 @@ func (m *model) closeBatch() {
 func (m *model) holdHorizon(before protocol.Stamp, steady bool) {
 	watermark := m.rule.Watermark()
 	counted := min(watermark-before, 200*ms)
-	if m.sinceGrace += counted; steady && watermark > before+2*second && m.nextGrace >= before-2*second {
+	if m.sinceGrace += counted; steady && watermark <= before+2*second {
+		m.sinceGrace += watermark - before - counted
+	} else if steady && m.nextGrace >= before-2*second {
 		m.sinceGrace = 0
 	}
 	if m.sinceGrace >= second {
@@ -253,7 +255,7 @@ func (m *model) holdHorizon(before protocol.Stamp, steady bool) {
 		m.lags[lane] = max(0, min(m.lags[lane]+counted, watermark-frontier))
 	}
 	inGrace := func(expiry protocol.Stamp) bool {
-		return expiry >= m.grace && (!steady || expiry >= m.grace+m.sinceGrace || expiry >= watermark-2*second)
+		return expiry >= m.grace && (!steady || expiry >= m.grace+m.sinceGrace || expiry+2*second >= 2*watermark-before)
 	}
 	for name := range m.slots {
 		if id := protocol.ID(name); m.mortal(id) && (inGrace(id.UnitExpiry()) || m.viable(id)) {
