@@ -12,7 +12,7 @@ import (
 // holds only from the Crossover on.
 
 const (
-	// A unit that too few list in time has one or two gracePeriods of counted time in which to be relayed.
+	// A unit that too few list in time has one or two gracePeriods in which to be relayed: see countTime.
 	gracePeriod = protocol.Second
 	// dueAhead is how far the watermark moves between two scans of all that is
 	// pending. It affects only speed.
