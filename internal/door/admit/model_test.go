@@ -366,8 +366,8 @@ func (n *network) judge() {
 }
 
 // meter refuses what is past an allowance at one operator.
-func (b *batch) meter(now, wait time.Duration, operator int) (frames []Frame) {
-	start := 0
+func (b *batch) meter(now, wait time.Duration, operator int) []Frame {
+	frames, start := make([]Frame, 0, len(b.ends)), 0
 	for i, end := range b.ends {
 		s := b.streams[i]
 		if end > start && !s.takes(now, operator, b.items[start:end]) {
