@@ -32,6 +32,7 @@ const (
 // A stall proves nothing.
 type estimate struct {
 	capacity float64
+	carried  float64 // the capacity before the limit, which fades as usual rates do
 	mean     float64 // the final rate over about a second
 	lumps    float64 // the seconds of backlog that come and go by themselves
 	loaded   bool    // something has been final at over minRate
@@ -48,9 +49,9 @@ type look struct {
 // guess starts again from a capacity.
 func (e *estimate) guess(capacity float64) { e.capacity, e.guessed = capacity, e.now }
 
-// add takes the latest look. A backlog that takes longer than proves to become final shows that the capacity is too high.
-// One that has shut the doors brings it back to no more than reopening.
-func (e *estimate) add(dt float64, w backlog.State, offered, reopening, proves float64) {
+// add takes the latest look. Under a limit, a backlog that takes longer than proves to become final shows that the capacity is too high.
+// One that has shut the doors brings it back to no more than the usual rate.
+func (e *estimate) add(dt float64, w backlog.State, in traffic, limits bool, proves float64) {
 	e.now += dt
 	e.looks = append(e.looks[max(len(e.looks)-int(2*time.Second/Interval), 0):], look{e.now, w})
 	e.mean, e.capacity = max(e.mean, minRate), max(e.capacity, minRate)
@@ -59,10 +60,14 @@ func (e *estimate) add(dt float64, w backlog.State, offered, reopening, proves f
 	if !w.Stalled {
 		follow(&e.mean, w.Rate, dt, 1)
 	}
-	if w.Wait > MaxLag {
-		e.capacity = max(e.capacity*math.Exp(-dt/outageFade), min(w.Rate, reopening))
-	} else if !w.Stalled && e.standing() >= e.mean*proves {
-		follow(&e.capacity, min(e.mean, e.capacity), dt, min((1+age)/2, longestFade))
+	switch fade := min((1+age)/2, longestFade); {
+	case w.Wait > MaxLag:
+		e.capacity = max(e.capacity*math.Exp(-dt/outageFade), min(w.Rate, in.usual))
+	case w.Stalled:
+	case !limits && !in.limited:
+		follow(&e.capacity, min(max(e.mean, in.offered), e.capacity), dt, fade)
+	case e.standing() >= e.mean*proves:
+		follow(&e.capacity, min(e.mean, e.capacity), dt, fade)
 	}
 	if then := e.ago(time.Second / 2); then.Wait <= MaxLag {
 		gained := min((then.Wait - w.Wait).Seconds(), (w.Final-then.Final)/e.capacity-(e.now-then.at))
@@ -73,7 +78,10 @@ func (e *estimate) add(dt float64, w backlog.State, offered, reopening, proves f
 	done := w.Final - then.Final - doorsPart*min(age/trustTime, 1)*max(then.Waiting-w.Waiting, 0)
 	e.capacity = max(e.capacity, done/max(e.now-then.at+max(then.Wait-w.Wait, 0).Seconds(), 1))
 	if e.loaded = e.loaded || w.Rate > minRate; !e.loaded { // a first load is taken to fit
-		e.capacity = max(e.capacity, offered)
+		e.capacity = max(e.capacity, in.offered)
+	}
+	if follow(&e.carried, e.capacity, dt, memory.Seconds()); !limits {
+		e.carried = e.capacity
 	}
 }
 
@@ -93,14 +101,17 @@ func (e *estimate) standing() float64 {
 	return max(least, latest-e.lumps*e.capacity)
 }
 
-// leastWait returns the wait that has stood for a second.
-func (e *estimate) leastWait() float64 {
-	least := e.ago(0).Wait
+// least returns the shortest that a time has been in the last second.
+func (e *estimate) least(of func(look) time.Duration) float64 {
+	least := of(e.ago(0))
 	for span := Interval; span <= time.Second; span += Interval {
-		least = min(least, e.ago(span).Wait)
+		least = min(least, of(e.ago(span)))
 	}
 	return least.Seconds()
 }
+
+func waitOf(l look) time.Duration { return l.Wait }
+func tookOf(l look) time.Duration { return l.Took }
 
 // follow moves a mean over a span of seconds towards its latest value.
 func follow(mean *float64, to, dt, span float64) { *mean += (to - *mean) * -math.Expm1(-dt/span) }

@@ -29,8 +29,9 @@ type queues struct {
 	doorWait    float64
 	// These say for how long a queue has stood in the lane, and at the doors.
 	lane, doors float64
-	// calm is for how long a limit has had less than its target. It runs slower the nearer it is to that.
+	// calm is for how long a limit has had a shorter queue than its aim. It runs slower the nearer it is to that.
 	calm   float64
+	aim    float64 // see governor.takeAim
 	lowest float64 // the least weight that has waited since the lane's began
 	// level is where the wait has stayed, and the final rate when it got there.
 	level struct{ wait, rate, age float64 }
@@ -59,7 +60,7 @@ func (q *queues) time(dt float64, w backlog.State, doorWait float64, limits bool
 		q.doors += dt * min(late*late, 1.5)
 	}
 	queue := min(q.wait, w.Wait.Seconds()) - q.usual
-	if q.doorWait, q.calm = doorWait, q.calm+dt*min(1.3*(1-queue/target), 1); !limits || w.Stalled || q.doors > 0 || queue > target {
+	if q.doorWait, q.calm = doorWait, q.calm+dt*min(1.3*(1-queue/q.aim), 1); !limits || w.Stalled || q.doors > 0 || queue > q.aim {
 		q.calm = 0
 	}
 }

@@ -1,0 +1,65 @@
+package admit
+
+import (
+	"testing"
+	"time"
+)
+
+// lengthen runs while the wait without a queue grows, as when near operators die.
+func (n *network) lengthen(by time.Duration, load float64) {
+	for end := n.delay + by; n.delay < end; n.delay += Interval / 2 {
+		n.run(Interval, load)
+	}
+}
+
+// A limit that took the longer wait for a queue would keep the load as low as the trouble had left it.
+func TestNoLimitOutlastsTroubleThatLeavesALongerWait(t *testing.T) {
+	type trouble struct {
+		usual, load, left float64 // the load before it and from then on, and the capacity in it
+		length, longer    time.Duration
+	}
+	const ms = time.Millisecond
+	each(t, []trouble{
+		{0.35, 0.35, 0.1, 6 * second, 400 * ms},
+		{0.35, 0.35, 0.2, 5 * second, 300 * ms},
+		{0.35, 0.35, 0.12, 3 * second, 500 * ms},
+		{0.3, 0.8, 0.3, 3 * second, 300 * ms},
+	}, func(n *network, c trouble) {
+		n.heeding()
+		n.run(4*second, c.usual)
+		n.run(3*second, c.load)
+		n.capacity *= c.left
+		n.lengthen(c.longer, c.load)
+		n.run(c.length, c.load)
+		n.capacity = capacity
+		n.catchUp(c.load)
+		n.run(3*second, c.load)
+		after := n.run(4*second, c.load)
+		n.require(after.lost() <= after.wanted/1000, "the load is back 3 s after the doors open", after)
+	})
+}
+
+// No operator can tell its first second from a surge.
+func TestAStepThatLengthensTheWaitIsSoonAdmittedWhole(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(5*second, 0.3)
+	n.lengthen(500*time.Millisecond, 0.8)
+	n.run(5*second, 0.8)
+	after := n.run(4*second, 0.8)
+	n.require(after.lost() <= after.wanted/1000, "the step is admitted", after)
+}
+
+func TestAWaitThatGrowsByASecondAtALoadThatHasBeenCarriedCostsNothing(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(5*second, 0.3)
+	n.run(3*second, 0.8)
+	lost := 0
+	for range 40 {
+		n.delay += Interval / 2
+		lost += n.run(Interval, 0.8).lost()
+	}
+	after := n.run(4*second, 0.8)
+	n.require(lost+after.lost() == 0, "nothing is lost", after)
+}
