@@ -38,6 +38,11 @@ func (xc *exchange) linkWait(from int) time.Duration {
 	return (xc.now.trueClock() - until - interval).Duration() - xc.RoundTrip(from)/2
 }
 
+// speaks reports whether a peer's own segments or pulses have been read lately.
+func (xc *exchange) speaks(from int) bool {
+	return xc.now.Since-xc.inbox.senders[from].reading.moved < waitAgain
+}
+
 // backedUp reports whether a link is late and not silent, so that more is on its way.
 func (xc *exchange) backedUp(from int) bool {
 	return xc.now.Since-xc.inbox.senders[from].reading.moved < min(waitAgain, xc.linkWait(from)-windowSlack)

@@ -25,7 +25,7 @@ type carrier struct {
 }
 
 // entrust returns the requests that are worth sending, with each long gap's going to its carrier.
-// The round that picks a carrier goes to all of its holders, or one that is dead could be picked for ever.
+// The round that picks a carrier goes to all of its holders, or a liar could be picked for ever. A silent one is never picked.
 func (xc *exchange) entrust(requests []lane.Request) (worthwhile []lane.Request) {
 	before, read := xc.carriers, xc.now.Since-xc.unread()
 	for _, q := range requests {
@@ -33,7 +33,7 @@ func (xc *exchange) entrust(requests []lane.Request) (worthwhile []lane.Request)
 		case latest == nil || latest.Height < q.From+longGap:
 		case read < before[q.Lane].until:
 			q.Peer = before[q.Lane].peer
-		case q.To >= q.From+longGap:
+		case q.To >= q.From+longGap && xc.speaks(q.Peer):
 			xc.carriers[q.Lane] = carrier{q.Peer, xc.now.Since + xc.RoundTrip(q.Peer) + carrierPatience}
 		}
 		if !slices.Contains(worthwhile, q) {

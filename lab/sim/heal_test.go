@@ -205,6 +205,14 @@ func TestOperatorsThatRestartInALongHaltOrderTheirCertifiedBlocksAtOnce(t *testi
 	direct(t, s, func(w *world) { w.spoilCheckpoints(true) })
 }
 
+// It once left one lane's gap after another to the dead operator, for over a second each.
+func TestALaggardThatIsNeededLeavesNoGapToADeadOperator(t *testing.T) {
+	t.Parallel()
+	s := story(45*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 44 * second})
+	s.Seed += 15
+	direct(t, s, func(w *world) { w.spoilCheckpoints(false) })
+}
+
 func (w *world) spoilCheckpoints(restart bool) {
 	w.runUntil(9 * second)
 	w.network.loses = func(from, _ int, message []byte) bool {
