@@ -202,7 +202,7 @@ func (ex *execution) followJoin(status consensus.Status) {
 		return
 	}
 	if j.landing = latest; awaits {
-		j.landing = (j.landing/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
+		j.landing = ex.nextOnOffer(latest)
 	}
 	if chosen.Vouched { // otherwise all may be looking for one, and hold the last copies
 		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
@@ -213,9 +213,19 @@ func (ex *execution) followJoin(status consensus.Status) {
 // prefersNext reports whether to wait for the checkpoint after one that was final before the join began. That costs far less
 // than the calls that the doors have missed since, but it must be on its way: a network that stops may need this node.
 func (ex *execution) prefersNext(checkpoint protocol.Stamp) bool {
-	coming := ex.now.Since-ex.joining.headMoved < nearHead && ex.now.Clock-checkpoint < ledger.CheckpointInterval+maxLag
+	coming := ex.now.Since-ex.joining.headMoved < nearHead && ex.now.Clock-ex.nextOnOffer(checkpoint) < maxLag
 	stale := ex.joining.beganAt-checkpoint > min(max(ex.now.Clock-ex.head.Time, landingSlack), protocol.Second)
 	return coming && stale && ex.busySpan(ex.chain.result, ex.head, 0)
+}
+
+// nextOnOffer returns the time of the checkpoint that peers should offer after this one. A change of view, which
+// every restart brings, can leave the next without a certificate. If that is overdue, the one after it is awaited.
+func (ex *execution) nextOnOffer(checkpoint protocol.Stamp) protocol.Stamp {
+	next := (checkpoint/ledger.CheckpointInterval + 1) * ledger.CheckpointInterval
+	if ex.head.Time-next > protocol.SpanOf(offersWithin) {
+		next += ledger.CheckpointInterval
+	}
+	return next
 }
 
 // needlessUntil is Status.NeedlessUntil.

@@ -184,6 +184,19 @@ func TestAJoinerAwaitsTheNextCheckpointOnlyWhileTheNetworkGoesOn(t *testing.T) {
 	}
 }
 
+// One that landed 4 s behind a burst found its peers letting go of the way to the head.
+func TestAJoinerOutwaitsOneCheckpointThatHasNoCertificate(t *testing.T) {
+	const offered = 10 * protocol.Second
+	for clock, want := range map[protocol.Stamp]bool{11500: true, 13400: true, 14100: true, 15900: true, 16100: false} {
+		ex := &newBench(t).execution
+		ex.now.Clock, ex.joining.beganAt = clock*protocol.Millisecond, 11500*protocol.Millisecond
+		ex.head = protocol.Result{Time: ex.now.Clock - 600*protocol.Millisecond, Size: 1_000_000}
+		if ex.prefersNext(offered) != want {
+			t.Errorf("at %v, it waits: %t", ex.now.Clock.Duration(), !want)
+		}
+	}
+}
+
 func TestALaneWaitsForLateDoorsOnlyWhileItTakesTheirFrames(t *testing.T) {
 	const trail = 300 * protocol.Millisecond
 	for clock, want := range map[protocol.Stamp]protocol.Stamp{maxLag: maxLag, maxLag + 1: maxLag + 1 + trail} {
