@@ -79,7 +79,7 @@ type partner struct {
 
 	// refused is what it has said that it lacks, and pruned the part left out on purpose.
 	refused, pruned []span
-	asked           []span // Refused, or tried in vain, since the last rest.
+	asked           []span // Refused, or tried in vain, in the last lacksFor or so.
 	poor            []span // Asked for in a copy that was refused as sparse or slow, and sent by nobody since.
 	slow            bool   // Its last copy was slow.
 	failing         bool   // Its last copy brought nothing, and named no hole.

@@ -59,35 +59,36 @@ type download struct {
 
 // fetch asks one peer for the newest blocks that nobody else is being asked for.
 func (x *Exchange) fetch(ctx context.Context, peer int) {
-	rested, penalty := time.Now(), firstPause
+	var failures rest
+	forgot := time.Now()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) && take(ctx, x.fetching); <-x.fetching {
 		d := x.claim(peer)
 		if pause = 0; d == nil {
 			// All fetchers wake together, which costs an idle machine less.
-			if pause = lookEvery - time.Since(time.Now().Truncate(lookEvery)); time.Since(rested) >= lacksFor {
+			if pause = lookEvery - time.Since(time.Now().Truncate(lookEvery)); time.Since(forgot) >= lacksFor {
 				x.mu.Lock()
-				x.partners[peer].asked, rested = nil, time.Now()
+				x.partners[peer].asked, forgot = nil, time.Now()
 				x.mu.Unlock()
 			}
 			continue
 		}
-		// A peer that leaves work undone rests, so that another takes it over.
 		switch got, end := x.download(ctx, peer, d); {
 		case d.mends.sparse:
 			x.settleMending(peer, d, got, end)
 			pause = giveUpAfter // There is no hurry.
 		case x.settle(peer, d, got, end):
-			penalty = firstPause
+			failures.succeed()
 		case d.poor:
 			pause = giveUpAfter
 		case got.From < got.To && end.last:
 			pause = 2 * lookEvery
 		case end.code == protocol.CodeBehind:
-			pause = firstPause // It is surveying, and counts on being asked as soon as that ends.
+			pause = firstRest // It is surveying, and counts on being asked as soon as that ends.
 		case (end.code == protocol.CodeBusy || !d.heard) && x.Holes().Lost > 0:
-			pause = firstPause // It may have the only copy, behind a long start or reads that fail for a while.
+			pause = firstRest // It may have the only copy, behind a long start or reads that fail for a while.
 		default:
-			pause, penalty = penalty, min(2*penalty, banFor)
+			failures.fail(time.Since(x.began))
+			pause = failures.length
 		}
 	}
 }

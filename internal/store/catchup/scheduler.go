@@ -21,10 +21,9 @@ const (
 	lostAfter = 15 * time.Second
 
 	busyPause = 100 * time.Millisecond
-	// A peer that was outrun or sent a scrap rests for firstPause, doubling each time.
-	firstPause, maxPause = 500 * time.Millisecond, 16 * time.Second
-	banFor               = time.Minute
-	scrapBytes           = 64 << 10
+	banFor    = time.Minute
+	// An answer that ends early is a scrap if it is under scrapBytes.
+	scrapBytes = 64 << 10
 
 	// What a peer said it lacks is believed for a while, and at most maxLacks spans of it.
 	lacksFor, prunedFor = 2 * time.Second, time.Minute
@@ -71,8 +70,8 @@ type source struct {
 	open        []*request
 	window      int
 	speed       float64 // Bytes a second, lately. It is infinite until tried.
-	pause       time.Duration
-	pausedUntil time.Duration
+	rest        rest    // After it was outrun, or sent a scrap.
+	busyUntil   time.Duration
 	bannedUntil time.Duration
 	lacks       []lack
 }
@@ -140,7 +139,7 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 				free, room = subtract(free, r.span), room-1
 			}
 		}
-		if !stuck && now >= max(p.pausedUntil, p.bannedUntil) && j.offeredBy(peer) {
+		if !stuck && p.rest.over(now) && now >= max(p.busyUntil, p.bannedUntil) && j.offeredBy(peer) {
 			able = append(able, peer)
 		}
 	}
@@ -199,10 +198,11 @@ func (s *scheduler) answered(now time.Duration, peer int, r *request, end uint64
 	p.close(r)
 	p.measure(float64(size) / wait.Seconds())
 	if r.outrun || end < r.To && size < scrapBytes {
-		p.pause = min(max(2*p.pause, firstPause), maxPause)
-		p.window, p.pausedUntil = 1, now+p.pause
+		p.window = 1
+		p.rest.fail(now)
 	} else {
-		p.window, p.pause = min(p.window+1, maxWindow), p.pause/2
+		p.window = min(p.window+1, maxWindow)
+		p.rest.succeed()
 		s.waits = append(s.waits[max(0, len(s.waits)-14):], wait)
 	}
 	for i := range s.sources {
@@ -219,7 +219,7 @@ func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
 	}
 	p.close(r)
 	p.measure(0)
-	p.pausedUntil = max(p.pausedUntil, now+busyPause)
+	p.busyUntil = now + busyPause
 	if m.code == protocol.CodeBusy {
 		p.window = max(1, p.window-1)
 		return

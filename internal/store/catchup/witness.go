@@ -120,19 +120,9 @@ func (h *hearing) keep(witnessed bool) error {
 
 // witness is what is known of a peer as one.
 type witness struct {
-	open               int
-	wait               time.Duration // lately
-	pause, pausedUntil time.Duration
-}
-
-func (w *witness) rest(now time.Duration) {
-	if now >= w.pausedUntil {
-		if now > w.pausedUntil+maxPause {
-			w.pause = 0
-		}
-		w.pause = min(max(4*w.pause, firstPause), maxPause)
-		w.pausedUntil = now + w.pause
-	}
+	open int
+	wait time.Duration // lately
+	rest rest          // No digest shortens it, or a liar could earn back each failure at once.
 }
 
 // takeBundles is backfill's check of an answer that has bundles. It may leave the pages to a hearing.
@@ -166,7 +156,7 @@ func (s *Service) summon(h *hearing) bool {
 	defer s.mu.Unlock()
 	b, now, f := s.backfill, time.Duration(s.now.Load()), s.config.Genesis.F()
 	able := slices.DeleteFunc(slices.Clone(s.scheduler.order), func(peer int) bool {
-		return peer == h.source || now < b.witnesses[peer].pausedUntil || s.scheduler.banned(now, peer) || !s.config.Current(peer)
+		return peer == h.source || !b.witnesses[peer].rest.over(now) || s.scheduler.banned(now, peer) || !s.config.Current(peer)
 	})
 	if f == 0 || len(able) < f || len(b.hearings) >= maxHearings {
 		return false
@@ -235,7 +225,7 @@ func (s *Service) conclude(h *hearing) {
 		b.hearings = slices.DeleteFunc(b.hearings, func(other *hearing) bool { return other == h })
 		for peer := range h.dissenting.All() {
 			if err == nil {
-				b.witnesses[peer].rest(now)
+				b.witnesses[peer].rest.fail(now)
 			}
 		}
 		if h.dissenting.Len() == 0 {
