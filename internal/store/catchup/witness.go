@@ -24,6 +24,8 @@ const (
 	maxHearings = 96
 	// maxWitnessedBytes bounds the bodies that a witness reads for one digest.
 	maxWitnessedBytes = 2 * answerBytes
+	// A peer may have a witness read at witnessFactor times the rate of serving. The nearest are asked about all that the rest serve.
+	witnessFactor = 4
 )
 
 // getDigest asks for the digest of the signatures in a run of positions.
@@ -66,11 +68,11 @@ func (s *signatures) add(p *protocol.Proven) {
 
 func (s *signatures) sum() protocol.Hash { return sha256.Sum256(s.list) }
 
-// witness answers a request for a digest. That sends next to nothing, so each peer may have it read at the whole rate of serving.
+// witness answers a request for a digest. That sends next to nothing, so it has a budget of its own.
 func (s *server) witness(now time.Duration, from int, m *getDigest) message {
 	budget, read := &s.clients[from].digests, 0
 	s.mu.Lock()
-	admitted := s.pace.allows(now, budget, s.rate)
+	admitted := s.pace.allows(now, budget, witnessFactor*s.rate)
 	s.mu.Unlock()
 	if !admitted {
 		return &refusal{id: m.id, code: protocol.CodeBusy}

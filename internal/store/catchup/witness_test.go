@@ -37,6 +37,16 @@ func TestSignaturesThatFMorePeersHoldAreNotCheckedAgain(t *testing.T) {
 	}
 }
 
+func TestWitnessesKeepUpWithAFastRefill(t *testing.T) {
+	_, witnessed := refillOfBundles(t, func(w *network) {
+		w.pass(8 * time.Second)
+		w.nodes[0].backfill.leastRate *= 5
+	})
+	if witnessed < 0.95 {
+		t.Errorf("%.2f of the feed was witnessed", witnessed)
+	}
+}
+
 func TestTrapLiarsThatWitnessEachOthersBadSignaturesStoreNone(t *testing.T) {
 	w, _ := refillOfBundles(t, func(w *network) {
 		spoilt, asked := map[span]protocol.Hash{}, map[uint64]span{}
