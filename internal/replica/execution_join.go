@@ -205,7 +205,7 @@ func (ex *execution) followJoin(status consensus.Status) {
 		j.landing = ex.nextOnOffer(latest)
 	}
 	if chosen.Vouched { // otherwise all may be looking for one, and hold the last copies
-		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+		ex.lanes.PruneArrivals(ex.now.Clock-joinBuffer, chosen.Time)
 	}
 	ex.exchange.skipBefore(func(int) protocol.Stamp { return j.landing - landingSlack })
 }

@@ -75,7 +75,17 @@ func (r *Replica) unpark() {
 // replay reads the log from its mark, and returns the last checkpoint and the last
 // that peers can join from, if any.
 func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
-	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Adopt, Hurry: true, Consensus: r.machine.Restore,
+	reach := make([]consensus.Tip, r.Genesis.N()) // of all the blocks that it may have voted for
+	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Adopt, Hurry: true,
+		Consensus: func(record []byte) error {
+			err := r.machine.Restore(record)
+			if b := consensus.StoredBlock(record); b != nil && err == nil {
+				for l, tip := range b.Cut {
+					reach[l] = consensus.Tip{Height: max(reach[l].Height, tip.Height), Frontier: max(reach[l].Frontier, tip.Frontier)}
+				}
+			}
+			return err
+		},
 		Segment: r.replaySegment,
 		Fork:    r.lanes.Recall,
 		Checkpoint: func(c *history.Checkpoint) {
@@ -97,6 +107,7 @@ func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
 		if damaged {
 			r.machine.MarkStale()
 		}
+		r.lanes.KeepUpTo(reach)
 		return last, offered, err
 	}
 }

@@ -174,9 +174,19 @@ func Keep(segments [][]*Segment, cut []consensus.Tip) {
 	watermark := watermarkOf(cut)
 	for _, path := range segments {
 		for _, s := range path {
-			s.arrived = max(s.arrived, watermark)
+			s.arrived, s.kept = max(s.arrived, watermark), max(s.kept, watermark)
 		}
 	}
+}
+
+// KeepUpTo is Keep for all that is held up to a cut. It is for a start, since the log does not say what was kept.
+func (l *Lanes) KeepUpTo(cut []consensus.Tip) {
+	segments := make([][]*Segment, len(cut))
+	for lane, tip := range cut {
+		held := l.chains[lane].segments
+		segments[lane] = held[:len(held)-len(from(held, tip.Height+1))]
+	}
+	Keep(segments, cut)
 }
 
 // Between returns each lane's segments that cut adds to parent. On Wait,

@@ -172,11 +172,12 @@ func (l *Lanes) Prune(b *consensus.Block) {
 	l.renewRentals()
 }
 
-// PruneArrivals forgets the other operators' segments that arrived before limit.
-func (l *Lanes) PruneArrivals(limit protocol.Stamp) {
+// PruneArrivals forgets the other operators' segments that arrived before limit. It spares those
+// that are kept for blocks after a checkpoint, since their voters may have the last copies.
+func (l *Lanes) PruneArrivals(limit, checkpoint protocol.Stamp) {
 	for lane := range l.chains {
 		if lane != l.self {
-			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit }, l.release)
+			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit && s.kept < checkpoint }, l.release)
 		}
 	}
 	l.renewRentals()

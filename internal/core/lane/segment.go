@@ -70,7 +70,8 @@ type Segment struct {
 	Triage *Triage
 
 	arrived protocol.Stamp
-	room    *room // until it is stored, if it came by ReadPacked
+	kept    protocol.Stamp // the latest watermark of a cut that may need it: see Keep
+	room    *room          // until it is stored, if it came by ReadPacked
 }
 
 // Restarts reports whether the segment starts its lane afresh.

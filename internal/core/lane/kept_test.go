@@ -1,0 +1,48 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/standing"
+	"tidewater/protocol"
+)
+
+func TestAJoinKeepsOnlyWhatWasVotedForAfterItsCheckpoint(t *testing.T) {
+	for _, c := range []struct {
+		voted bool
+		later protocol.Stamp // the checkpoint, than the block's parent
+		held  bool
+	}{{true, 0, true}, {false, 0, false}, {true, 10 * protocol.Second, false}} {
+		w := newWorld(t)
+		parent, cut := tips(w.round(nothing, all...)), tips(w.round(nothing, all...))
+		if c.voted && w.lanes.Check(parent, cut, 1) != consensus.Valid {
+			t.Fatal("the cut was meant to be valid")
+		}
+		w.pass(time.Minute)
+		w.lanes.PruneArrivals(w.now.Clock-protocol.Second, watermarkOf(parent)+c.later)
+		if _, verdict := w.lanes.Between(parent, cut, 1); (verdict == consensus.Valid) != c.held {
+			t.Errorf("%+v: got %v", c, verdict)
+		}
+	}
+}
+
+func TestAVoterThatRestartsKeepsAnOldSegmentOfABlockThatItPrepared(t *testing.T) {
+	w := newWorld(t)
+	old := w.round(nothing, all...)
+	w.pass(time.Minute)
+	first, second := w.round(nothing, all...), w.round(nothing, all...)
+	final, prepared := tips(first), tips(second)
+	final[1], prepared[1] = consensus.Tip{}, tips(old)[1]
+	w.lanes = New(w.g, 0, w.pool, standing.New(5))
+	for _, s := range append(append(old, first...), second...) {
+		w.lanes.Add(s)
+	}
+	w.lanes.KeepUpTo(prepared)
+	w.lanes.Finalize(&consensus.Block{Cut: final})
+	w.lanes.Prune(&consensus.Block{Cut: final})
+	if _, verdict := w.lanes.Between(final, prepared, 1); verdict != consensus.Valid {
+		t.Error("it dropped a segment of a block that it had prepared")
+	}
+}
