@@ -68,4 +68,4 @@ With six of nine restarting, receipts resumed within 5 s in 23 of 24 simulated d
 - **A checkpoint comes every 2 s,** and is 1 to 2.5 s old at the landing. Ordering then gains about a second each second.
 - **A machine that cannot check the load's signatures still cannot be in step.** Witnesses could vouch for a block's signatures too, but the pool would have to hold unchecked bundles.
 - **Reports** take 4 s of the 9, on the one core that is spare.
-- Under load, a lane's restart may still drop own segments before they are ordered. And in 2 of 24 draws of `TestALaggardIsNeededAfterALiarSpoilsEveryCheckpoint`, before these changes and after, the laggard takes over 5 s.
+- Under load, a lane's restart may still drop own segments before they are ordered. And in 2 of 24 draws of `TestALaggardIsNeededAfterALiarSpoilsEveryCheckpoint`, before these changes and after, the laggard takes over 5 s. [A later entry](restarts-in-turn.md) takes both up.

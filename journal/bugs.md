@@ -5,6 +5,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 ## Order, lanes and agreement
 
 - [The flat order could fork when a frame straddled the floor](bug-a-frame-straddles-the-floor.md)
+- [A join after a blackout dropped the last copies of a certified block's segments](bug-a-join-drops-what-it-voted-for.md)
 - [A lost body pins the ledger](bug-a-lost-body-pins-the-ledger.md)
 - [A stall of a door or a core let a later transaction pass](bug-a-stall-lists-out-of-turn.md)
 - [An honest operator could sign twice at one rank](bug-an-honest-operator-signs-twice.md)

@@ -24,7 +24,7 @@ An honest operator stores only good signatures. So once an answer's proofs hold,
 ## What it gained
 
 After a restart among 21 at 150,000 tx/s, a million positions took 3.1 processor seconds and came in 2 s. Before, on a slower processor, they took 8.3 and came in 6 s. Each is one run.
-A third of the 3.1 was still signatures, so many answers were not witnessed. That is not traced. The nearest witnesses may have reached their budget.
+A third of the 3.1 was still signatures, so many answers were not witnessed. In the simulator the nearest witnesses reach their budget, which [has since been raised](restarts-in-turn.md).
 **The aim of 400 MB/s for an empty disk has not been measured again.** Storing alone is bound to about that.
 
 ## What it costs
