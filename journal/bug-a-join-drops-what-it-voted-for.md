@@ -1,6 +1,6 @@
 # A join after a blackout dropped the last copies of a certified block's segments
 
-**Found by** a model, by reading, while it checked whether a lane's restart can lose a segment. It was then reproduced in the simulator. Release 0.6.0 has the same code.
+**Found by** a model, by reading, while it checked whether a lane's restart can lose a segment. It was then reproduced in the simulator. Release 0.6.0 drops segments in the same way, but joins less readily. It was not tried there.
 
 **How it showed.** Among five operators, a liar kept its last segments from one honest operator. Only those two learnt that a checkpoint was final, and then all lost power for 10 s.
 The other three came back, found that checkpoint on offer from f+1 peers, and joined. No block was ordered again. That happened in 4 of 12 draws, and nothing that had a receipt was lost.
