@@ -44,6 +44,7 @@ type holderAndStranger struct {
 	issuer  atomic.Pointer[protocol.PrivateKey]
 	ordered atomic.Int64 // of the holder's bundles
 	stop    atomic.Bool
+	outage  atomic.Bool // all operators have been killed at once
 	sending errgroup.Group
 }
 
@@ -76,7 +77,10 @@ func startAmongIssuers(t *testing.T, issuer *protocol.PrivateKey, edit func(*net
 	keepSending(25*time.Second, func(c *client.Client, stream *client.Stream) error {
 		quota := protocol.Quota{Calls: 10_000, Bytes: 10 << 20}
 		err := c.Carry(protocol.SignPass(n.Genesis.Network(), h.issuer.Load(), account.Public(), quota, c.Now()+30*protocol.Second))
-		if err = errors.Join(err, submit(stream, account)); err != nil {
+		err = errors.Join(err, submit(stream, account))
+		if h.outage.Load() && errors.Is(err, client.ErrNotSent) && strings.Contains(err.Error(), "no node can be reached") {
+			return nil // and the feed must not have it
+		} else if err != nil {
 			t.Errorf("the holder's bundle %d: %v", h.ordered.Load(), err)
 		}
 		h.ordered.Add(1)
@@ -148,6 +152,7 @@ func TestAnIssuerIsReplacedThroughBrokenFilesAndKills(t *testing.T) {
 	h.awaitProgress(t)
 
 	n.writeIssuers(t, issuersText(successor), 0, 1, 2, 3, 4)
+	h.outage.Store(true)
 	for operator := range 5 {
 		n.Kill(operator)
 	}
