@@ -91,7 +91,7 @@ func BenchmarkTrail(b *testing.B) {
 			counts[call.Account]++
 		}
 	}
-	for _, cores := range []float64{1, 0.5} {
+	for _, cores := range []float64{0.5, 0.5, 1} { // the first also pays for touching new memory
 		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
 			n := &network{Feed: feed, t: b, archive: newArchive(b, feed.Genesis)}
 			b.Cleanup(n.running.Wait)
