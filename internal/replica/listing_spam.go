@@ -23,7 +23,7 @@ type Passes interface {
 }
 
 // A lane is spamming once it lists over twice its free part of what is declined here, and until it has listed none for spamMemory. Bodies are
-// then fetched on its word only at spamFetches. A holder can make an honest lane do that. What it forwards needs no fetch, and goes on.
+// then fetched on its word only at spamFetches, in calls and relayBytes. A holder can make an honest lane do that. What it forwards needs no fetch, and goes on.
 const spamMemory = 5 * time.Second
 
 var spamFetches = budget.Rate{PerSecond: 200, Burst: 200}
@@ -78,14 +78,17 @@ func (vt *vetting) judge(run *pool.Run, listers set.Set) {
 	if run.Relay&declined == 0 {
 		return
 	}
-	free := vt.Passes.FreeCalls()
+	free, weight := vt.Passes.FreeCalls(), run.BodyBytes()/relayBytes
 	for l := range listers.All() {
 		s := &vt.spam[l]
 		s.declined.Fine(budget.Rate{PerSecond: 2 * free, Burst: 4*free + 1}, vt.now.Since, run.Calls())
 		if vt.spamming(l) || !s.declined.Left(vt.now.Since) {
 			s.until = vt.now.Since + spamMemory
 		}
-		vt.exchange.noteWaste(l, spamWaste*(run.Calls()+run.BodyBytes()/relayBytes))
+		if run.Relay&sought != 0 { // its size was not known when it was wanted
+			s.fetches.Fine(spamFetches, vt.now.Since, weight)
+		}
+		vt.exchange.noteWaste(l, spamWaste*(run.Calls()+weight))
 	}
 }
 

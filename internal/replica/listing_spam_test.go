@@ -81,6 +81,33 @@ func TestSpamThatIsNotFetchedHoldsUpNothingAndIsWantedAtOnceIfFPlusOneListIt(t *
 	}
 }
 
+func TestFetchedSpamIsChargedForItsBytes(t *testing.T) {
+	b := newBench(t).ready()
+	b.spammedBy(new(covering), 1)
+	const payload, seconds, tick = 8 * relayBytes, 2, 10 * time.Millisecond
+	held, before := map[pool.Key]*pool.Run{}, b.pool.Bodies()
+	for nonce := range uint64(seconds * time.Second / tick) {
+		tx, err := protocol.SignTx(b.Genesis.Network(), keyOf(0), nonce, b.now.Clock+8*protocol.Second, make([]byte, payload))
+		must(t, err)
+		id, ref := protocol.Unit(tx).Names(b.Genesis.Network())
+		run := pool.Draft(pool.Item{Body: protocol.Unit(tx), ID: id, Ref: ref})
+		held[run.Key()] = run
+		b.hear(1, pool.Stubs, run)
+		b.pass(tick)
+		messages := b.sent.all
+		b.sent.all, b.sent.to = nil, nil
+		for _, message := range messages {
+			if message[0] == tagWant {
+				b.take(1, b.supplyFor(message, held))
+			}
+		}
+	}
+	fetched, most := int(b.pool.Bodies()-before), (2*spamFetches.Burst+seconds*spamFetches.PerSecond)*relayBytes/payload
+	if fetched == 0 || fetched > most {
+		t.Errorf("%d bodies were fetched, and the lane could pay for %d", fetched, most)
+	}
+}
+
 // BenchmarkSpam times the voter while five lanes of 21 list 8,000 bundles a second that no pass covers. They push an
 // eighth of those, and name the rest. One iteration is a tick, so give it -benchtime 300x.
 func BenchmarkSpam(b *testing.B) {
