@@ -25,14 +25,13 @@ const (
 
 // The flags in a run's Relay.
 const (
-	queued   = 1 << iota // it is among the retries
-	paid                 // a lane has been charged for it, and its check has begun
-	sought               // a try has found it without its bodies, and has not spurned it
-	renewed              // it has gained a lister since its last try
-	gated                // it is a bundle that was held on a peer's word, and the gate has not woken it
-	doubted              // it is among the doubts
-	kept                 // it came from a client, and was refused only while this operator was behind
-	declined             // nothing paid for it when it last gained a lister
+	queued  = 1 << iota // it is among the retries
+	paid                // a lane has been charged for it, and its check has begun
+	sought              // a try has found it without its bodies
+	renewed             // it has gained a lister since its last try
+	gated               // it is a bundle that was held on a peer's word, and the gate has not woken it
+	doubted             // it is among the doubts
+	kept                // it came from a client, and was refused only while this operator was behind
 )
 
 // relay gets into the own lane whatever another lane lists: one honest receiver
@@ -89,13 +88,7 @@ func (rl *relay) noteEntries(lister int, entries []lane.Entry) {
 			continue
 		}
 		before := run.Listers.Len()
-		if run.Listers.Add(lister); run.Relay&declined != 0 && before < f && run.Listers.Len() > before {
-			if rl.vetting.judge(run, set.Of(lister)); run.Relay&declined != 0 { // this lister may have brought its pass
-				segment.add(e)
-				continue
-			}
-		}
-		if before < f && run.Relay&paid == 0 && solvent {
+		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && solvent {
 			state := rl.prepare(run, e.Stamp)
 			if solvent = rl.vetting.allowed[lister].Left(rl.now.Since); state == done {
 				continue
@@ -107,8 +100,7 @@ func (rl *relay) noteEntries(lister int, entries []lane.Entry) {
 				run.Relay |= renewed
 			}
 		}
-		// The order may soon wait for what was spurned. Past 2f, a run's next try tells of any more holders.
-		if run.Relay&sought != 0 && before <= 2*f || before == f && !joining && rl.vetting.allSpamming(run.Listers.Without(set.Of(lister))) {
+		if run.Relay&sought != 0 && before <= 2*f { // its next try tells of any more holders
 			rl.seek(run, lister, set.Of(lister))
 		}
 		if run.Relay&queued == 0 && !joining {
@@ -224,7 +216,7 @@ func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		return refused
 	case few && unchecked:
 		return underway
-	case few && rl.vetting.declines(run): // it must not hold up its line, and comes up again if f+1 list it
+	case few && rl.vetting.declines(run, open): // it must not hold up its line, and comes up again if f+1 list it
 		return done
 	}
 	return prepared
@@ -297,14 +289,11 @@ func (rl *relay) seek(run *pool.Run, word int, holders set.Set) bool {
 	if run.Whole() {
 		return false
 	}
-	affordable := rl.vetting.affordable(run)
-	if affordable {
-		rl.exchange.wantBodies(run.Name(), run.Calls(), word, holders)
+	if run.Relay |= sought; !rl.vetting.affordable(run) {
+		return false
 	}
-	if affordable || !rl.vetting.spurns(run) {
-		run.Relay |= sought
-	}
-	return affordable
+	rl.exchange.wantBodies(run.Name(), run.Calls(), word, holders)
+	return true
 }
 
 func (rl *relay) noteSupplied(run *pool.Run) {
@@ -329,10 +318,7 @@ func (rl *relay) chaseRelays() {
 			continue
 		}
 		if rl.state != Late {
-			if rl.try(&next); run.Relay&sought == 0 && !run.Whole() { // it is spurned, and must not hold up its line
-				rl.retries.end(next)
-				continue
-			}
+			rl.try(&next)
 		} else if run.Listers.Len() > rl.Genesis.F() { // it uses up no try, and nobody is blamed
 			rl.seek(run, next.lane, run.Listers)
 		}

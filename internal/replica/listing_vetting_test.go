@@ -11,7 +11,6 @@ import (
 // covering pays for the units that it names, and notes all that it is asked to.
 type covering struct {
 	refs, asked []protocol.Ref
-	free        int
 }
 
 func (c *covering) Vouch(_ int, _ protocol.Unit, ref protocol.Ref) bool {
@@ -20,8 +19,6 @@ func (c *covering) Vouch(_ int, _ protocol.Unit, ref protocol.Ref) bool {
 }
 
 func (*covering) Share(protocol.Unit) {}
-
-func (c *covering) FreeCalls() int { return c.free }
 
 func (c *covering) Vouched(ref protocol.Ref) bool {
 	return slices.Contains(c.refs, ref) && slices.Contains(c.asked, ref)

@@ -38,11 +38,7 @@ func (rl *relay) makeWay(run *pool.Run, stamp protocol.Stamp, word int) bool {
 	for last := run; rl.gate.outOfTurn(last); {
 		// A walk ends at what an earlier one has left waiting, or a long chain would cost its square.
 		last = rl.gate.predecessor(last)
-		if last == nil || !last.Whole() || last.Relay&gated != 0 {
-			break
-		}
-		last.Relay &^= declined // the pass that covers its successor may have come since
-		if word != rl.Self && last.Relay&kept == 0 && rl.prepare(last, rl.now.Clock) != prepared {
+		if last == nil || !last.Whole() || last.Relay&gated != 0 || word != rl.Self && last.Relay&kept == 0 && rl.prepare(last, rl.now.Clock) != prepared {
 			break
 		}
 		chain = append(chain, last)

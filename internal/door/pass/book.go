@@ -96,9 +96,6 @@ func (b *Book) hash(name [32]byte) uint64 { return maphash.Comparable(b.seed, na
 // Issuers returns those in force, which nobody changes.
 func (b *Book) Issuers() *protocol.Issuers { return b.issuers.Load() }
 
-// FreeCalls returns how many calls with no pass this node may take in a second.
-func (b *Book) FreeCalls() int { return int(b.Issuers().Free.Calls) / b.config.Operators }
-
 // Enforced reports whether calls need passes. A nil Book enforces nothing.
 func (b *Book) Enforced() bool { return b != nil && b.enforced.Load() }
 
