@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -61,22 +62,9 @@ func (x *Executor) flush() {
 		return
 	}
 	if x.usable() == nil {
-		x.publisher.send(job{events: x.publisher.take(&x.batch), next: x.state.Next})
+		x.publisher.send(job{events: bytes.Clone(x.batch), next: x.state.Next})
 	}
 	x.batch = x.batch[:0]
-}
-
-// take returns a batch's events. It swaps one that is mostly full for a spare, and copies any other.
-func (p *publisher) take(batch *[]byte) []byte {
-	events := *batch
-	if 2*len(events) >= cap(events) {
-		select {
-		case *batch = <-p.spare:
-			return events
-		default:
-		}
-	}
-	return append(make([]byte, 0, len(events)*5/4), events...)
 }
 
 // Sync waits until the events so far are on disk and published. It is for a venue's tests.
@@ -101,14 +89,13 @@ type job struct {
 
 // publisher files events for their owners on one goroutine, and writes their lines on another.
 type publisher struct {
-	jobs  chan job
-	room  *semaphore.Weighted
-	done  chan struct{}
-	spare chan []byte
+	jobs chan job
+	room *semaphore.Weighted
+	done chan struct{}
 }
 
 func (x *Executor) newPublisher() *publisher {
-	p, filed := &publisher{make(chan job, queueJobs), semaphore.NewWeighted(queueBytes), make(chan struct{}), make(chan []byte, 4)}, make(chan job, queueJobs)
+	p, filed := &publisher{make(chan job, queueJobs), semaphore.NewWeighted(queueBytes), make(chan struct{})}, make(chan job, queueJobs)
 	try := func(work func() error) {
 		if x.sound.Err() == nil {
 			if err := work(); err != nil {
@@ -120,10 +107,6 @@ func (x *Executor) newPublisher() *publisher {
 		defer close(filed)
 		for j := range p.jobs {
 			try(func() error { return x.file(&j) })
-			select {
-			case p.spare <- j.events:
-			default:
-			}
 			filed <- j
 		}
 	}()

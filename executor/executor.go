@@ -68,9 +68,6 @@ type Config struct {
 	// Saved is told of each snapshot once it is on disk, on another goroutine.
 	Saved func(Snapshot)
 
-	// Beside runs on another core while a page is executed, and must not touch the tables. It only saves time, as by parsing.
-	Beside func(page iter.Seq2[protocol.Entry, protocol.Call])
-
 	files disk.FS
 }
 
@@ -208,7 +205,7 @@ func (x *Executor) Run(ctx context.Context, network *client.Client) error {
 		func(certificate *protocol.Certificate) error { return x.Settle(certificate.Result.Settled()) })
 }
 
-// Apply executes calls, whose positions must run on from Next. It may read them more than once and at the same time, and their payloads must stay unchanged meanwhile.
+// Apply executes calls, whose positions must run on from Next. It may read them twice, and their payloads must stay unchanged meanwhile.
 // Run calls it for each page, and a venue's tests can instead.
 func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	if err := x.usable(); err != nil {
@@ -216,11 +213,6 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	}
 	x.tables.Lock()
 	defer x.tables.Unlock()
-	if x.config.Beside != nil {
-		var beside sync.WaitGroup
-		beside.Go(func() { x.config.Beside(calls) })
-		defer beside.Wait()
-	}
 	var err error
 	x.unverified, x.busy = calls, true
 	end := x.state.Next

@@ -83,7 +83,6 @@ func (t *traffic) play(b *Book, end int) {
 		now := timeOfCall(first)
 		entry := protocol.Entry{Time: protocol.EntryTime(now, now-700*protocol.Millisecond), ID: expiring(now + 2*protocol.Second)}
 		must(0, b.Apply(func(yield func(protocol.Entry, protocol.Call) bool) {
-			entry := entry
 			for i, c := range t.calls[first:min(first+1000, end)] {
 				call := protocol.Call{Nonce: c.nonce, Payload: t.text[c.start:c.end]}
 				binary.LittleEndian.PutUint64(call.Account[:], uint64(1+c.account)*0xd6e8feb86659fd93)

@@ -41,9 +41,7 @@ type Book struct {
 	resting int
 
 	requests [8]parsed // by position
-	coming   terms     // of the last call that readAhead saw, if it places an order
 	scratch  []byte
-	prepared prepared
 }
 
 // Open opens a book with a config that has the folder, the network, the origins and the outputs. The
@@ -62,7 +60,6 @@ func Open(config executor.Config, earlier Earlier) (*Book, error) {
 func (b *Book) open(config executor.Config, begin func() error) error {
 	config.Venue.Name, config.Version, config.Begin = cmp.Or(config.Venue.Name, "orderbook"), version, begin
 	config.Granted, config.Refused, config.Line, config.Decode = b.tellGrant, b.reject, appendLine, decode
-	config.Beside = b.prepared.parse
 	b.Executor = executor.New(config)
 	b.orders = executor.NewOrders(b.Executor, executor.OrdersConfig[terms]{
 		Limit: maxOrders, Release: b.take, Cancelled: b.cancel, Missed: b.tellMiss, Tripped: b.tellTrip,

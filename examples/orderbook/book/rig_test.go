@@ -77,7 +77,6 @@ func (r *rig) restart() {
 func (r *rig) flood(count int, entry protocol.Entry, call func(i int) protocol.Call) {
 	first := r.Next()
 	must(0, r.Apply(func(yield func(protocol.Entry, protocol.Call) bool) {
-		entry := entry
 		for i := range count {
 			if entry.Position = first + uint64(i); !yield(entry, call(i)) {
 				return
