@@ -65,7 +65,21 @@ A read that misses the cache takes 235 ns on these virtual machines, and 13 ns i
 
 I expected the line to gain a fifth, since a fifth of the profile was in the prefetch instruction. It gained nothing, and that share stayed. The instruction seems to wait for the page walk, which is slow under virtualisation. Every variant gave the same hashes.
 
-**What stands in the way.** With 2,000 accounts a call still takes 0.9 µs, and no function has a tenth of it. So the limit is now one goroutine's instructions more than memory, and the target is missed by 11%, or 20% with the feed. Parsing and encoding events are a fifth of that goroutine, and could move to the idle cores. Splitting by market would need nonces for each market.
+**What stands in the way.** With 2,000 accounts a call still takes 0.9 µs, and no function has a tenth of it. So the limit is now one goroutine's instructions more than memory, and the target is missed by 11%, or 20% with the feed. Splitting by market would need nonces for each market.
+
+### Moving work to another core
+
+A later profile of the executing goroutine had a quarter in the prefetch instruction, 7% in parsing, 5% in encoding events and 3% in copying their batches. 9fd3a4ee parses each page on another core, and 87b655c1 also hands batches over without a copy. Each row ran the three side by side, on four cores each of a 32-core AMD EPYC.
+
+| Accounts, and the host | As it is, calls a second | Parsing beside | Both |
+|---|---|---|---|
+| 2 million, uneven; quiet | 702,000, 809,000, 873,000 | 758,000, 872,000, 905,000 | 739,000, 900,000, 875,000 |
+| Even; quiet | 659,000 | 691,000 | 683,000 |
+| Uneven, then even; busy | 571,000, 585,000 | 545,000, 568,000 | 545,000, 558,000 |
+
+Alternately, with two books on the machine, the uneven book took 675,000, 919,000 and 958,000 as it is, and 855,000, 933,000 and 1,035,000 with parsing beside. The even one took 646,000, 860,000 and 957,000, against 826,000, 870,000 and 958,000. The host grew quieter throughout, which favours the second of each pair.
+
+So parsing gains 4 to 8% on a quiet host and loses 3 to 5% on a busy one, and the copy gains nothing. It passed 1,000,000 in one run of twelve. It also needs a new public hook, and pages that two goroutines may read at once. Both were removed in 3bfe70dd. The host moves the figure more than either.
 
 ## The rollup
 

@@ -6,7 +6,7 @@ With [passes](passes.md), five liars that list a flood get nothing into the feed
 
 ## The cause
 
-The first guess was that cuts wait while operators fetch the liars' runs. That is the smaller part. These are one healthy operator's mean lags on the 21 machines, before the flood and in four spells of 4 s within it.
+The first guess was that cuts wait while operators fetch the liars' runs. That was the smaller part in this run, and [the larger on quiet hosts](#why-holders-are-held-back). These are one healthy operator's mean lags on the 21 machines, before the flood and in four spells of 4 s within it.
 
 | Leg | Before, ms | In the flood |
 |---|---|---|
@@ -47,7 +47,42 @@ Among nine on nine shared cores, with 25,000 calls of spam a second, all four to
 | Before | 380, 70, 28, 27 | 591, 137, 67, 94 |
 | After | 109, 46, 32, 31 | 248, 238, 138, 134 |
 
-So on a quiet machine at that rate, the code as it stands added 67 to 108 ms, which is about the aim, and these changes missed it. The cause was not found. The later start of the limit on fetches is one suspect, and the first change's freer lines another. They should be timed apart, and at full size, where the voter matters.
+So on a quiet machine at that rate, the code as it stands added 67 to 108 ms, which is about the aim, and these changes missed it. The next section has the likely cause.
+
+## The three changes apart
+
+Each change got a switch. These are three rounds of a 12 s flood among 21 on 32 cores, at 7,500 calls a second. The host was busy in the first round, less so in the second, and quiet in the third. Bytes and wants are those of the median honest operator.
+
+| Change | More at p99, ms | From lanes' links, MB/s | Runs wanted a second, in the third |
+|---|---|---|---|
+| None | 2,057, 150, 73 | 9.1, 10.4, 10.2 | 720 |
+| The passes are asked once | 103, 103, 51 | 10.5, 10.2, 9.8 | 760 |
+| Spamming only past twice the free part | 1,994, 226, 65 | 11.0, 10.4, 9.9 | 820 |
+| One try for each lister | 120, 255, 72 | **13.5, 13.1, 12.1** | 950 |
+| All three | 257, 171, 90 | **14.8, 13.6, 12.3** | 1,020 |
+| All three, and Slow | 338, 305, 100 | 14.8, 14.3, 12.2 | 940 |
+
+The waits are too noisy to name a change, but the bytes are not. Twelve tries had spent a lane's 200 fetches a second on the same few runs. With one try, all 200 went to new bodies of 4 kB, on the link that carries the lane's segments.
+
+855a6077 therefore charges fetched spam for its bytes too. In three alternating pairs it halved what the links carried, from 8.9 to 10.2 MB/s to 4.8, and wanted under half as many runs. The flood added 92, 144 and 57 ms at p99, against 747, 270 and 66 with today's relay. Only the last pair had a quiet host, and today's relay had the busier one in the first.
+
+**On 21 machines it did not win, and was removed again** (59327600). These are all the runs at 150,000 calls a second.
+
+| Relay | Holders' calls lost in the flood | In the next 10 s | Honest operators that were short of processors |
+|---|---|---|---|
+| Today's | 20% | 13% | One had 32% stolen. |
+| The same | 11% | None | One was behind before the flood, and two had 15 and 19% stolen. |
+| c1501772 | 1% | None | None had over 8% stolen. |
+| 855a6077 | 25% | 24% | One was behind before the flood, and another's voter was full. |
+| The same | 17% | 5% | Three had 19 to 33% stolen. |
+
+The losses follow the hosts more than the relay. The liars drown in their own flood within 3 s, so a quorum needs all 16 honest operators, and the slowest sets the pace. The one good run of the cheaper relay was also the only one on quiet hosts.
+
+## Why holders are held back
+
+Even that run lost 1%, and its p50 went from 520 to 1,066 ms. Its honest voters were at most 66% busy, so their work was not the limit. Whenever the liars were listing at full speed, most voters took 0.1 to 0.4 s from the leader's proposal to their vote, against 0.02 s before. The leader took none. Each wanted 40,000 to 110,000 runs a second, while pending calls grew by about 25,000. The feed's lag then passed a second, and the operators shed load.
+
+So votes do wait for the liars' runs, as first guessed. The rest is by reading. A cut owes what f+1 tips acknowledge, and the five liars and the leader are that many, which is why Slow gains nothing. A voter has by then asked the liars for those runs in bulk, and they are too busy to answer. Once two holders have been asked, the next waits 500 ms (`fetch.Round.mayRepeat`), even if it is the leader. Asking the holder of a proposed segment at once might end that. It would change every overload's fetching, and was not built.
 
 ## Other grades
 

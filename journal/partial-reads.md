@@ -82,6 +82,20 @@ One process both sent and read, and its receipts came later than its selections,
 An idle reader passed over 3 million positions in 2.9 s, which cost the follower and each of two operators about 3 s of a core.
 Against real programs, readers also got every call through a follower's kill, through an upgrade from 0.6.0 one operator at a time, and after all operators had pruned 2.3 million positions.
 
+### The stage at 1,000,000
+
+`BenchmarkTrail` plays 6 s of 1,000,000 calls a second to the Keepers of 21 operators and a follower, in one process and on one archive. The six nearest operators are 0 to 50 ms away and back. Three readers verify the selections of accounts with about 32,000, 940 and 21 calls a second. A call's trail counts from when its block was due, which is before its receipt. It leaves out the follower's reading of the feed, HTTP, and all trading. These are fifteen plays in six processes, on 24 or 32 virtual cores of an AMD EPYC.
+
+| Plays | Operators asked | p99, ms | Longest, ms |
+|---|---|---|---|
+| Six with each operator held to half a core | 6 | 189, 190, 197, 201, 271, 371 | 411 |
+| Three with a whole core | 6 | 198, 205, 289 | 314 |
+| **Six that fell behind,** three of each kind | 21 | **2,411 to 5,778** | 5,817 |
+
+Five of those six were a process's first play, which touches new memory, and the other was on a busy host. In each the benchmark's own feed ended 0.4 to 3.6 s late. Once votes are late the follower asks all 21, which then sort the past on the same cores, so a stall feeds itself there more than it would on 21 machines. What began each stall was not traced.
+
+So half a core is enough for the present: `BenchmarkSection` took 315 to 359 ns a call in six runs beside these. But an operator that has lost a second sorts it as the past, at twice the cost and from the same share. By these figures a crowded one cannot then catch up at this rate. A cheaper past would need the archive to skip its check of what it reads, and was not tried.
+
 ## Wrong guesses
 
 - A follower and the node that it asked both waited 4 s for signatures. So with hung operators, the answer `not_enabled` came just too late, and the reader waited for ever. Each wait is now shorter than the one round it.
