@@ -51,7 +51,7 @@ So on a quiet machine at that rate, the code as it stands added 67 to 108 ms, wh
 
 ## The three changes apart
 
-Each change got a switch. These are three rounds of a 12 s flood among 21 on 32 cores, at 7,500 calls a second. The host was busy in the first round, less so in the second, and quiet in the third. Bytes and wants are those of the median honest operator.
+Each change got a switch. These are three rounds of a 12 s flood among 21 on 32 cores, at 7,500 calls a second. The host was busy in the first round, less so in the second, and quiet in the third. Bytes and wants are those of the median honest operator. The first run, with no change, lost 155 calls, and no other lost any.
 
 | Change | More at p99, ms | From lanes' links, MB/s | Runs wanted a second, in the third |
 |---|---|---|---|
@@ -76,7 +76,7 @@ The waits are too noisy to name a change, but the bytes are not. Twelve tries ha
 | 855a6077 | 25% | 24% | One was behind before the flood, and another's voter was full. |
 | The same | 17% | 5% | Three had 19 to 33% stolen. |
 
-The losses follow the hosts more than the relay. The liars drown in their own flood within 3 s, so a quorum needs all 16 honest operators, and the slowest sets the pace. The one good run of the cheaper relay was also the only one on quiet hosts.
+The losses follow the hosts more than the relay. Three to five liars drown in their own flood within 3 s, so a quorum needs nearly all 16 honest operators, and the slowest set the pace. The one good run of the cheaper relay was also the only one on quiet hosts.
 
 ## Why holders are held back
 
