@@ -49,7 +49,7 @@ On five real operators, one copy was killed 20 times during 120,000 calls, and a
 
 That last argument fails if the limit rises afterwards, so `Open` refuses to raise one that was reached. The price is that a flood can shut out new wallet keys for good. The default of 2^26 is therefore large: 33 keys for each of 2 million accounts. Four cores can check that many in an hour. Among issuers, strangers who get the whole default free part need nine hours, and ten days if they send the same calls to all 21 operators.
 
-The count is taken from the file at each start, and the limit is among the hashed settings. `BenchmarkShelf` gave 339 bytes and 625 ns at opening for each of 2 million revocations, in one run on a busy Zen 4. Nothing was run at the default limit.
+The count is taken from the file at each start, and the limit is among the snapshot's hashed settings since 4e805d73. `BenchmarkShelf` gave 339 bytes and 625 ns at opening for each of 2 million revocations, in one run on a busy Zen 4. Nothing was run at the default limit.
 
 ## Speed
 
