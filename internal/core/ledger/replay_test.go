@@ -343,7 +343,8 @@ func FuzzCheckpoint(f *testing.F) {
 		if c.encode(); !bytes.Equal(c.Bytes(), data) {
 			t.Fatal("a checkpoint does not encode to its own bytes")
 		}
-		if o, _, err := Restore(config, c, window, pool.Item.Tx); err == nil {
+		_, unknown := config.Genesis.AtView(c.Block.View) // the replica orders no block of such a committee
+		if o, _, err := Restore(config, c, window, pool.Item.Tx); err == nil && unknown == nil {
 			o.Order(Input{Block: s.rival(c.Block).cut(start).block})
 		}
 	})
