@@ -124,7 +124,7 @@ func (c *checker) judgeAll(ctx context.Context) error {
 	var group errgroup.Group
 	for _, step := range []func(){
 		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeAnswers, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches,
-		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes, c.judgeSettled, c.judgeCuts, c.judgeSpam, c.noteUnanswered,
+		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes, c.judgeSettled, c.judgeCuts, c.judgeSpam, c.judgeSolo,
 	} {
 		group.Go(func() error { step(); return nil })
 	}

@@ -2,8 +2,8 @@ package check
 
 import "tidewater/lab/record"
 
-// noteUnanswered tells apart the two kinds of a solo run's unanswered calls, for which no other step fails it.
-func (c *checker) noteUnanswered() {
+// judgeSolo fails a solo run for its unanswered calls. With no position, those include calls that asked for no receipt.
+func (c *checker) judgeSolo() {
 	if !c.run.Solo {
 		return
 	}
@@ -24,9 +24,9 @@ func (c *checker) noteUnanswered() {
 		}
 	}
 	if unproven.count > 0 {
-		c.note("%d calls took positions and got no receipt; the first was sent at %v", unproven.count, brief(unproven.first))
+		c.fail("%d calls took positions and got no receipt; the first was sent at %v", unproven.count, brief(unproven.first))
 	}
 	if unordered.count > 0 {
-		c.note("%d calls took no position and got no answer; the first was sent at %v, and %d lanes list it", unordered.count, brief(unordered.first), listers)
+		c.fail("%d calls took no position and got no answer; the first was sent at %v, and %d lanes list it", unordered.count, brief(unordered.first), listers)
 	}
 }
