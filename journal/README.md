@@ -45,7 +45,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 
 | Decision | Entries | Replaced or not used |
 |---|---|---|
-| The order and the pool keep their state in flat tables, with no pointers. | [A flat order](a-flat-order.md), [a flat pool](flat-pool.md), [on real machines](the-order-on-real-machines.md) | [The index's storage](order-index.md), [the pool's garbage](pool-garbage.md), [generations](generations.md) |
+| The order and the pool keep their state in flat tables, with no pointers. | [A flat order](a-flat-order.md), [a flat pool](flat-pool.md), [on real machines](the-order-on-real-machines.md), [indexing what is ripe](indexing-what-is-ripe.md) | [The index's storage](order-index.md), [the pool's garbage](pool-garbage.md), [generations](generations.md) |
 | An operator orders a block while the votes for it travel. | [Ordering before the certificate](ordering-before-the-certificate.md) | |
 | Doors read from event loops, and check signatures in batches. | [A door and a desk](door-and-desk.md), [a cheaper door](a-cheaper-door.md), [sums and batches](sums-and-batches.md) | [The first gateway](client-gateway.md), [our own TLS records](own-tls-records.md), [delegated keys](delegated-keys.md) |
 | The log bypasses the page cache, and hashing runs on several cores. | [Direct writes](direct-writes.md), [hashing](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |

@@ -348,6 +348,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A door link's test failed one run in ten](bug-door-link-test-ran-backwards.md)
 - [The simulator's judge called a documented halt a breach](bug-judge-hurries-an-empty-disk.md)
 - [The lab timed a frame by the wrong connection](bug-lab-marked-the-wrong-connection.md)
+- [The stand-ins waited for a listing that had come](bug-stand-ins-waited-for-a-past-listing.md)
 - [A follower that was behind listed old calls as the latest](bug-old-calls-listed-as-the-latest.md)
 - [The test of hung doors on starved cores](bug-r1-doors-test-on-starved-cores.md)
 - [A test that edited a random key](bug-r1-slips-test.md)

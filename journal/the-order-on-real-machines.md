@@ -76,7 +76,7 @@ The second is the next step, if the order is again what fills first.
 | silent5-loss1 | 5.8, 5.6, 6.7 | 7.1, 5.9, 7.6 |
 | scramble5-loss1 | 8.1, 9.0, 9.2 | 8.8, 10.4, 10.8 |
 
-Six have medians 5 to 22% higher. The two with loss make twice as many searches, which is probably the steps that edition 8's valve allows. The others use the sieve, which finds every leaf's keys each time that it starts, for about 6% of their time.
+Six have medians 5 to 22% higher. The two with loss make twice as many searches, which is probably the steps that edition 8's valve allows. The others use the sieve, which finds every leaf's keys each time that it starts, for about 6% of their time. [A later change](indexing-what-is-ripe.md#hostile-cases) mended four, and found another cause for the two.
 
 ## Links
 
