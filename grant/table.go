@@ -45,8 +45,8 @@ type Table struct {
 	// Unshared counts the grants and revocations of opened owners.
 	Unshared int `json:"unshared,omitempty"`
 	// MaxRecords bounds a Shelf, unless it is zero. Recorded counts the keys that are granted and those that are revoked, on the Shelf
-	// too, so set it on loading. From MaxRecords on, no new key is taken. Any that has a grant can still be revoked, which
-	// at most doubles the count. Never raise a limit that was reached: a grant could then outlive its refused revocation.
+	// too, so set it on loading. From MaxRecords on, only opened owners can name a new key. Any that has a grant can still
+	// be revoked, which at most doubles the count. Never raise a limit that was reached: a grant could then outlive its refused revocation.
 	MaxRecords, Recorded int `json:"-"`
 
 	verdicts map[string]*error // by payload
@@ -124,7 +124,7 @@ func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Messag
 	switch named, opened := t.Opened[m.Owner]; {
 	case t.Shelf == nil && !opened && !owned && t.size()-t.Unshared >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
 		return errFull
-	case t.MaxRecords > 0 && t.Recorded >= t.MaxRecords && !t.names(m):
+	case t.MaxRecords > 0 && t.Recorded >= t.MaxRecords && !opened && !t.names(m):
 		return ErrNoRoom
 	case m.Revokes():
 		return nil

@@ -121,3 +121,11 @@ func TestTable(t *testing.T) {
 		})
 	}
 }
+
+func TestStrangersThatFillAShelfCannotShutOutAnOpenedOwner(t *testing.T) {
+	table := &Table{Venue: Venue{Name: "venue"}, Shelf: memoryShelf{}, MaxRecords: 1}
+	for _, step := range []step{revokes('B', 'x', nil), grants('B', 'y', 5, ErrNoRoom), opensA(KeysOfOwner),
+		grants('A', 'k', 5, nil), revokes('A', 'l', nil), grants('A', 'l', 5, ErrRevoked), trades('k', 1, 'A')} {
+		step(t, table)
+	}
+}
