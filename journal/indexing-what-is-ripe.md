@@ -24,7 +24,7 @@ So two builds took turns on one core from block to block, and compared their thr
 | Five scattering | | 3%, 3% |
 | Five reversing | 33.0, 31.6 | 2%, 0% |
 
-The differential tests caught each of five faults that were planted in the new code.
+The tests caught each of five faults that were planted in the new code.
 
 ## Hostile cases
 
