@@ -37,6 +37,7 @@ func (o *Order) refreshIndex(end Stamp) {
 	if o.owesAll {
 		end = Missing - 1 // that rule owes all that f+1 lanes list
 	}
+	o.nursery.shrink()
 	o.ripen(end)
 	switch x := &o.index; {
 	case x.live == 0:

@@ -34,6 +34,13 @@ func (v *nursery) await(id entryID, column int32) {
 	v.waiting[^column>>4] |= 1 << (^column & (fan - 1))
 }
 
+// shrink forgets the tiles if all are empty, so that those of a past burst are not looked through in every block.
+func (v *nursery) shrink() {
+	if v.free.count == len(v.entries) {
+		v.codes, v.entries, v.waiting, v.wake, v.free = v.codes[:0], v.entries[:0], v.waiting[:0], v.wake[:0], freeSet{words: v.free.words[:0]}
+	}
+}
+
 // ripen adds to o.fresh every entry of the nursery with f+1 stamps at or below until, and perhaps others that have f+1.
 func (o *Order) ripen(until Stamp) {
 	v, reached := &o.nursery, o.index.code(until)
