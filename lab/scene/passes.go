@@ -31,6 +31,9 @@ func (s *Scene) issuing() *passes {
 	return p
 }
 
+// IssuerKey signs the passes.
+func (s *Scene) IssuerKey() *protocol.PrivateKey { return s.issuing().issuer }
+
 // Issuers returns those that every honest operator names.
 func (s *Scene) Issuers() *protocol.Issuers {
 	if s.Workload.Passes == nil {
