@@ -35,6 +35,9 @@ func (p *player) play() {
 	}
 	if *old != "" {
 		p.upgrade()
+	}
+	p.fillDisks()
+	if *old != "" {
 		p.strike(fault{"the rules change, all lose power, and passes begin", true, p.changeRules})
 	}
 	p.record.with(func() { p.record.NewRules = p.record.now() })
@@ -74,6 +77,20 @@ func (p *player) play() {
 		p.strike(faults[i])
 	}
 	time.Sleep(4 * calm)
+}
+
+// fillDisks waits until nodes are about to prune, if they ever will.
+func (p *player) fillDisks() {
+	for bytes, deadline := 0, time.Now().Add(2*time.Minute); *bulk > 0 && bytes < 240<<20 && time.Now().Before(deadline); time.Sleep(time.Second) {
+		bytes = 0
+		p.record.with(func() {
+			for _, c := range p.record.Calls {
+				if c.Trader == "bulk" && c.Outcome == ordered {
+					bytes += bulkBytes
+				}
+			}
+		})
+	}
 }
 
 func (p *player) strike(f fault) {

@@ -37,8 +37,14 @@ func judge(r *record) *verdict {
 	for _, b := range r.Breaches {
 		v.need(false, b.Promise, "%s", b.Example)
 	}
+	// The liar signs some names again after a restart, but the traders never do.
+	ids, sent := map[protocol.ID]bool{}, map[name]bool{}
+	for _, c := range r.Calls {
+		sent[c.name] = true
+	}
 	for position, it := range v.feed {
 		_, twice := v.at[it.name]
+		twice, ids[it.ID] = twice && sent[it.name] || ids[it.ID], true
 		v.need(it.Position == uint64(position) && !twice, "the feed has no gap or repeat", "%+v at %d", it, position)
 		v.at[it.name] = it
 	}
@@ -53,7 +59,8 @@ func (v *verdict) judgeCalls() {
 	last, previous := map[string]uint64{}, map[string]*call{}
 	for _, c := range v.Calls {
 		it, placed := v.at[c.name]
-		v.need(c.Outcomes == 1 && (c.Outcome != unknown || c.Trader == "format 1" && c.Sent < v.NewRules), "each call ends once", "%+v", *c)
+		// The client gives up on a format 1 call if an outage outlasts its patience.
+		v.need(c.Outcomes == 1 && (c.Outcome != unknown || c.Trader == "format 1" && (c.Sent < v.NewRules || v.nearOutage(c.Ended))), "each call ends once", "%+v", *c)
 		switch c.Outcome {
 		case ordered:
 			v.need(placed && it.Position == c.Position && it.Sum == c.Sum, "a receipt is never lost or moved", "%+v is %+v", *c, it)

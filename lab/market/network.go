@@ -157,7 +157,7 @@ func writeWorkload(passes bool) string {
 		}
 		faults = append(faults, lie)
 	}
-	w := object{"name": "market", "seed": *seed, "operators": *operators, "accounts": 1000, "payload_bytes": [][]int{{4000, 1}}, "faults": faults,
+	w := object{"name": "market", "seed": *seed, "operators": *operators, "accounts": 1000, "payload_bytes": [][]int{{bulkBytes, 1}}, "faults": faults,
 		"phases": []object{{"seconds": horizon + 2, "tx_per_s": 1}}, "sites": object{"east": *operators - *operators/2, "west": *operators / 2},
 		"rtt_ms": object{"east-east": 2, "east-west": 40, "west-west": 2}, "jitter_ms": 2, "client_sites": object{"east": 1}, "submit": object{"all": 1}}
 	if passes {

@@ -45,6 +45,7 @@ type call struct {
 // An item is a position as one reader saw it.
 type item struct {
 	name
+	ID       protocol.ID
 	Position uint64
 	Time     protocol.Stamp
 	Expired  bool // by that time
@@ -53,7 +54,7 @@ type item struct {
 }
 
 func itemOf(entry protocol.Entry, c protocol.Call) item {
-	return item{name{c.Account, c.Nonce}, entry.Position, entry.Time, entry.Time > entry.ID.UnitExpiry(), crc32.ChecksumIEEE(c.Payload), string(c.Payload[:min(len(c.Payload), 7)])}
+	return item{name{c.Account, c.Nonce}, entry.ID, entry.Position, entry.Time, entry.Time > entry.ID.UnitExpiry(), crc32.ChecksumIEEE(c.Payload), string(c.Payload[:min(len(c.Payload), 7)])}
 }
 
 // A reading should have every position from From up to Next, or those of its account or topic.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ import (
 const (
 	// greedyCalls is the rate of the pass of a trader that sends far more.
 	greedyCalls = 40
+	bulkBytes   = 4000
 	racers      = 8
 	takerDelay  = 200 * time.Millisecond
 )
@@ -100,8 +102,8 @@ func (t *traders) begin() {
 	stranger := t.newTrader("stranger", t.dial(), 0)
 	stranger.every(40*time.Millisecond, func() { stranger.send(protocol.GenerateKey(), "ST 1", "ST 2", "ST 3") })
 	if *bulk > 0 {
-		filler, junk := t.newTrader("bulk", t.dial(), 0).holding(), "ZZ"+strings.Repeat("z", 3998)
-		filler.every(5*time.Second/time.Duration(*bulk), func() { filler.send(filler.key, junk, junk, junk, junk, junk) })
+		filler, junk := t.newTrader("bulk", t.dial(), 0).holding(), "ZZ"+strings.Repeat("z", bulkBytes-2)
+		filler.every(20*time.Second/time.Duration(*bulk), func() { filler.send(filler.key, slices.Repeat([]string{junk}, 20)...) })
 	}
 	t.beginForeign()
 	t.beginReading(first.key.Public())
