@@ -274,6 +274,7 @@ Most of these led to [allowances](allowances.md), which replaced them.
 | [The sixteenth independent check](independent-check-16.md) | Records under faults after the last fixes, and crowds of slow readers. |
 | [The seventeenth independent check](independent-check-17.md) | Records under faults after edition 8, judged by the operators' stamps. |
 | [The eighteenth independent check](independent-check-18.md) | Forced rewinds, lying sources and the new sums, with two finds in postdating. |
+| [The independent check of 0.7.0](independent-check-of-0-7-0.md) | Every promise and new feature on the final code, with liars, power cuts, retention and the seam. |
 | Checks of [lines and marks](independent-check-of-lines.md), [the seam to edition 8](check-of-the-seam-to-edition-8.md), [takers, nonces and edges](check-of-takers-nonces-and-edges.md) and [the gateway](gateway-second-look.md) | What testers found in the parts that 0.7.0 adds, and what those cost. |
 | [Ten thousand seeds of edition 8](seeds-of-edition-8.md) | The three that failed. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |

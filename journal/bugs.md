@@ -9,6 +9,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A lost body pins the ledger](bug-a-lost-body-pins-the-ledger.md)
 - [A stall of a door or a core let a later transaction pass](bug-a-stall-lists-out-of-turn.md)
 - [An honest operator could sign twice at one rank](bug-an-honest-operator-signs-twice.md)
+- [An unpaid call held the horizon beside a dead operator](bug-unpaid-call-holds-the-horizon.md)
 - [Backups of the ceremony's folder began a second history](bug-backups-hold-the-marker.md)
 - [An operator that forked its lane by accident was not ready for a minute](bug-fork-by-accident.md)
 - [Further signatures filled disks and closed doors](bug-further-signatures.md)

@@ -16,7 +16,7 @@ But once f+1 list a unit, it holds the horizon, and every honest operator must r
 |---|---|
 | A door admits it. | The desk asks the Book. |
 | A relay, on the word of f or fewer | The same Book, once the signature is checked. Before that, a forger could spend any pass. |
-| The sweep at a checkpoint | The same, unless f+1 list its ID under any signatures. That holds the horizon, and one honest lane has paid. |
+| The sweep at a checkpoint | The same, unless f+1 list its ID under any signatures. That holds the horizon, and one honest lane has paid. [So has one](bug-unpaid-call-holds-the-horizon.md) if its listers and the absent lanes are over f. |
 | The predecessor of a lonely bundle | It is relayed as any other. |
 | A bundle that was refused only while the operator was behind, and is picked up later | It is kept only if the Book had taken it. |
 

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
@@ -15,6 +16,7 @@ import (
 func (ex *execution) sweepUp(checkpoint *ledger.Checkpoint, pending *ledger.Frozen) {
 	ex.Env.Go(Check, func() Event {
 		unreported, keyless := ex.unreported(pending), ex.keyless(pending)
+		ex.markNeeded(unreported, checkpoint)
 		return func() {
 			if ex.chain.base == checkpoint {
 				ex.listing.withdrawBodiless(keyless, pending)
@@ -44,6 +46,16 @@ func (ex *execution) unreported(pending *ledger.Frozen) (unreported []swept) {
 	return unreported
 }
 
+// markNeeded finds the lonely units that only absent lanes keep alive. Their listers and those lanes are over f, so within
+// f faults one lister is honest, and has paid. It may run on any goroutine.
+func (ex *execution) markNeeded(unreported []swept, checkpoint *ledger.Checkpoint) {
+	for i := range unreported {
+		if s := &unreported[i]; s.lonely {
+			s.needed = checkpoint.Absent(s.tx.Expiry()).Without(set.Of(ex.Self)).Or(s.listers).Len() > ex.Genesis.F()
+		}
+	}
+}
+
 // keyless returns the own lane's reports of units that have no key. It may run on any goroutine.
 func (ex *execution) keyless(pending *ledger.Frozen) (reports []ownReport) {
 	var stamps []order.Stamp
@@ -58,12 +70,17 @@ func (ex *execution) keyless(pending *ledger.Frozen) (reports []ownReport) {
 
 // sweptOf takes each lane's stamp of a transaction, which it reorders.
 func (ex *execution) sweptOf(stamps []order.Stamp) swept {
-	first := slices.Index(stamps, slices.Min(stamps))
+	first, listers := slices.Index(stamps, slices.Min(stamps)), set.Set{}
+	for lane, stamp := range stamps {
+		if stamp != order.Missing {
+			listers.Add(lane)
+		}
+	}
 	slices.Sort(stamps)
 	if stamp := stamps[ex.Genesis.F()]; stamp != order.Missing {
 		return swept{stamp: stamp, share: ex.Self}
 	}
-	return swept{stamp: stamps[0], share: first, lonely: true}
+	return swept{stamp: stamps[0], share: first, listers: listers, lonely: true}
 }
 
 // sortSwept puts A before B if every lane that lists B lists A earlier.

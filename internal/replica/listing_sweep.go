@@ -67,7 +67,7 @@ func (sw *sweep) moveSweep() {
 		switch tx := sw.pool.Best(s.tx); {
 		case tx.Listed || tx.Done:
 			continue
-		case tx.Body == nil && !s.wanted && !sw.vetting.mayFetch(s.share, tx.Calls()):
+		case tx.Body == nil && !s.wanted && !s.needed && !sw.vetting.mayFetch(s.share, tx.Calls()):
 			continue
 		case tx.Body == nil:
 			s.wanted = true
@@ -80,7 +80,7 @@ func (sw *sweep) moveSweep() {
 				sw.vetting.checks.add(tx)
 				s.checking = true
 			}
-		case !sw.relay.sound(tx, s.lonely), s.share != sw.Self && !sw.vetting.vouches(s.share, tx): // an ID that f+1 list is paid for, whatever its signatures
+		case !sw.relay.sound(tx, s.lonely), s.share != sw.Self && !s.needed && !sw.vetting.vouches(s.share, tx): // an ID that f+1 list is paid for, whatever its signatures
 			continue
 		case len(kept) == 0 && sw.own.room > 0 && (!s.lonely || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
 			if run := sw.pool.Single(tx); sw.relay.makeWay(run, sw.now.Clock, s.share) {

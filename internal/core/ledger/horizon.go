@@ -4,6 +4,7 @@ import (
 	"container/heap"
 
 	"tidewater/internal/core/order"
+	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
@@ -162,4 +163,15 @@ func (o *Orderer) viable(slot order.Slot) bool {
 		}
 	}
 	return hopes > o.config.Genesis.F()
+}
+
+// Absent returns the lanes that have fallen behind, and for which the horizon will wait at an expiry
+// before the next checkpoint. Each counts towards viable as if it listed every unit with that expiry.
+func (c *Checkpoint) Absent(expiry protocol.Stamp) (absent set.Set) {
+	for lane, lag := range c.lags {
+		if expiry < c.Time+CheckpointInterval && c.frontiers[lane] < min(expiry, c.Time-protocol.MaxLag) && lag < protocol.LanePatience {
+			absent.Add(lane)
+		}
+	}
+	return absent
 }
