@@ -94,9 +94,7 @@ func (e *estimate) standing() float64 {
 	latest := e.ago(0).Waiting
 	least := latest
 	for _, l := range e.looks {
-		if l.at >= e.guessed {
-			least = min(least, l.Waiting)
-		}
+		least = min(least, l.Waiting)
 	}
 	return max(least, latest-e.lumps*e.capacity)
 }
@@ -114,4 +112,4 @@ func waitOf(l look) time.Duration { return l.Wait }
 func tookOf(l look) time.Duration { return l.Took }
 
 // follow moves a mean over a span of seconds towards its latest value.
-func follow(mean *float64, to, dt, span float64) { *mean += (to - *mean) * -math.Expm1(-dt/span) }
+func follow(mean *float64, to, dt, span float64) { *mean += (to - *mean) * stride(dt, span) }

@@ -3,6 +3,8 @@ package admit
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/core/backlog"
 )
 
 // lengthen runs while the wait without a queue grows, as when near operators die.
@@ -62,4 +64,25 @@ func TestAWaitThatGrowsByASecondAtALoadThatHasBeenCarriedCostsNothing(t *testing
 	}
 	after := n.run(4*second, 0.8)
 	n.require(lost+after.lost() == 0, "nothing is lost", after)
+}
+
+// Frames have waited for it, and the mean of those waits takes longer to fall than the pause lasted.
+func TestAPauseOfTheDoorsBeginsNoLimit(t *testing.T) {
+	n := newNetwork(t)
+	n.run(3*second, 0.5)
+	n.doorWait = 800 * time.Millisecond
+	n.run(2*Interval, 0.5)
+	n.doorWait = 0
+	if n.run(second, 0.5); n.operators[2].budget < unlimited {
+		t.Errorf("the budget is %.0f", n.operators[2].budget)
+	}
+}
+
+func TestUsualRatesThatBroughtLittleOfABacklogAreKeptThoughLittleBecomesFinal(t *testing.T) {
+	const usual, flood, final, wait = 10_000, 100_000, 3000, 2 * second
+	g := governor{limits: true, estimate: estimate{capacity: final, mean: final}, queues: queues{usual: 0.45}}
+	w := backlog.State{Waiting: flood * wait.Seconds(), Rate: final, Wait: wait, Took: wait}
+	if budget := g.step(Interval, w, traffic{offered: flood, protected: usual, limited: true}); budget < usual {
+		t.Errorf("the budget is %.0f", budget)
+	}
 }

@@ -140,8 +140,8 @@ func (c *Connection) fade(now time.Duration) {
 }
 
 // stride returns how far a mean over a span moves to its latest value.
-func stride(elapsed, span time.Duration) float64 {
-	return -math.Expm1(-elapsed.Seconds() / span.Seconds())
+func stride[T time.Duration | float64](elapsed, span T) float64 {
+	return -math.Expm1(-float64(elapsed) / float64(span))
 }
 
 // at returns what would be admitted at a level.
