@@ -92,7 +92,7 @@ func (m *Meter) take(cost float64, lot func() float64) bool {
 	}
 	share := m.allowance / penalty * stride(max(m.at-m.began, 2*Interval), time.Second) / m.offered
 	tapers := (m.debt - burst) / min(max(taper, taperFrames*cost), taperFrames*taper)
-	if tapers > maxTapers || lot() >= share*math.Exp(-max(tapers, -0.2)-max(m.backlog-short/2, 0)/backlogTaper) {
+	if tapers > maxTapers || lot() >= min(share, 1)*math.Exp(-max(tapers, -0.2)-max(m.backlog-short/2, 0)/backlogTaper) {
 		return false
 	}
 	m.debt += penalty * cost
