@@ -157,7 +157,8 @@ type Replica struct {
 	legs        legs
 	restUntil   time.Duration
 	polled      time.Duration
-	view        uint64 // as of the last tick
+	view        uint64        // as of the last tick
+	outvoted    time.Duration // likewise
 	halt        halt
 }
 
@@ -217,7 +218,7 @@ func (r *Replica) Tick() {
 	r.listing.answer()
 	r.listing.confirmListed()
 	status := r.machine.Status()
-	r.view = status.View
+	r.view, r.outvoted = status.View, r.machine.Outvoted().Duration()
 	r.exchange.noteLeader(status)
 	r.listing.noteStale(status.Stale)
 	r.noteHalt(status)

@@ -54,6 +54,7 @@ type signs struct {
 	// These are ages: of the watermarks of the last final block and the last published, and of that publishing.
 	final, published, silence time.Duration
 	waited                    time.Duration // by the oldest final block that is not published
+	outvoted                  time.Duration // see consensus.Machine.Outvoted
 }
 
 // next returns the state that follows s.
@@ -69,6 +70,8 @@ func (s State) next(now signs) State {
 		return Trailing
 	// A network that lags may need its relays. But from so far back they are mostly final, and take the time from its vote.
 	case s.leftBehind() && now.published-now.final > limit/2 && !now.stuck:
+		return Trailing
+	case now.outvoted > near:
 		return Trailing
 	case now.unmoved && (!now.rejoined || now.published > limit):
 		return Resuming
@@ -89,6 +92,7 @@ func (r *Replica) noteState() {
 	r.head = r.machine.Head()
 	now := signs{joining: r.execution.hasCheckpoint(), stuck: r.execution.stuck(), unmoved: r.resumeUntil > 0, rejoined: r.listing.rejoined(), hearsMost: r.hearsMost(),
 		final: min(r.finalLag().Duration(), age(r.head.Time)), published: age(r.execution.result().Time), silence: age(r.execution.publishedAt()), waited: r.execution.waitingToExecute()}
+	now.outvoted = r.outvoted
 	r.state = r.state.next(now)
 }
 
