@@ -38,6 +38,7 @@ func (n *node) runReplica(ctx context.Context) {
 	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(deskapi.MaxTrail), 0)) }
 	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
 	var handed <-chan struct{}
+	rations := 1
 	for {
 		tick := false
 		select {
@@ -54,7 +55,7 @@ func (n *node) runReplica(ctx context.Context) {
 		for range len(n.events) {
 			events = append(events, <-n.events)
 		}
-		for range min(len(n.laneEvents), lanesPerPass) {
+		for range min(len(n.laneEvents), lanesPerPass*rations) {
 			events = append(events, <-n.laneEvents)
 		}
 		select {
@@ -77,6 +78,7 @@ func (n *node) runReplica(ctx context.Context) {
 		}
 		handed = AwaitDoors(n.replica, n.door, n.desk)
 		n.metrics.passTime.Observe((time.Since(began) - now.Since).Seconds())
+		rations = replica.Rations(time.Since(began) - now.Since)
 		clear(arrivals)
 		clear(events)
 		if n.intake.Arrivals, events = arrivals[:0], append(events[:0], taken); tick {

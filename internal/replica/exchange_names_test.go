@@ -84,7 +84,7 @@ func (d *duo) within(limit time.Duration, done func() bool) bool {
 		for _, b := range []*bench{d.holder, d.asker} {
 			b.pass(5 * time.Millisecond)
 			b.lanes.SetTime(b.now.Time)
-			b.exchange.beginPass()
+			b.exchange.beginPass(0)
 			b.exchange.chaseSegments()
 			b.exchange.supplyAll()
 			for b.settleDown(); len(b.sent.unsynced) > 0; b.sent.unsynced = b.sent.unsynced[1:] {

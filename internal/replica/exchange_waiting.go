@@ -44,8 +44,12 @@ func (xc *exchange) skipBefore(frontier func(lane int) protocol.Stamp) {
 	}
 }
 
-// beginPass allows another maxResumed entries.
-func (xc *exchange) beginPass() { xc.inbox.resumed = 0 }
+// Rations returns how many rations of peers' work a pass may take, if the last one took so long. A pass takes all
+// the clients' frames that have come, so with one ration the lanes would fall behind whenever passes are long.
+func Rations(last time.Duration) int { return min(1+int(last/(15*time.Millisecond)), 8) }
+
+// beginPass allows more entries.
+func (xc *exchange) beginPass(gap time.Duration) { xc.inbox.resumed = maxResumed * (1 - Rations(gap)) }
 
 func (xc *exchange) retryWaiting() {
 	in := &xc.inbox

@@ -165,9 +165,9 @@ type Replica struct {
 // Pass takes in what has happened since the last one: the client frames in order
 // of arrival, then the other events.
 func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
+	r.exchange.beginPass(now.Since - r.now.Since)
 	r.now = now
 	r.noteState()
-	r.exchange.beginPass()
 	r.lanes.SetTime(now.Time)
 	if r.started {
 		r.succeed()
