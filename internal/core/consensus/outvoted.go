@@ -6,8 +6,8 @@ import (
 	"tidewater/protocol"
 )
 
-// Outvoted returns how far this operator's prepares or commits trail those of most operators, by their
-// watermarks. While f are away no quorum can go on without it, so no certificate shows that it is behind.
+// Outvoted returns how far most operators have prepared, or committed, past the first block that waits for this one's vote.
+// While f are away no quorum can go on without it, so no certificate shows that it is behind.
 func (m *Machine) Outvoted() protocol.Stamp {
 	if !m.mayVote() {
 		return 0
@@ -26,23 +26,28 @@ func (m *Machine) Outvoted() protocol.Stamp {
 		}
 		return p.commit.Result.Time
 	}
-	return max(m.trails(prepared), m.trails(committed))
+	return max(m.trails(prepared, m.chain.tip()), m.trails(committed, m.chain.final()))
 }
 
-// trails returns how far this operator's last vote of a kind is behind, or zero if it has cast none.
-func (m *Machine) trails(reach func(*peerState) protocol.Stamp) protocol.Stamp {
-	own := reach(&m.peers[m.self])
+// trails is Outvoted for one kind of vote, which a quorum has cast up to done. It goes by watermarks.
+func (m *Machine) trails(reach func(*peerState) protocol.Stamp, done *entry) protocol.Stamp {
 	var room [protocol.MaxOperators]protocol.Stamp
-	ahead := room[:0]
-	for operator := range m.peers {
-		if at := reach(&m.peers[operator]); own > 0 && at > own {
-			ahead = append(ahead, at)
-		}
+	reached := room[:len(m.peers)]
+	for operator := range reached {
+		reached[operator] = reach(&m.peers[operator])
 	}
-	most := m.genesis.N()/2 + 1
-	if len(ahead) < most {
+	own := max(reached[m.self], done.Watermark())
+	slices.Sort(reached)
+	most := reached[(len(reached)-1)/2]
+	if most <= own {
 		return 0
 	}
-	slices.Sort(ahead)
-	return ahead[len(ahead)-most] - own
+	// The first block's own length does not count, or a long one would make the later half of its voters seem behind.
+	first := most
+	for _, e := range m.chain.open {
+		if e.Watermark() > own {
+			first = min(first, e.Watermark())
+		}
+	}
+	return most - first
 }
