@@ -19,7 +19,7 @@ import (
 // maxLinkBacklog bounds their bytes.
 const maxEvents = 4096
 
-// lanesPerPass bounds the lane messages that one pass takes. They are most of
+// lanesPerPass bounds the lane messages in each of a pass's replica.Rations. They are most of
 // the work, so they have their own queue. If votes and the stages' results
 // waited behind them, every block would be late.
 const lanesPerPass = 64

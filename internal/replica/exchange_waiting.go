@@ -21,6 +21,9 @@ const (
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
+	// That is one ration. A pass has another for each rationTime that the last took: see Rations.
+	rationTime = 15 * time.Millisecond
+	maxRations = 8
 )
 
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
@@ -46,9 +49,9 @@ func (xc *exchange) skipBefore(frontier func(lane int) protocol.Stamp) {
 
 // Rations returns how many rations of peers' work a pass may take, if the last one took so long. A pass takes all
 // the clients' frames that have come, so with one ration the lanes would fall behind whenever passes are long.
-func Rations(last time.Duration) int { return min(1+int(last/(15*time.Millisecond)), 8) }
+func Rations(last time.Duration) int { return min(1+int(last/rationTime), maxRations) }
 
-// beginPass allows more entries.
+// beginPass allows more entries, by the time since the last pass began.
 func (xc *exchange) beginPass(gap time.Duration) { xc.inbox.resumed = maxResumed * (1 - Rations(gap)) }
 
 func (xc *exchange) retryWaiting() {

@@ -63,6 +63,23 @@ func TestABacklogOfSegmentsIsSpreadOverPasses(t *testing.T) {
 	}
 }
 
+func TestAPassAfterALongOneTakesMoreOfABacklog(t *testing.T) {
+	b, runs := newBench(t), singles(maxResumed/4)
+	for author := 1; author <= 8; author++ {
+		b.deliver(author, b.sealed(author, pool.Short, runs...))
+	}
+	b.adopt(runs)
+	b.Pass(b.now, nil, nil)
+	for _, find := range b.sent.work {
+		find()()
+	}
+	later := b.now
+	later.Since += rationTime
+	if b.Pass(later, nil, nil); len(slices.Collect(b.lanes.All())) != 8 {
+		t.Error("segments are left waiting")
+	}
+}
+
 func TestAFullPoolIsKeptForSlowPeersLessLong(t *testing.T) {
 	for held, want := range map[int]time.Duration{100: retainFor, 101: leastRetainFor} {
 		b := newBench(t)

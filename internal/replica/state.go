@@ -22,7 +22,7 @@ const (
 	// Resuming has just started, and the network is about where it was left. It
 	// relays what f+1 lanes list, since the first block may be waiting for that.
 	Resuming
-	// Trailing has final blocks to order. It lists what its clients send in turn, keeps the rest, and relays nothing.
+	// Trailing has final blocks to order, or blocks that most have voted for. It lists what its clients send in turn, keeps the rest, and relays nothing.
 	Trailing
 	// Joining is too far behind for that, and takes a peer's checkpoint. It keeps what will come after that, and lists nothing.
 	Joining
