@@ -49,7 +49,7 @@ These were tried on five operators, with one dead and one slowed to a quarter or
 |---|---|
 | After a stall, wait for the doors for as long as they trail | Ordered 79, 100, 80 and 46%, against 57, 100, 77 and 79. Not committed. |
 | After a stall, fetch nothing for a segment that lacks over a quarter of its runs (945d3078) | It asked for about half as many runs. Segments were stored after 781, 605 and 447 ms, against 428, 443 and 808. Removed. |
-| It trails once a quorum less one have voted 0.4 s further | Its relays fell to a quarter or less, and it ordered more in four pairs of five, all on an overloaded machine. `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` no longer showed its bug. But one draw of `TestASurgeCollapsesNothingThoughWorkIsDear` carried 1,191 a second of 1,200. Not landed, and the next thing to try, perhaps only while f are silent. |
+| It trails once a quorum less one have voted 0.4 s further | Its relays fell to a quarter or less, and it ordered more in four pairs of five, all on an overloaded machine. `TestASurgeIsFinalInTimeWithOneDeadAndOneSlow` no longer showed its bug. But one draw of `TestASurgeCollapsesNothingThoughWorkIsDear` carried 1,191 a second of 1,200. [A later form](five-die-in-the-step.md) is in use. |
 | A door's meter ignores the door's own backlog | It still refused far more than the others. Not committed. |
 
 ## Not built
