@@ -18,29 +18,23 @@ Every cut needs all 16 lanes, but a certificate needs 15 votes. So the slowest m
 
 **An operator with more than the default `memory` touches a burst's heap while it is idle.** On those hosts a GiB took about 4 s of a core, and the step needs 3.4 GiB. So an operator that began at 150,000 was still at it 15 s later. In every later run all operators had it before the load, and the slow ones spent 0.4 of a core in the kernel, not 1.2. Its gain in calls was not measured apart, since those were other machines. At the default it would make a local network hold gigabytes, so [the old rule](touching-memory.md) stands there.
 
-**A late door admits a connection that is far within its allowance.** Its meter lowered every frame's chance for the door's own backlog, however large the allowance was. In `TestALateDoorAdmitsAConnectionThatIsFarWithinItsAllowance` it refused 978 of 2,000, and now none.
+**An operator trails once most others have voted 0.4 s further.** It then relays nothing, and refuses a bundle that is out of turn. [The first trial](five-faults-leg-by-leg.md#two-slow-machines) had three faults, which this mends. Three slow machines hid each other. An operator that no quorum needs may never commit, and then trailed for good. And one long block made the later half of its voters trail.
 
-**An operator trails once most others have voted 0.4 s further.** It then relays nothing, and refuses a bundle that is out of turn, which leaves its voter to the segments and votes. [The first trial](five-faults-leg-by-leg.md#two-slow-machines) had three faults.
+**A pass takes up to eight rations of the peers' work after a long one.** It takes every client's frame, and took only 64 lane messages and 65,536 waiting entries. At ten passes a second that is less than 15 lanes bring.
 
-- It asked for a quorum less one ahead, so with three slow machines none trailed.
-- An operator that no quorum needs may never commit, and then trailed for good. What a certificate covers now counts as voted.
-- One long block made the later half of its voters trail. The first block that waits no longer counts.
+## A trade-off
 
-**A pass takes more of the peers' work after a long one,** up to eight times as much. It took every client's frame, but only 64 lane messages and 65,536 waiting entries. At ten passes a second that is less than 15 lanes bring.
+These are unchecked runs on 21 machines, in three sets. In most, several hosts took a quarter to a half of the time, so they are really six or seven faults. Each cell has the percent ordered in the step, and from 3 s after it. Some runs also had the looser meter below, and the governor changed between the sets.
 
-## Results
+| Build | Five die in the step | Five are dead before it | `step-die-slow.json` |
+|---|---|---|---|
+| Neither trailing nor rations | 61, 78; 38, 9; 58, 38; 51, 39; 58, 69; 100, 100 | 80, 100; 53, 52; 70, 100; 82, 100 | 40, 42; 33, 31 |
+| Both | 64, 95; 65, 99; 71, 99; 72, 86; 82, 89 | 64, 100; 28, 49; 64, 93; 76, 97 | 36, 97 |
+| Rations alone | 57, 59; 84, 100 | 100, 100; 44, 100 | |
 
-These are unchecked runs on 21 Zen 3 machines, of which two to four lost a quarter to a half of their time to their hosts. One often trailed even at 150,000, so these are really six or seven faults. Each cell has the percent ordered in the step, and from 3 s after it.
+**We kept both, because trouble then outlasts its cause less.** Over seven pairs they ordered 87% of the ordinary load afterwards against 70%, and 3 points less of the step. **They lost all four pairs with five dead before.** In the two losses that we traced, hosts took more in that run. But a trailing node also waits up to 1 s for its own doors before it fetches, which is wrong when blocks wait for it. That is the next thing to try. Rations alone showed no gain. The one run that ordered all of the step as five died had neither, and a p99 of 1.9 s.
 
-| Five die in the step | Runs |
-|---|---|
-| Warm heaps only | 61 and 78; 58 and 38; 38 and 9 |
-| Also the first trial of trailing, and a looser meter | 76 and 84; with another governor 64 and 85, 40 and 11 |
-| Also trailing by a majority, the meter and the passes | 64 and 95; 65 and 99 |
-@@LATER@@
-The runs with 38 and 40% lost calls even before the step. With five dead beforehand, one pair gave 80% without the last row's changes and 64% with them. Hosts took half of two needed machines in the second, and a third of one in the first.
-
-**On one quiet machine the last two changes gained nothing.** Nine operators had one core each, two died in a step to 60,000, and one ran at 0.5 or 0.6 of its speed. Each build ran twelve times, in turn.
+On one quiet machine, nine operators had one core each. Two died in a step to 60,000, and one ran at 0.5 or 0.6 of its speed. Each build ran twelve times, in turn. Six lanes at that rate never fill a pass.
 
 | Build | Ordered, mean and range | The slow one's relays |
 |---|---|---|
@@ -48,18 +42,17 @@ The runs with 38 and 40% lost calls even before the step. With five dead beforeh
 | Trailing | 92%, 79 to 100 | 17,000 |
 | Both | 92%, 74 to 100 | 12,000 |
 
-Six lanes at that rate never fill a pass, so only 21 machines can show the second. The simulator gave 71 to 89% with trailing or without, on five operators with one at half speed.
+## What lost
 
-## What failed
+Three changes to a late door lost. A door cannot tell whether it alone is late, and when all are, they must refuse at once.
 
 | Tried | Result |
 |---|---|
-| A meter ignores its door's backlog, a door never thins, and the node waits for its doors | The simulator ordered 65 to 88%, against 71 to 89%. The first two, with trailing, ordered 44,000 a second on nine operators against 47,000, in twelve runs each. The slow door refused more than before, since it read calls that were sent before the limit. |
-| The backlog only comes out of the meter's burst | `TestASurgeThatHidesInTheSocketsIsMetAtOnce` failed. When all doors are late, they must refuse at once. |
+| It admits a connection that is far within its allowance (84485c6d) | Of 2,000 frames it refused none, and had refused 978. But beside the governor's last changes, one draw of `TestASurgeCollapsesNothingThoughWorkIsDear` carried 1,048 of 1,200. Removed. |
+| Its meter ignores its backlog, and it never thins frames | With trailing, nine operators ordered 44,000 a second against 47,000, in twelve runs each. The simulator ordered 65 to 88%, against 71 to 89%. |
+| The backlog only comes out of the meter's burst | `TestASurgeThatHidesInTheSocketsIsMetAtOnce` failed. |
 
-A door cannot tell whether it alone is late. That would need the peers' waits, in the poll.
-
-We never found why one draw of `TestASurgeCollapsesNothingThoughWorkIsDear` carried 1,191 of 1,200 in the first trial. On later code the same change passed all 16, with the test untouched.
+That same draw had failed the first trial of trailing, and passed with it on later code. We did not find why it is so near its limit.
 
 ## What is left
 
