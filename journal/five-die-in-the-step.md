@@ -32,7 +32,7 @@ These are unchecked runs on 21 machines, in three sets. In most, several hosts t
 | Both | 64, 95; 65, 99; 71, 99; 72, 86; 82, 89 | 64, 100; 28, 49; 64, 93; 76, 97 | 36, 97 |
 | Rations alone | 57, 59; 84, 100 | 100, 100; 44, 100 | |
 
-**We kept both, because trouble then outlasts its cause less.** Over seven pairs they ordered 87% of the ordinary load afterwards against 70%, and 3 points less of the step. **They lost all four pairs with five dead before.** In the two losses that we traced, hosts took more in that run. But a trailing node also waits up to 1 s for its own doors before it fetches, which is wrong when blocks wait for it. That is the next thing to try. Rations alone showed no gain. The one run that ordered all of the step as five died had neither, and a p99 of 1.9 s.
+**We kept both, because trouble then outlasts its cause less.** Over seven pairs they ordered 87% of the ordinary load afterwards against 70%, and 3 points less of the step. **They lost all four pairs with five dead before.** The choice was close, and their author would have landed neither. In the two losses that we traced, hosts took more in that run. But a trailing node also waits up to 1 s for its own doors before it fetches, which is wrong when blocks wait for it. That is the next thing to try. Rations alone showed no gain. The one run that ordered all of the step as five died had neither, and a p99 of 1.9 s.
 
 On one quiet machine, nine operators had one core each. Two died in a step to 60,000, and one ran at 0.5 or 0.6 of its speed. Each build ran twelve times, in turn. Six lanes at that rate never fill a pass.
 
