@@ -281,6 +281,7 @@ Most of these led to [allowances](allowances.md), which replaced them.
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
 | [A review of edition 7](review-of-edition-7.md) | Its switches against the promises, and whether edition 6 is unchanged. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
+| [All outside checks on 0.7.0](all-outside-checks.md) | Each run that did not hold, the stored data of every release, and CI's time. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |

@@ -128,6 +128,8 @@ The copy ✎ of that entry was made again, in `sound` of `outsider/judge.go`. On
 +		if c.At > awake {
 ```
 
+[A later run of all the checks](all-outside-checks.md#a-false-alarm) needed one more copy, of `taker-escapes-the-books-delay`.
+
 ## Results at 50382587
 
 The 209 checks of `known/` and `found/` ran four to eight at a time, on eight cores of a busy machine. Those of `heavy/` did not run.
