@@ -67,6 +67,8 @@ The best rate lost because a feed that catches up shows two or three times the t
 
 ## What is left
 
+[A tester](testing-the-governor.md) has since mended the first point, and settled part of the last.
+
 - **A limit can linger.** If the capacity has faded under the load, and a loaded wait is over the target anyway, it climbs by only a few percent a second.
 - **It is not smaller.** It has as many constants as the first, and `admit` has about 1,700 lines. The model's tests demand that a surge of twice the peak be cut within about a second, and that a stall of nearly that long cost nothing. Most of the constants separate those two.
 - **The first cut remains.** A step that begins with a stall has the same backlog, wait and final rate, for a second, as a surge of three times the peak. Only a capacity that is known beforehand can tell them apart.

@@ -4,40 +4,69 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/knownbug"
 )
 
 // straggle has a surge begin as one operator dies, and another keeps a ninth of its core. The rest have no queue,
-// and so outvote that one's wish, though every block waits for it. It fails if the feed trails by over 5 s.
-func straggle(t *testing.T, slowness int) (seen error) {
+// and so outvote that one's wish, though every block waits for it.
+//
+// It returns the most that the feed trailed by. The slowdown is known once that is more than a change of leader may cause,
+// and late counts the frames that were sent from then until the faults end, and got their positions after over 5 s.
+func straggle(t *testing.T, slowness int, to time.Duration) (longest time.Duration, late int) {
 	t.Helper()
-	const from, to = 4 * second, 11 * second
+	const from = 4 * second
 	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from}, Fault{Kind: Kill, Who: []int{4}, At: from, For: to - from})
 	s.Slowness, s.MaxExpiry = slowness, 12*second
+	var traders *crowd
+	known := from
 	direct(t, s, func(w *world) {
+		traders = w.crowd
 		w.runUntil(from)
 		slow, fast := w.machines[3].process, w.machines[0].process
 		for slow.processor.rivals = 8; w.now < to; w.runUntil(w.now + 10*ms) {
-			if lag := (fast.clock.Now() - fast.replica.Status().Result.Time).Duration(); lag > 5*second {
-				seen = fmt.Errorf("the feed trailed by %v", lag)
+			if longest = max(longest, (fast.clock.Now() - fast.replica.Status().Result.Time).Duration()); longest <= admit.MaxLag {
+				known = w.now + admit.Interval
 			}
 		}
 		slow.processor.rivals = 0
 	})
-	return seen
+	for _, o := range traders.sent {
+		if _, placed := traders.judge.positions[o.items[0].ID]; placed && o.sent >= known && o.sent < to && (o.wait == 0 || o.wait > orderWithin) {
+			late++
+		}
+	}
+	return longest, late
 }
 
-// This passed while admission refused bursts: see journal/allowances.md.
+// This passed while admission refused bursts. The slow one spends its time on refusing the surge: see journal/testing-the-governor.md.
 func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, straggle(t, 7))
+	var seen error
+	if lag, _ := straggle(t, 7, 11*second); lag > orderWithin {
+		seen = fmt.Errorf("the feed trailed by %v", lag)
+	}
+	knownbug.Always(t, seen)
 }
 
-// To read the surge and its peers' messages takes nearly all that is left to this one.
-func TestASurgeIsFinalInTimeThoughANeededOperatorCanHardlyReadIt(t *testing.T) {
+// The faults last until the doors have opened again.
+func TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, straggle(t, 14))
+	var seen error
+	if _, late := straggle(t, 7, 24*second); late > 0 {
+		seen = fmt.Errorf("%d frames were late", late)
+	}
+	knownbug.Always(t, seen)
+}
+
+// This one needs over 5 s for the surge's first second alone, which no operator can tell from a burst that fits.
+func TestNothingIsAdmittedTooLateOnceANeededOperatorIsKnownToBeSwamped(t *testing.T) {
+	t.Parallel()
+	if _, late := straggle(t, 14, 11*second); late > 0 {
+		t.Errorf("%d frames were late", late)
+	}
 }
 
 // Six of nine restart, two of them on empty disks.
