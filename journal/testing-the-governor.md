@@ -73,7 +73,7 @@ So the governor is no smaller. None of the 19 expected failures in `missed_test.
 | 2 s | 1.9 s | 4.1 s | |
 | Never | | 6.3 s | 8.5 s |
 
-**At 14, no design keeps both.** It would have to refuse everything by a lag of about 0.9 s, and real steps that fit pass 1 s often. So the burst wins, and that test is replaced. The new one has the same faults and seed, and the judge still demands an outcome for every call and no wrong answer. It owes 5 s from when the feed trails by 2.5 s, and holds because the doors stay shut. Real steps that fit have reached only 2 s, so it allows half a second more than they prove necessary.
+**At 14, no design that goes by the lag keeps both.** One that heeds an operator's own report of lost processor time is not ruled out, and the table is of one seed. A design would have to refuse everything by a lag of about 0.9 s, and real steps that fit pass 1 s often. So the burst wins, and that test is replaced. The new one has the same faults and seed, and the judge still demands an outcome for every call and no wrong answer. It owes 5 s from when the feed trails by 2.5 s, and holds because the doors stay shut. Another model checked it: with doors that never shut, 757 frames are late. Real steps that fit have reached only 2 s, so it allows half a second more than they prove necessary.
 
 **At 7 it is a miss, and no conflict.** What was admitted fits into 5 s. The slow operator loses its time to reading and refusing clients that ignore advice. When the doors first reopen, 2 frames of 384 are late too, and 65 of 406 were with the wider lot. Both tests stay expected failures. The outside check `one-dead-one-slow-stalls-burst` is not replaced either, since nothing shows that it lies beyond a design's reach.
 
