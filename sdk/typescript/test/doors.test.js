@@ -55,6 +55,16 @@ for (const runtime of ["Node", "Chromium"]) {
   }
 }
 
+/** A client counts a door's silence in beats, which a thread that is never idle hardly gets. So a trader skips its turn while the thread is nearly full. */
+function restWhileBusy() {
+  let since;
+  return () => {
+    if (since && performance.eventLoopUtilization(since).utilization > 0.75) return true;
+    since = performance.eventLoopUtilization();
+    return false;
+  };
+}
+
 test("clients come back to a door that was away, and keep their order", { timeout: HANG_MS }, async (t) => {
   const network = await Localnet.start(5, 1), [door] = await network.doorProcesses(), { returnMs } = Doors;
   t.after(() => {
@@ -67,7 +77,7 @@ test("clients come back to a door that was away, and keep their order", { timeou
   await Promise.all(network.file.operators.map(({ client_url }) => otherDoor(client_url)));
   // Of 32 clients, some draw the door that will hang.
   globalThis.traders = await Promise.all(Array.from({ length: 32 }, async () =>
-    ({ everyMs: 200, client: await app.Client.connect(app.Genesis.parse(network.file), { connectTimeoutMs: HANG_MS }), ids: [], receipts: [], longestMs: 0 })));
+    ({ everyMs: 200, rests: restWhileBusy(), client: await app.Client.connect(app.Genesis.parse(network.file), { connectTimeoutMs: HANG_MS }), ids: [], receipts: [], longestMs: 0 })));
   const url = await network.urlOfDoor(door), there = () => globalThis.traders.filter(({ client }) => client.status().some((node) => node.door === url));
   await eventually("some are at the door", () => there().length > 0);
   const own = there();
@@ -76,6 +86,8 @@ test("clients come back to a door that was away, and keep their order", { timeou
   await eventually("all have left", () => there().length === 0);
   process.kill(door, "SIGCONT");
   await eventually("they are back, but for any that were only passing", () => there().filter((trader) => own.includes(trader)).length >= own.length / 2);
+  const sent = own.map(({ ids }) => ids.length);
+  await eventually("they have sent since", () => own.every(({ ids }, index) => ids.length > sent[index]));
   for (const { receipts } of await finish()) {
     const positions = receipts.map(({ entry }) => entry.position);
     assert.deepEqual(positions, positions.toSorted((a, b) => a - b));
@@ -127,7 +139,7 @@ function start() {
       const ticket = stream.send({ signer: key, payload: "quote" });
       return [(await ticket.ids())[0], ticket.wait().then(([receipt]) => receipt)];
     };
-    trader.timer = setInterval(() => trader.receipts.push(send().then(async ([id, outcome]) => {
+    trader.timer = setInterval(() => trader.rests?.() || trader.receipts.push(send().then(async ([id, outcome]) => {
       const sent = performance.now();
       trader.ids.push(id);
       const receipt = await outcome;
