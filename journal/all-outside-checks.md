@@ -87,13 +87,13 @@ Each of these opened whole. The checks build the old program, write data with it
 
 A search for upper bounds on real time found no other. The 87 packages that hold neither simulations nor whole networks of processes passed once on two starved cores, on B.
 
-One CI run on the starved machine failed three tests. None was traced here.
+One CI run on the starved machine failed three tests.
 
 | Test | What happened |
 |---|---|
-| `TestField06NothingGrowsInALongRun` | The order's index never emptied. It runs in virtual time, so starvation is no excuse. |
-| `TestCeremonyGivesANetworkWithTLS` | No receipt came in a minute. |
-| TypeScript: clients come back to a door that was away | It ran out of its two minutes. On busy cores it did not end in nine tries of 20 to 100 s, one with A's program and four slowed on purpose. Its 32 clients share one thread, which in one try sent an eighth of their calls. |
+| `TestField06NothingGrowsInALongRun` | The order's index never emptied. It runs in virtual time, so starvation was no excuse, and 91094109 mended it. |
+| `TestCeremonyGivesANetworkWithTLS` | No receipt came in a minute. It was not traced here. |
+| TypeScript: clients come back to a door that was away | It ran out of its two minutes, and did not end in ten shorter tries on busy cores. Its 32 clients send 160 calls a second from one thread. A client counts silence in beats, which a full thread hardly gets, so none had left the hung door after 28 s. A trader now skips its turn while the thread is over three quarters full, which is **a lighter load on a slow machine**. Each that was at the door must now also send after the return. It passed five runs of five on busy cores, and fails if clients never return. Nobody else has read the change. |
 
 ## CI's time
 
