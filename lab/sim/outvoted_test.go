@@ -28,3 +28,18 @@ func TestAnOperatorThatTheQuorumWaitsForTrails(t *testing.T) {
 		}
 	})
 }
+
+// Every block is final before this one has ordered it, so its last commit grows ever older.
+func TestAnOperatorThatIsALittleLateAndNotNeededDoesNotTrail(t *testing.T) {
+	t.Parallel()
+	direct(t, story(5*second), func(w *world) {
+		late := w.genesis.Leaders[3]
+		for w.runUntil(2 * second); w.now < 4*second; w.runUntil(w.now + 10*ms) {
+			w.machines[late].process.stageDue[replica.Order] = w.now + 200*ms
+			if w.status(late).State == replica.Trailing {
+				t.Errorf("it trails at %v", w.now)
+				return
+			}
+		}
+	})
+}
