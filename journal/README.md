@@ -276,6 +276,7 @@ Most of these led to [allowances](allowances.md), which replaced them.
 | [The eighteenth independent check](independent-check-18.md) | Forced rewinds, lying sources and the new sums, with two finds in postdating. |
 | [The independent check of 0.7.0](independent-check-of-0-7-0.md) | Every promise and new feature on the final code, with liars, power cuts, retention and the seam. |
 | Checks of [lines and marks](independent-check-of-lines.md), [the seam to edition 8](check-of-the-seam-to-edition-8.md), [takers, nonces and edges](check-of-takers-nonces-and-edges.md) and [the gateway](gateway-second-look.md) | What testers found in the parts that 0.7.0 adds, and what those cost. |
+| [A second reading of the last changes to 0.7.0](last-reading-of-0-7-0.md) | The ripe index, the grace, the halt's fix and the tests that changed: three finds. |
 | [Ten thousand seeds of edition 8](seeds-of-edition-8.md) | The three that failed. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |

@@ -63,7 +63,7 @@ The first runs were on 3181c103 (A, 43 checks), 0427ceee (B, 118), 973e373b (C, 
 
 ## A false alarm
 
-`taker-escapes-the-books-delay` waits 0.4 s after a round's calls are ordered, and then looks for the taker's trade. A taker is released by the settled time, which trails on a starved machine. A copy that printed the book 2 s later flagged 16 rounds of 160. In the 15 that were read, the taker had traded with its maker, just after the look. The adapted copy first waits for the taker's own line, and then demands the same trade. Nobody else has read it.
+`taker-escapes-the-books-delay` waits 0.4 s after a round's calls are ordered, and then looks for the taker's trade. A taker is released by the settled time, which trails on a starved machine. A copy that printed the book 2 s later flagged 16 rounds of 160. In the 15 that were read, the taker had traded with its maker, just after the look. The adapted copy first waits for the taker's own line, and then demands the same trade. [A second reading](last-reading-of-0-7-0.md#the-changed-tests) found it as strict.
 
 ```python
 net.need(net.until(lambda: f"\n{calls['taker', nonce][1]} " in net.out("book"), 15), "the taker was not released")
