@@ -4,6 +4,8 @@
 
 **Answer.** Healthy, it carries 1,000,000 with almost nothing to spare. With five faulty it does not: the order is full, and 700,000 is the most that passed. 400,000 fits the memory, but takes 5.7 cores.
 
+[The final code's figures](indexing-what-is-ripe.md#one-machine-on-the-final-code) are much the same.
+
 ## Method
 
 Every run is [`tidelab solo --scripted`](scripted-solo.md), with the checker and the audit. The machine was a 32-core Zen 3, which has **no AVX-512**. No quiet machine with IFMA was to be had. The lab had the cores that the operator did not.

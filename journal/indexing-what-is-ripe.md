@@ -2,7 +2,7 @@
 
 **Problem.** In a real operator the order took 4.5 µs a unit with five faulty, where 1,000,000 tx/s leaves it 3.8. Six hostile cases of its benchmark were slower than in release 0.6.0.
 
-**Result.** The order takes up to 6% less, with the same output, and four of those six cases are no longer slower. **1,000,000 with five faulty is still missed.**
+**Result.** On a Zen 4 the order takes up to 6% less, with the same output, and four of those six cases are no longer slower. **On a Zen 3 and in `solo` [no gain shows](#one-machine-on-the-final-code), and 1,000,000 with five faulty is still missed.**
 
 ## The change
 
@@ -43,6 +43,48 @@ These are µs a unit in three runs, sorted, with both builds at once on one core
 
 **Two are still slower,** by 6% and 19% at the median, and by 1% and 11% in one quiet run. [The earlier guess](the-order-on-real-machines.md#hostile-cases), that edition 8's valve is the cause, was wrong: with the old budget they force the same outputs as 0.6.0, and are still slower.
 They search twice as often because a shortlist ends at 48 blockers. At 256 the searches equal 0.6.0's and the time is within 6% of what it was, either way, since each blocker that is judged needs its row decoded.
+
+## One machine, on the final code
+
+The machine was a 32-core Zen 3 without AVX-512, and the build dfc7d707. Each run is `tidelab solo --scripted --drain 5s`, with the checker and the audit, on 16 cores and 16 GiB or on 8 and 4.
+The workload is `million.json` with its phases cut to 2 s at 150,000, 2 s at up to 400,000, the time below, and 2 s at 150,000. Operators 2, 4, 8, 11 and 15 are faulty from the second second, and liars use a window of 200 ms.
+A stage's µs are its busy time by the clock over the frames offered, so a full order's is a lower bound. Each figure is from one run.
+
+| Load | Refused | Unanswered | p99, ms | Cores | Order, and µs | Voter, and µs |
+|---|---|---|---|---|---|---|
+| 1,000,000 for 10 s | None | None | 881, 823 | 13.9, 13.7 | 96%, 94%; 3.7, 3.6 | 63%, 61%; 2.4, 2.3 |
+| 1,000,000 for 5 s, five dead | None | None | 1,204 | 12.9 | Full | 49%; 1.9 |
+| The same, five scattering | None | None | 1,339 | 13.3 | Full | 51%; 2.0 |
+| The same, five reversing | **From 2.4 s on** | 128,849, behind refused bundles | | 13.3 | Full | 65% |
+| 800,000 for 6 s, five dead | None | None | 1,307 | 12.2 | Full; 4.6 | 49%; 2.2 |
+| The same, five scattering | None | None | 1,298 | 12.3 | Full; 4.6 | 48%; 2.2 |
+| The same, five reversing | None | None | 1,438 | 12.2 | Full; 4.6 | 47%; 2.1 |
+| 400,000 for 8 s on 8 cores, in 3.0 GB | None | None | 612, 610, 614 | 6.2, 6.3, 6.1 | 43%, 39%, 38%; 3.4, 3.1, 3.0 | 28%, 29%, 26%; 2.2, 2.3, 2.0 |
+| 3181c103: 800,000, five dead | None | None | 922 | 11.7 | 91%; 4.2 | 46%; 2.1 |
+| 3181c103: 400,000 on 8 cores | None | None | 614 | 6.3 | 39%; 3.1 | 29%; 2.3 |
+
+**No row with five faulty is carried.** The order was full, so the runs that refused nothing were falling behind, and were too short to be shed. The highest rate at which it had time to spare was 750,000: with five dead at 36e8e407's code (94% busy, p99 1,006), and with five reversing before it (92%, p99 987).
+
+**The one pair at 800,000 is worse than before the change.** The host took about 1% in the final code's run and none in the other. One pair cannot tell that from the spread of the benchmark below, and it was not repeated.
+
+**The healthy rate needs a quiet host.** A third run of it ended when the stand-ins fell behind, while the host took about 3% of the whole run. Eleven runs of earlier builds at 750,000 or 1,000,000, in which the host took 4 to 34%, all shed load.
+
+These are µs of processor a unit on the same machine, in three runs in turn of `BenchmarkCrowd/bundles` and `BenchmarkPass`, with ten cases at once. The order's code at 91094109 is the final one.
+
+| Case | 3181c103 | 91094109 |
+|---|---|---|
+| Order, healthy-1M | 2.6, 2.7, 2.3 | 2.6, 2.3, 3.2 |
+| Order, detours10-1M | 2.9, 3.5, 3.3 | 3.5, 2.7, 3.9 |
+| Order, detours10-dead5-1M | 3.1, 4.1, 3.5 | 3.6, 3.4, 4.6 |
+| Order, reverse5-1M | 2.6, 3.1, 2.7 | 3.2, 2.6, 3.8 |
+| Order, scatter5-in-turn-1M | 2.9, 3.3, 3.2 | 3.5, 3.0, 4.0 |
+| Order, loss0.1-1M | 2.3, 2.7, 2.5 | 2.9, 2.4, 3.4 |
+| Order, healthy-2M | 2.2, 2.9, 2.4 | 2.7, 2.4, 3.2 |
+| Voter, 1,000,000 | 1.2, 1.2, 1.0 | 1.1, 1.0, 1.3 |
+| Voter, five dead | 1.1, 1.2, 1.0 | 1.0, 1.2, 1.1 |
+| Voter, 2,000,000 | 1.0, 1.0, 1.2 | 1.2, 1.0, 1.4 |
+
+The order's medians are 2 to 18% higher after the change, inside a spread of up to 45%. With both builds side by side at once, the first five cases took from 7% less to 2% more in one run, and from 27% less to 20% more in another.
 
 ## What failed
 
