@@ -4,7 +4,7 @@
 
 **Answer.** Healthy, it carries 1,000,000 with almost nothing to spare. With five faulty it does not: the order is full, and 700,000 is the most that passed. 400,000 fits the memory, but takes 5.7 cores.
 
-[The final code's figures](indexing-what-is-ripe.md#one-machine-on-the-final-code) are much the same.
+[Later figures](indexing-what-is-ripe.md#one-machine) are much the same.
 
 ## Method
 

@@ -2,7 +2,7 @@
 
 **Problem.** In a real operator the order took 4.5 µs a unit with five faulty, where 1,000,000 tx/s leaves it 3.8. Six hostile cases of its benchmark were slower than in release 0.6.0.
 
-**Result.** On a Zen 4 the order takes up to 6% less, with the same output, and four of those six cases are no longer slower. **On a Zen 3 and in `solo` [no gain shows](#one-machine-on-the-final-code), and 1,000,000 with five faulty is still missed.**
+**Result.** On a Zen 4 the order takes up to 6% less, with the same output, and four of those six cases are no longer slower. **On a Zen 3 and in `solo` [no gain shows](#one-machine), and 1,000,000 with five faulty is still missed.**
 
 ## The change
 
@@ -44,9 +44,9 @@ These are µs a unit in three runs, sorted, with both builds at once on one core
 **Two are still slower,** by 6% and 19% at the median, and by 1% and 11% in one quiet run. [The earlier guess](the-order-on-real-machines.md#hostile-cases), that edition 8's valve is the cause, was wrong: with the old budget they force the same outputs as 0.6.0, and are still slower.
 They search twice as often because a shortlist ends at 48 blockers. At 256 the searches equal 0.6.0's and the time is within 6% of what it was, either way, since each blocker that is judged needs its row decoded.
 
-## One machine, on the final code
+## One machine
 
-The machine was a 32-core Zen 3 without AVX-512, and the build dfc7d707. Each run is `tidelab solo --scripted --drain 5s`, with the checker and the audit, on 16 cores and 16 GiB or on 8 and 4.
+The machine was a 32-core Zen 3 without AVX-512, and the build dfc7d707. That has the release's order, but lacks the last changes to the replica, up to 108e5d12. Each run is `tidelab solo --scripted --drain 5s`, with the checker and the audit, on 16 cores and 16 GiB or on 8 and 4.
 The workload is `million.json` with its phases cut to 2 s at 150,000, 2 s at up to 400,000, the time below, and 2 s at 150,000. Operators 2, 4, 8, 11 and 15 are faulty from the second second, and liars use a window of 200 ms.
 A stage's µs are its busy time by the clock over the frames offered, so a full order's is a lower bound. Each figure is from one run.
 
@@ -65,7 +65,7 @@ A stage's µs are its busy time by the clock over the frames offered, so a full 
 
 **No row with five faulty is carried.** The order was full, so the runs that refused nothing were falling behind, and were too short to be shed. The highest rate at which it had time to spare was 750,000: with five dead at 36e8e407's code (94% busy, p99 1,006), and with five reversing before it (92%, p99 987).
 
-**The one pair at 800,000 is worse than before the change.** The host took about 1% in the final code's run and none in the other. One pair cannot tell that from the spread of the benchmark below, and it was not repeated.
+**The one pair at 800,000 is worse than before the change.** The host took about 1% in dfc7d707's run and none in the other. One pair cannot tell that from the spread of the benchmark below, and it was not repeated.
 
 **The healthy rate needs a quiet host.** A third run of it ended when the stand-ins fell behind, while the host took about 3% of the whole run. Eleven runs of earlier builds at 750,000 or 1,000,000, in which the host took 4 to 34%, all shed load.
 
