@@ -93,7 +93,7 @@ One CI run on the starved machine failed three tests.
 |---|---|
 | `TestField06NothingGrowsInALongRun` | The order's index never emptied. It runs in virtual time, so starvation was no excuse, and 91094109 mended it. |
 | `TestCeremonyGivesANetworkWithTLS` | No receipt came in a minute. It was not traced here. |
-| TypeScript: clients come back to a door that was away | It ran out of its two minutes, and did not end in ten shorter tries on busy cores. Its 32 clients send 160 calls a second from one thread. A client counts silence in beats, which a full thread hardly gets, so none had left the hung door after 28 s. A trader now skips its turn while the thread is over three quarters full, which is **a lighter load on a slow machine**. Each that was at the door must now also send after the return. It passed five runs of five on busy cores, and fails if clients never return. Nobody else has read the change. |
+| TypeScript: clients come back to a door that was away | It ran out of its two minutes, and did not end in ten shorter tries on busy cores. Its 32 clients send 160 calls a second from one thread. A client counts silence in beats, which a full thread hardly gets, so none had left the hung door after 28 s. A trader now skips its turn while the thread is over three quarters full, which is **a lighter load on a slow machine**. Each that was at the door must now also send after the return. It passed five runs of five on busy cores, and fails if clients never return. It has had [a second reading](last-reading-of-0-7-0.md#the-changed-tests). |
 
 ## CI's time
 
