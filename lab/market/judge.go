@@ -124,8 +124,8 @@ func (v *verdict) judgePasses() {
 		"strangers get the free part", "none did")
 }
 
-// print returns the exit code.
-func (v *verdict) print() int {
+// print reports whether every promise held.
+func (v *verdict) print() bool {
 	counts := map[string]map[string]int{}
 	for _, c := range v.Calls {
 		trader := strings.TrimRight(c.Trader, " 01234567")
@@ -146,5 +146,5 @@ func (v *verdict) print() int {
 	}
 	fmt.Printf("%d promises broke, in %d calls, %d positions and %d faults; %d kills of a book, %d nodes had pruned, %d sends under an allowance\n",
 		len(v.breaches), len(v.Calls), len(v.feed), len(v.Faults), v.BookKills, v.Pruned, v.Allowances)
-	return min(len(v.breaches), 1)
+	return len(v.breaches) == 0
 }

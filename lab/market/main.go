@@ -17,7 +17,7 @@ import (
 var (
 	bin       = flag.String("bin", "bin", "the `folder` with tidewater, tidelab and orderbook, and maybe trader-c and trader-rust")
 	old       = flag.String("old", "", "start on the tidewater and tidelab in this `folder`, upgrade, and change the rules")
-	out       = flag.String("out", "", "a new `folder` for the data, the logs and the record")
+	out       = flag.String("out", "", "a new `folder` for the data, the logs and, after a failure, the record")
 	operators = flag.Int("n", 5, "operators")
 	released  = flag.Int("released", 2, "how many of them run tidewater, with a door; the rest run tidelab, and lose unsynced writes")
 	seed      = flag.Uint64("seed", 1, "draws the lies, the faults and the traffic")
@@ -40,8 +40,10 @@ func main() {
 	stop()
 	t.finish()
 	n.killAll()
-	r.save()
-	os.Exit(judge(r).print())
+	if !judge(r).print() {
+		r.save()
+		os.Exit(1)
+	}
 }
 
 func must(err error) {

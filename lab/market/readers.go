@@ -96,7 +96,7 @@ func readEvents(ctx context.Context, book *process, owner protocol.PublicKey, ne
 	if err != nil {
 		return next
 	}
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }()
 	for conn.SetReadLimit(1 << 20); ; {
 		var message struct {
 			Events []json.RawMessage
