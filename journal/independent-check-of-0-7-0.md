@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed what the brief and the manual promise. It recorded what clients sent and got back while real processes failed and lied, and checked the records. It repeated that on the final code, **108e5d12**, with new seeds.
 
-**No run lost or moved a receipt, forked, or gave a wrong answer.** It found [one bug](bug-unpaid-call-holds-the-horizon.md), which 4b9a18c5 fixed: with passes, one dead operator and a stranger could stop all proofs of never. **Three final runs failed a limit of time.** The host took up to 35% of the cores' time, so these runs say little about speed.
+**No run lost or moved a receipt, forked, or gave a wrong answer.** It found [one bug](bug-unpaid-call-holds-the-horizon.md), which 4b9a18c5 fixed: with passes, one dead operator and a stranger could stop all proofs of never. **Four final runs failed a limit of time or refusals, and an overload ordered nothing.** The host took up to 40% of the cores' time, so these runs say little about speed.
 
 ## The market
 
@@ -18,22 +18,27 @@ It verifies proofs with the product's client, so the witness ran too. Its test p
 
 ## The final runs
 
-Each was played once, and none is left out.
+None is left out, and no failed run was played again.
 
 | Run | Seed | Calls | Stolen | Result |
 |---|---|---|---|---|
-| Market, five operators | 811 | @M5@ |
+| Market, five operators | 811 | 76,511 | 40% | Held |
 | Market, five, with the seam, and pruning at eight nodes | 813 | 324,807 | 33% | **Failed:** the maker's client held back 55 calls as `busy`. |
 | Market, nine, with the seam | 815 | 222,703 | 35% | **Failed:** it held back 547, all before the upgrade ended. |
 | `tidelab`, five, with doors, ten lies, two blackouts, a rotation, a split and an audit | 81 | 38,210 | 25% | Held |
 | The same with passes and spam | 81 | 38,210 | 26% | **Failed:** 289 breaches of promise 4. Those listed were final 5.5 s after a blackout. |
 | `tidelab`, nine, with doors, ten lies, power cuts, an empty and an old disk, a rotation and an audit | 81 | 38,210 | 10% | Held |
 | `tidelab`, five, with passes, spam and one dead | 81 | 22,760 | 23% | Held |
-| `overload.json` at a quarter of its rate | 303 | 1,415,486 | 26% | Held, but **ordered nothing** once the overload began. |@OVER@
+| `overload.json` at a quarter of its rate | 303 | 1,415,486 | 26% | Held, but **ordered nothing** once the overload began. |
+| The same again, as a control | 303 | 1,415,486 | 7% | The same, from a few seconds into the overload. |
 | `streams-under-faults`, [as adapted](adapted-checks.md#a-false-alarm-of-streams-under-faults) | 81 | 40,843 ordered | 35% | Held, with three excused rules of time broken. The examples are all of format 1, whose calls wait for their turn. |
-| The witness, five | 81 | @WIT@ |
+| The witness, five | 81 | 107,092 | 21% | **Failed** three checks of time and refusals, below. It played no faults after the failed recovery. |
 
-The market demands that every call of one maker is ordered within 5 s, away from outages. That is stricter than promise 4, since a call that is held back was never received. The slowest receipt there took 2.9 s. In the `tidelab` failure the operators took 1.6 s to start, and the liar then led for 3 s. The lab allows 5 s after an outage, and the manual 10 s. Starvation is the likely cause of all three, but no quiet control repeated them.
+The market demands that every call of one maker is ordered within 5 s, away from outages. That is stricter than promise 4, since a call that is held back was never received. The slowest receipt there took 2.9 s. In the `tidelab` failure the operators took 1.6 s to start, and the liar then led for 3 s. The lab allows 5 s after an outage, and the manual 10 s.
+
+In the witness's run, an operator with an empty disk was ready after 34 s, where 30 are promised. Doors refused 62 calls when they should have been open, and eight format 1 calls ended as not sent or never when the witness expects a receipt. Its checks of proofs, order and waits held. Starvation is the likely cause of all four failures, but **no quiet control shows that.**
+
+**The overload is unexplained.** Its generator had one core, and ran 5 to 12 s late, which is more than a call lives. Blocks went on, but nothing was ordered through the last 20 s, even after the load fell. That may be the generator alone. Play it with more cores for the lab before trusting either reading.
 
 ## Each promise
 
@@ -44,7 +49,7 @@ Counts are of the two markets with the seam.
 | 1. A receipt is never lost or moved | Each against the last feed, and every other checker | 415,793 | Held |
 | 2. One gap-free sequence, and an ID at most once | A live reader, the archive, and the end at each honest node | 420,219 positions | Held |
 | 3, 6 and 7. Fair order | `tidelab`, from the signed lanes | Five runs | Held |
-| 4. Ordered within 5 s | All checkers | | Missed in one run, by the lab's limit |
+| 4. Ordered within 5 s | All checkers | | Missed in one run, by the lab's limit. Three more had calls refused or held back. |
 | 5. Nothing inconsistent with no quorum | Blackouts, pauses and splits | | Held |
 | 8. Liars' gain is bounded | `tidelab`'s races and twins | | Held. The published tilt was not measured. |
 | A Stream keeps its order, through holes and allowances | Positions of each trader's calls, and of cancels | 399,454 and 16,339 | Held |
@@ -58,7 +63,7 @@ Counts are of the two markets with the seam.
 | All copies of a venue agree, and tell no event twice | Logs, hashes, and a reader that hopped between copies | 139 kills, 216,290 events | Held |
 | A granted key trades for its owner until it is revoked | The book's line for each call | 6,558 | Held |
 | An upgrade moves no receipt | From f6eab41c to edition 8 | Two runs | Held |
-| The network recovers unaided, and is ready within 30 s | After each fault | 34 faults | Held. The slowest took 16.5 s. |
+| The network recovers unaided, and is ready within 30 s | After each fault | 34 faults | It always recovered. **Two empty disks missed the 30 s:** the witness's, and by our estimate one among nine, at about 37 s. The market starts that clock too late to count it. |
 | Anyone can recompute the order | `tidelab --audit` | Three runs that passed | Held |
 
 ## Earlier runs
@@ -80,4 +85,5 @@ The judge was wrong in four ways, each against the manual or the lab's own sourc
 - Lying followers, and operators that sign false selections. A selection's trail of 500 ms.
 - Lost unsynced writes of followers and books, which were only killed. Full disks and buckets.
 - The dead man's switch, passkeys, an issuer's total, and passes that expire.
+- The witness among nine, its upgrade, and the rest of its faults.
 - The TypeScript and Python clients, the rollup, and clients of 0.6.0 across the seam.
