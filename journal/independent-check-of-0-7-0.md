@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed what the brief and the manual promise. It recorded what clients sent and got back while real processes failed and lied, and checked the records. It repeated that on the final code, **108e5d12**, with new seeds.
 
-**No run lost or moved a receipt, forked, or gave a wrong answer.** It found [one bug](bug-unpaid-call-holds-the-horizon.md), which 4b9a18c5 fixed: with passes, one dead operator and a stranger could stop all proofs of never. **Four final runs failed a limit of time or refusals, and an overload ordered nothing.** The host took up to 40% of the cores' time, so these runs say little about speed.
+**No run lost or moved a receipt, forked, or gave a wrong answer.** It found [one bug](bug-unpaid-call-holds-the-horizon.md), which 4b9a18c5 fixed: with passes, one dead operator and a stranger could stop all proofs of never. **Four final runs failed a limit of time or refusals.** The host took up to 40% of the cores' time, so these runs say little about speed.
 
 ## The market
 
@@ -31,6 +31,7 @@ None is left out, and no failed run was played again.
 | `tidelab`, five, with passes, spam and one dead | 81 | 22,760 | 23% | Held |
 | `overload.json` at a quarter of its rate | 303 | 1,415,486 | 26% | Held, but **ordered nothing** once the overload began. |
 | The same again, as a control | 303 | 1,415,486 | 7% | The same, from a few seconds into the overload. |
+| The same, with five cores for the generator in place of one | 303 | 1,415,486 | 18% | Held. It ordered 37,900 of 55,000 a second, and all afterwards. |
 | `streams-under-faults`, [as adapted](adapted-checks.md#a-false-alarm-of-streams-under-faults) | 81 | 40,843 ordered | 35% | Held, with three excused rules of time broken. The examples are all of format 1, whose calls wait for their turn. |
 | The witness, five | 81 | 107,092 | 21% | **Failed** three checks of time and refusals, below. It played no faults after the failed recovery. |
 
@@ -38,7 +39,7 @@ The market demands that every call of one maker is ordered within 5 s, away from
 
 In the witness's run, an operator with an empty disk was ready after 34 s, where 30 are promised. Doors refused 62 calls when they should have been open, and eight format 1 calls ended as not sent or never when the witness expects a receipt. Its checks of proofs, order and waits held. Starvation is the likely cause of all four failures, but **no quiet control shows that.**
 
-**The overload is unexplained.** Its generator had one core, and ran 5 to 12 s late, which is more than a call lives. Blocks went on, but nothing was ordered through the last 20 s, even after the load fell. That may be the generator alone. Play it with more cores for the lab before trusting either reading.
+The two overloads that ordered nothing had a generator that ran 5 to 12 s late, which is more than a call lives. With enough cores it ran 0.1 s late, and the network kept ordering. The lab passed all three, so read its `late p99` beside its verdict.
 
 ## Each promise
 
