@@ -96,9 +96,9 @@ admin_listen = "127.0.0.1:0"
 	c, err := client.New(client.Config{Genesis: g, TLS: &tls.Config{RootCAs: roots}})
 	must(t, err)
 	defer c.Close()
-	tx := sign(t, c, 1, "over TLS")
+	// A call that comes before the network has begun is refused, and ends only once it has expired.
 	eventually(t, "a receipt comes", func() bool {
-		_, err := c.Submit(within(t), tx)
+		_, err := c.Submit(within(t), sign(t, c, 1, "over TLS"))
 		return err == nil
 	})
 	if _, err := client.Dial(within(t), client.Config{Genesis: g}); err == nil || !strings.Contains(err.Error(), "certificate") {
