@@ -193,3 +193,30 @@ At 3181c103, 21 operators and 12 generators had 8 cores each, with AVX-512. The 
 | The worst generator was late by, s | 0.5 | 0.3 | 3.3 | 7.1 | 5.4 |
 
 Just before, the operators' machines sent each other plain TCP as fast as it went, with nothing else running. Each took in 210 to 706 Mbit/s, and the median one 376. An operator needs 340 at 150,000 and 800 at 400,000, and the mean generator must send 440 at 150,000. So the test network is full at about 150,000, before the product is. The median operator used about 3 of its 8 cores. The run does not show that the product carries more at that MTU.
+
+## The final code
+
+108e5d12 ran on Zen 4 machines whose hosts took 11 to 20% of the median machine's time, and 35 to 58% of the worst one's. [The manual](../docs/performance.md#on-busy-hosts) has the rows. Three sets of machines were drawn for the last changes, and all had such hosts. So nothing here says whether those changes gain or lose on quiet ones.
+
+| In the first, checked run | Healthy | Five dead |
+|---|---|---|
+| To the (2f+1)-th stamp, p50 and p99 | 102, 907 | 130, 543 |
+| To the block's time | 39, 100 | 223, 801 |
+| To the receipt | 528, 1,315 | 1,335, 2,638 |
+| Certified; executed; published, at half | 378; 387; 510 | 648; 661; 1,098 |
+| The median operator's cores | 3.6 | 2.8 |
+| The voter; the order; the seal, at half | 47; 32; 18% | 31; 30; 8% |
+
+A generator ran 0.6 s late in the healthy run. Another run's new network refused 13% of its first 5 s.
+
+**The run that broke promise 4.** Operators 11 and 16 lost 49% of their time to their hosts, and had begun to trail when five others died. A quorum needed one of them. Each joined from a checkpoint 2 to 3 s later, lacked what a block needed 4 s after that, and then ordered final blocks for another 8 s. The others were half idle, with their doors shut. From 3 s after the step, 22% of the ordinary load was ordered for 6 s, and 40% in the next 8 s, as the five returned. After the split it was 97%, and after the blackout 84%.
+
+**Liars.** In the order played, the shares ordered were 90% with five reversing, 85 and 62% with one and five front-running, 66 and 50% with planted cycles, 33% with censors, 3% with equivocation, and 4 and 35% with withholding. The checker gave no verdict in its time. The order was 84% busy while almost nothing was listed, so we suspected [the ripe index](indexing-what-is-ripe.md). One shorter run of each build did not bear that out, and the cause is not traced.
+
+| Ordered, with five that | Censor | Then equivocate | Then withhold |
+|---|---|---|---|
+| 108e5d12 | 68% | 45% | 54% |
+| The same without the ripe index | 83% | 67% | 26% |
+| dfc7d707, which does not trail by the votes | 98% | 37% | 34% |
+
+Offered 600,000, 800,000 and 1,000,000, it ordered 406,000, 287,000 and 321,000, and all of 150,000 from 3 s later. The crowd on its own connections and 1,000,000 with doors were not played, since the cheaper runs did not hold.
