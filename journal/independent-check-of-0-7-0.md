@@ -27,6 +27,7 @@ None is left out, and no failed run was played again.
 | Market, nine, with the seam | 815 | 222,703 | 35% | **Failed:** it held back 547, all before the upgrade ended. |
 | `tidelab`, five, with doors, ten lies, two blackouts, a rotation, a split and an audit | 81 | 38,210 | 25% | Held |
 | The same with passes and spam | 81 | 38,210 | 26% | **Failed:** 289 breaches of promise 4. Those listed were final 5.5 s after a blackout. |
+| That run again, as a control on a quiet machine | 81 | 38,210 | 0% | Held |
 | `tidelab`, nine, with doors, ten lies, power cuts, an empty and an old disk, a rotation and an audit | 81 | 38,210 | 10% | Held |
 | `tidelab`, five, with passes, spam and one dead | 81 | 22,760 | 23% | Held |
 | `overload.json` at a quarter of its rate | 303 | 1,415,486 | 26% | Held, but **ordered nothing** once the overload began. |
@@ -37,7 +38,7 @@ None is left out, and no failed run was played again.
 
 The market demands that every call of one maker is ordered within 5 s, away from outages. That is stricter than promise 4, since a call that is held back was never received. The slowest receipt there took 2.9 s. In the `tidelab` failure the operators took 1.6 s to start, and the liar then led for 3 s. The lab allows 5 s after an outage, and the manual 10 s.
 
-In the witness's run, an operator with an empty disk was ready after 34 s, where 30 are promised. Doors refused 62 calls when they should have been open, and eight format 1 calls ended as not sent or never when the witness expects a receipt. Its checks of proofs, order and waits held. Starvation is the likely cause of all four failures, but **no quiet control shows that.**
+In the witness's run, an operator with an empty disk was ready after 34 s, where 30 are promised. Doors refused 62 calls when they should have been open, and eight format 1 calls ended as not sent or never when the witness expects a receipt. Its checks of proofs, order and waits held. Starvation is the likely cause of all four failures, but **only the lab's run has a quiet control.** Controls of the witness and the market were cut off at 270 s, when the host took a quarter again.
 
 The two overloads that ordered nothing had a generator that ran 5 to 12 s late, which is more than a call lives. With enough cores it ran 0.1 s late, and the network kept ordering. The lab passed all three, so read its `late p99` beside its verdict.
 

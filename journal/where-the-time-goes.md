@@ -219,4 +219,8 @@ A generator ran 0.6 s late in the healthy run. Another run's new network refused
 | The same without the ripe index | 83% | 67% | 26% |
 | dfc7d707, which does not trail by the votes | 98% | 37% | 34% |
 
-Offered 600,000, 800,000 and 1,000,000, it ordered 406,000, 287,000 and 321,000, and all of 150,000 from 3 s later. The crowd on its own connections and 1,000,000 with doors were not played, since the cheaper runs did not hold.
+Offered 600,000, 800,000 and 1,000,000, it ordered 406,000, 287,000 and 321,000, and all of 150,000 from 3 s later. The restarted operator took 4.6 s to open its data, of the 7 s until it was in step.
+
+On 8 quiet Zen 4 cores, `BenchmarkReplay` verified 3.3 to 3.7 million calls a second in three runs with `-warm`, and 2.2 and 2.4 million without. In one run of `BenchmarkLiveFeed`, pages were at most 0.74 s old in the burst, but up to 5.3 s old in the first 7 s.
+
+The crowd on its own connections and 1,000,000 with doors were not played, since the cheaper runs did not hold.
