@@ -217,6 +217,22 @@ func TestOnlyACancelIsMarkedUrgent(t *testing.T) {
 	}
 }
 
+func TestACancelOfALongerLivedOrderIsUrgent(t *testing.T) {
+	network, c, cancels := openStream(t, client.StreamConfig{})
+	orders, err := c.Stream(client.StreamConfig{Lifetime: network.Genesis.Params.MaxExpiry.Duration()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 20 {
+		order := post(t, orders, quotes(1, 0)...)
+		cancel, err := cancels.SendAfter(order, nil, quotes(1, 0)...)
+		if err != nil || !advice.Urgent(cancel.IDs()[0].UnitExpiry()) {
+			t.Fatalf("the cancel lacks the mark: %v", err)
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func TestAWaitThatEndsSaysThatTheOutcomeIsUnknownAndHowToAsk(t *testing.T) {
 	network, c, s := openStream(t, patient)
 	ctx, cancel := context.WithCancel(t.Context())

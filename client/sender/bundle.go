@@ -155,14 +155,11 @@ func (b *bundle) encode(signed protocol.Bundle, forward bool) {
 // called Sign and Signed.
 func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
 	b, c := f.bundle, f.bundle.chain
-	expiry := s.expiry(c, now)
-	if b.alone {
-		expiry = min(expiry+advice.UrgentSlack, s.Clock(now)+s.genesis.Params.MaxExpiry)
-	} else {
+	if !b.alone {
 		b.after = c.after
 	}
-	expiry = advice.Expiry(expiry, b.alone)
-	id, _ := b.draft.Link(max(min(expiry, protocol.MaxStamp), b.after.UnitExpiry()), b.after) // both are in range
+	expiry := advice.ExpiryAfter(b.after.UnitExpiry(), s.expiry(c, now), s.Clock(now)+s.genesis.Params.MaxExpiry, b.alone)
+	id, _ := b.draft.Link(min(expiry, protocol.MaxStamp), b.after) // both are in range
 	f.name(id)
 	f.begin(now, s.Clock(now))
 	s.count(f, 1)

@@ -122,7 +122,7 @@ func (s *Sender) expiry(c *Chain, now time.Time) protocol.Stamp {
 	if slices.Sort(trips); len(trips) > 0 {
 		life += min(trips[len(trips)/2], MaxSkew)
 	}
-	return s.Clock(now.Add(min(life, s.genesis.Params.MaxExpiry.Duration())))
+	return s.Clock(now.Add(life))
 }
 
 // extend makes f the last. One whose receipts nobody awaits tells nothing of the chain's health.

@@ -16,8 +16,19 @@ const (
 // scenarios is testdata/scenarios.json, which the other clients' tests play too, to show that the clients decide alike.
 type scenarios struct {
 	ResendWithin time.Duration    `json:"resend_within_ms"`
+	Expiries     []expiryScenario `json:"expiries"`
 	Buckets      []bucketScenario `json:"buckets"`
 	Budgets      []budgetScenario `json:"budgets"`
+}
+
+// expiryScenario has the arguments of ExpiryAfter and its result, in milliseconds.
+type expiryScenario struct {
+	Name     string `json:"name"`
+	After    int64  `json:"after"`
+	Wanted   int64  `json:"wanted"`
+	Furthest int64  `json:"furthest"`
+	Urgent   bool   `json:"urgent"`
+	Expiry   int64  `json:"expiry"`
 }
 
 // bucketScenario offers so many urgent calls, new calls and copies in each step of 10 s, in that order.
@@ -56,6 +67,15 @@ func readScenarios(t *testing.T) (s scenarios) {
 func TestAllClientsAreHeldToTheSameResendTime(t *testing.T) {
 	if given := readScenarios(t).ResendWithin * ms; given != ResendWithin {
 		t.Errorf("the scenarios give %v", given)
+	}
+}
+
+func TestExpiryAfter(t *testing.T) {
+	stamp := func(count int64) protocol.Stamp { return protocol.Stamp(count) * protocol.Millisecond }
+	for _, s := range readScenarios(t).Expiries {
+		if got := ExpiryAfter(stamp(s.After), stamp(s.Wanted), stamp(s.Furthest), s.Urgent); got != stamp(s.Expiry) {
+			t.Errorf("%s: it expires at %v", s.Name, got.Duration())
+		}
 	}
 }
 

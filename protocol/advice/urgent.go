@@ -18,9 +18,6 @@ const (
 // connection's share goes to such bundles first. The expiry is signed, so the mark passes through any relay and any release.
 const urgentBits = 15
 
-// UrgentSlack is the most that the mark takes off an expiry. Clients add it to the lifetime first.
-const UrgentSlack = urgentBits * protocol.Millisecond
-
 // Urgent reports whether a bundle's expiry has that mark.
 func Urgent(expiry protocol.Stamp) bool { return expiry/protocol.Millisecond&urgentBits == urgentBits }
 
@@ -30,4 +27,14 @@ func Expiry(latest protocol.Stamp, urgent bool) protocol.Stamp {
 		latest -= protocol.Millisecond
 	}
 	return latest
+}
+
+// ExpiryAfter returns the expiry of a bundle that should live until wanted, and follows one that expires at after.
+// An urgent one is rounded up to the mark. Others stay under the last mark before furthest, so that their cancels fit.
+func ExpiryAfter(after, wanted, furthest protocol.Stamp, urgent bool) protocol.Stamp {
+	wanted = min(wanted, Expiry(furthest, true))
+	if urgent {
+		return Expiry(max(wanted, after)+urgentBits*protocol.Millisecond, true)
+	}
+	return max(Expiry(wanted, false), after)
 }

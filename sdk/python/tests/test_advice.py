@@ -5,6 +5,7 @@ from unittest import TestCase
 from tidewater._bucket import CALL_BURST_MS, RESEND_BURST_MS, Bucket
 from tidewater._budget import Budget
 from tidewater._sweep import RESEND_MS
+from tidewater._urgent import expiry_after
 
 from .support import shared
 
@@ -14,10 +15,14 @@ STEP_MS = 10
 
 class AdviceTest(TestCase):
     def test_every_section_is_known(self) -> None:
-        self.assertEqual(list(SCENARIOS), ["resend_within_ms", "buckets", "budgets"])
+        self.assertEqual(list(SCENARIOS), ["resend_within_ms", "expiries", "buckets", "budgets"])
 
     def test_a_cancel_is_sent_again_as_soon_as_operators_expect(self) -> None:
         self.assertEqual(RESEND_MS, SCENARIOS["resend_within_ms"])
+
+    def test_expiries(self) -> None:
+        for it in SCENARIOS["expiries"]:
+            self.assertEqual(expiry_after(it["after"], it["wanted"], it["furthest"], it["urgent"]), it["expiry"], it["name"])
 
     def test_buckets(self) -> None:
         for scenario in SCENARIOS["buckets"]:

@@ -180,6 +180,11 @@ class ProxiedTest(NetworkCase):
         self.assertEqual([after[it.ids()[0]] for it in (other, cancel, free, last)], [order.ids(), order.ids(), [bytes(32)], other.ids()])
         self.assertEqual([it._flight.expiry % 16 == 15 for it in (order, other, free, last)], [False, False, True, False], "the mark of urgency")
 
+    async def test_a_cancel_of_a_longer_lived_order_is_urgent(self) -> None:
+        cancel = self.client.stream().send(Call(KEY, "cancel"), after=sent(self.client.stream(lifetime_ms=10_000)))
+        await cancel
+        self.assertEqual(cancel._flight.expiry % 16, 15)
+
     async def test_a_ticket_shows_its_nonces_and_urgent_calls_follow_no_other(self) -> None:
         order, cancel = self.stream.send(Call(KEY, "order"), Call(KEY, "order", 7)), self.stream.send(Call(KEY, "cancel"), urgent=True)
         for ticket in order, cancel:

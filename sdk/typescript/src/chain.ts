@@ -10,6 +10,7 @@ import { ADVICE_LIFE_MS, type Nodes } from "./nodes.js";
 import type { Outcome, Parcel } from "./parcel.js";
 import { MAX_LAG_MS } from "./restraint.js";
 import type { Sender } from "./sender.js";
+import { expiryAfter } from "./urgent.js";
 import type { Share } from "./allowance.js";
 
 /** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
@@ -155,8 +156,9 @@ export class Chain {
     const { nodes } = this, { alone, calls } = parcel, order = alone?.order;
     const before = alone ? (order?.unsent ? undefined : awaitedOf(order)) : awaitedOf(this.#last);
     // The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
-    const lifeMs = Math.min(this.lifetimeMs + (alone ? URGENT_MS : 0) + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs);
-    const draft = new Draft(nodes.genesis, calls), header = draft.link(Math.max(markedExpiry(nodes.now() + lifeMs, alone !== undefined), before?.expiry ?? 0), before?.id);
+    const lifeMs = Math.min(this.lifetimeMs + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs), nowMs = nodes.now();
+    const expiry = expiryAfter(before?.expiry ?? 0, nowMs + lifeMs, nowMs + nodes.genesis.maxExpiryMs, alone !== undefined);
+    const draft = new Draft(nodes.genesis, calls), header = draft.link(expiry, before?.id);
     Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), awaitedAt: performance.now(), before, calls: [] });
     if (alone) alone.order = undefined;
     else {
@@ -207,14 +209,4 @@ function awaitedOf(parcel: Parcel | undefined): Parcel | undefined {
 
 function signingFailure(cause: unknown): TidewaterError {
   return notSent("not_sent", `a signer of its bundle failed: ${messageOf(cause)}`, cause);
-}
-
-/** The last four bits of an urgent expiry, and so the most that the mark takes off a lifetime. */
-const URGENT_MS = 15;
-
-/** The last expiry, up to `latestMs`, that says whether a bundle is urgent. The twin of protocol/advice/urgent.go. */
-function markedExpiry(latestMs: number, urgent: boolean): number {
-  let expiry = Math.floor(latestMs);
-  while ((expiry % 16 === URGENT_MS) !== urgent && expiry > 0) expiry--;
-  return expiry;
 }

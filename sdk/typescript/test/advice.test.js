@@ -5,13 +5,18 @@ import { test } from "node:test";
 import { Bucket, CALL_BURST_MS, RESEND_BURST_MS } from "../dist/allowance.js";
 import { Budget } from "../dist/budget.js";
 import { RESEND_MS } from "../dist/sweep.js";
+import { expiryAfter } from "../dist/urgent.js";
 
-const { resend_within_ms, buckets, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/scenarios.json", import.meta.url), "utf8"));
+const { resend_within_ms, expiries, buckets, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/scenarios.json", import.meta.url), "utf8"));
 const STEP_MS = 10;
 
 test("every section of the scenarios is known here", () => assert.deepEqual(unknown, {}));
 
 test("a cancel is sent again as soon as operators expect", () => assert.equal(RESEND_MS, resend_within_ms));
+
+for (const { name, after, wanted, furthest, urgent, expiry } of expiries) {
+  test(`the expiry of ${name}`, () => assert.equal(expiryAfter(after, wanted, furthest, urgent), expiry));
+}
 
 for (const { name, rate, urgent, calls, copies, calls_sent, copies_sent } of buckets) {
   test(`the bucket: ${name}`, () => {

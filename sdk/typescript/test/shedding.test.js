@@ -121,6 +121,13 @@ test("only a cancel is marked urgent", async (t) => {
   assert.deepEqual(parcels.map(({ expiry }) => expiry % 16 === 15), [false, true]);
 });
 
+test("a cancel of a longer-lived order is urgent", async (t) => {
+  const { nodes, sender, newStream } = stage(t), order = new Stream(nodes.genesis, new Chain(nodes, sender, 10_000), 0).send(call);
+  const cancel = newStream().send(call, { after: order }).seal();
+  await cancel.linked.then(() => cancel.left);
+  assert.equal(cancel.expiry % 16, 15);
+});
+
 test("after a freeze, only new Heads can make an ID too far", async (t) => {
   const { sender, hear } = stage(t), idAt = (hours) => (Date.now() + hours * 3_600_000).toString(16).padStart(12, "0").padEnd(64, "0");
   const [fresh, far] = [1, 2].map((hours) => sender.outcome(idAt(hours)).catch(({ code }) => code));

@@ -9,18 +9,10 @@ from ._errors import NotSentError, UnknownOutcomeError, malformed
 from ._flight import Chain, Flight, awaited_of
 from ._receipt import Receipt
 from ._sender import Sender
+from ._urgent import expiry_after
 
 _MAX_TRIP_MS = 1000
-_URGENT_MS = 15  # the last four bits of an urgent expiry, and so the most that the mark takes off a lifetime
 _UNIT_BYTES = 256  # the longest call that counts as one in a rate
-
-
-def _marked_expiry(latest_ms: float, urgent: bool) -> int:
-    """Returns the last expiry, up to `latest_ms`, that says whether a bundle is urgent. The twin of protocol/advice/urgent.go."""
-    expiry = int(latest_ms)
-    while (expiry % 16 == _URGENT_MS) != urgent:
-        expiry -= 1
-    return expiry
 
 
 class Stream:
@@ -112,8 +104,11 @@ class Stream:
     def _sign(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
         nodes, before = self._sender.nodes, awaited_of(after)
         # The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
-        life_ms = min(self._chain.lifetime_ms + _URGENT_MS * flight.urgent + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.genesis.max_expiry_ms)
-        flight.before, flight.expiry = before, max(_marked_expiry(nodes.clock_ms() + life_ms, flight.urgent), before.expiry if before else 0)
+        life_ms, now_ms = self._chain.lifetime_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.clock_ms()
+        flight.before, flight.expiry = (
+            before,
+            expiry_after(before.expiry if before else 0, now_ms + life_ms, now_ms + nodes.genesis.max_expiry_ms, flight.urgent),
+        )
         flight.id, flight.data = bundle.sign_bundle(nodes.genesis, calls, flight.expiry, before.id if before else bundle.NO_ID)
         self._sender.launch(flight)
         if not flight.wrote and (error := self._doubt_clock()):  # no connection writes before the loop turns
