@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,9 @@ func newCommon(config Config) common {
 	c := common{Config: config, seat: seat{committee: config.Genesis}, pool: pool.New(), recorder: history.NewRecorder(config.Log), unstored: new(atomic.Int32)}
 	if c.Author == nil {
 		c.Author = Faithful{}
+	}
+	if c.Nonce == 0 {
+		c.Nonce = rand.Uint64()
 	}
 	if c.RoundTrip == nil {
 		c.RoundTrip = func(int) time.Duration { return 0 }

@@ -92,7 +92,7 @@ func (ex *execution) pause() catchup.Pause {
 }
 
 func (ex *execution) openJoining() {
-	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Current: ex.Current, Fail: func(err error) { ex.Env.Fail(err) },
+	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Current: ex.Current, Nonce: ex.Nonce, Fail: func(err error) { ex.Env.Fail(err) },
 		Send: func(to int, message []byte) { ex.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
 }
 

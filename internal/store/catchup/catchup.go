@@ -39,6 +39,9 @@ type Config struct {
 	// Current reports whether a peer is connected, and runs a release after 0.6.0. If it is nil, all do. It is called as Send is.
 	Current func(peer int) bool
 
+	// Nonce must differ at every start: peers may still be answering the last process.
+	Nonce uint64
+
 	// ServeRate is the bytes a second served to all peers while the links have queues. Peers
 	// get equal shares, of at most half. The default is 48 MiB. Free links raise it: see pace.
 	ServeRate int

@@ -22,8 +22,10 @@ const (
 
 	busyPause = 100 * time.Millisecond
 	banFor    = time.Minute
-	// An answer that ends early is a scrap if it is under scrapBytes.
+	// An answer that ends early is a scrap if it has under scrapBytes and under scrapUnits. An honest
+	// peer reads up to MaxProvenBytes of bodies for one, which is twice as many of the longest calls.
 	scrapBytes = 64 << 10
+	scrapUnits = protocol.MaxProvenBytes / protocol.MaxPayload / 2
 
 	// What a peer said it lacks is believed for a while, and at most maxLacks spans of it.
 	lacksFor, prunedFor = 2 * time.Second, time.Minute
@@ -74,6 +76,14 @@ type source struct {
 	busyUntil   time.Duration
 	bannedUntil time.Duration
 	lacks       []lack
+	reach       reach
+}
+
+// reach is the most units that a peer is asked for at once, after it has ended an answer to a job early.
+// The rest of a long request would take a round trip for each such answer, while other peers stood idle.
+type reach struct {
+	job   job
+	units uint64
 }
 
 // scheduler spreads jobs over peers. No peer can hold up a unit for longer than
@@ -89,7 +99,7 @@ type scheduler struct {
 
 func newScheduler(config Config) *scheduler {
 	n := config.Genesis.N()
-	s := &scheduler{send: config.Send, sources: make([]source, n)}
+	s := &scheduler{send: config.Send, sources: make([]source, n), lastID: config.Nonce}
 	// Each node starts with a different peer, so that those who return together spread out.
 	for i := 1; i < n; i++ {
 		peer := (config.Self + i) % n
@@ -164,7 +174,11 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 			if room--; room < 0 {
 				return
 			}
-			m, asked := j.request(now, s.lastID+1, held[len(held)-1])
+			last := held[len(held)-1]
+			if p.reach.job == j {
+				last = lastPart(last, p.reach.units)
+			}
+			m, asked := j.request(now, s.lastID+1, last)
 			if m == nil {
 				return
 			}
@@ -197,7 +211,13 @@ func (s *scheduler) answered(now time.Duration, peer int, r *request, end uint64
 	p, wait := &s.sources[peer], r.wait
 	p.close(r)
 	p.measure(float64(size) / wait.Seconds())
-	if r.outrun || end < r.To && size < scrapBytes {
+	units, early := end-r.From, end < r.To
+	if early {
+		p.reach = reach{r.job, max(units, scrapUnits)}
+	} else if p.reach.job == r.job {
+		p.reach.units = max(p.reach.units, 2*units)
+	}
+	if r.outrun || early && size < scrapBytes && units < scrapUnits {
 		p.window = 1
 		p.rest.fail(now)
 	} else {
