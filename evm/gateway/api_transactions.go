@@ -94,8 +94,10 @@ func (a transactionAPI) sendAndWait(ctx context.Context, raw []byte) (common.Has
 		case <-a.g.running.Done():
 			err = unknownBecause(fmt.Errorf("the gateway is stopping: %w", context.Cause(a.g.running)))
 		case <-ctx.Done(): // still pending
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // a caller that has hung up gets no hash
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				err = a.g.enqueue(s)
+			} else {
+				err = unknownBecause(errors.New("the caller has hung up"))
 			}
 		}
 	}

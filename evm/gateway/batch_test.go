@@ -17,7 +17,7 @@ func TestTheSendsOfABatchWaitSideBySide(t *testing.T) {
 			calls, want = append(calls, fmt.Sprintf(send, must(tx.MarshalBinary()))), append(want, tx.Hash().Hex())
 		}
 		all := strings.Join(calls, ",")
-		if answer := r.post("[" + all + "," + all + "," + all + "]").Body.String(); !strings.Contains(answer, "too large") || len(r.sent) > 0 {
+		if answer := r.post("[" + all + strings.Repeat(",7", maxBatch+1-len(calls)) + "]").Body.String(); !strings.Contains(answer, "too large") || len(r.sent) > 0 {
 			t.Fatalf("a batch past the limit sent %d, and got %s", len(r.sent), answer)
 		}
 		var answers []struct{ Result string }
@@ -32,6 +32,15 @@ func TestTheSendsOfABatchWaitSideBySide(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABatchMayBeAsLongAsViemMakesIt(t *testing.T) {
+	const viemsLongest = 1000
+	call := rpcCall("eth_chainId")
+	answer := newRig(t).post("[" + call + strings.Repeat(","+call, viemsLongest-1) + "]").Body.String()
+	if got := strings.Count(answer, `"result":"0x7"`); got != viemsLongest {
+		t.Fatalf("%d calls were answered: %.200s", got, answer)
+	}
 }
 
 func FuzzABatchSendsNoMoreThanItHolds(f *testing.F) {

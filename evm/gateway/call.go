@@ -24,8 +24,7 @@ const maxCallGas = 50_000_000
 // callArgs is a call to simulate. Its gas is free unless it names a price.
 type callArgs struct {
 	ChainID                                      *hexutil.Big
-	From                                         common.Address
-	To                                           *common.Address
+	From, To                                     *common.Address
 	Gas                                          *hexutil.Uint64
 	GasPrice, MaxFeePerGas, MaxPriorityFeePerGas *hexutil.U256
 	Value                                        *hexutil.U256
@@ -52,7 +51,7 @@ func (c callArgs) message(config *params.ChainConfig, header *types.Header) (*co
 		return nil, fmt.Errorf("%w: the rollup takes no blobs", types.ErrTxTypeNotSupported)
 	}
 	message := &core.Message{
-		From: c.From, To: c.To, GasLimit: maxCallGas, Value: firstOf(c.Value), Data: *cmp.Or(c.Input, c.Data, new(hexutil.Bytes)),
+		From: *cmp.Or(c.From, new(common.Address)), To: c.To, GasLimit: maxCallGas, Value: firstOf(c.Value), Data: *cmp.Or(c.Input, c.Data, new(hexutil.Bytes)),
 		GasFeeCap: firstOf(c.GasPrice, c.MaxFeePerGas), GasTipCap: firstOf(c.GasPrice, c.MaxPriorityFeePerGas),
 		AccessList: c.AccessList, SetCodeAuthorizations: c.AuthorizationList,
 	}

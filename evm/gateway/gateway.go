@@ -96,6 +96,7 @@ type user struct {
 type submission struct {
 	tx   *types.Transaction
 	from common.Address
+	cost *big.Int // the most that it can take from the sender
 	user *user
 	held *claim
 	done chan struct{}
@@ -234,7 +235,7 @@ func (g *Gateway) add(tx *types.Transaction, from common.Address, held *claim) *
 		u = &user{sent: map[uint64]*submission{}, waiting: map[*submission]chan struct{}{}, lost: map[uint64]*failure{}}
 		g.users[from] = u
 	}
-	s := &submission{tx: tx, from: from, user: u, held: held, done: make(chan struct{})}
+	s := &submission{tx: tx, from: from, cost: tx.Cost(), user: u, held: held, done: make(chan struct{})}
 	g.open[tx.Hash()] = s
 	u.openBytes, u.open = u.openBytes+tx.Size(), u.open+1
 	return s
@@ -255,6 +256,9 @@ func (g *Gateway) sendInTurn(s *submission) error {
 		case err != nil || s.ended():
 			return err
 		case nonce == next:
+			if err := g.checkBesideSent(s); err != nil {
+				return err
+			}
 			return g.send(s)
 		case u.sent[nonce] != nil: // wallets take "nonce too low" to mean that the other has been executed
 			return fmt.Errorf("%w: nonce %d is pending, and cannot be replaced at any price", txpool.ErrReplaceUnderpriced, nonce)
@@ -273,6 +277,32 @@ func (g *Gateway) sendInTurn(s *submission) error {
 		u.mu.Lock()
 		delete(u.waiting, s)
 	}
+}
+
+// checkBesideSent refuses what the sender could not pay for after its other transactions. That would be
+// skipped, and strand the nonces behind it. The caller holds the user's lock.
+func (g *Gateway) checkBesideSent(s *submission) error {
+	if len(s.user.sent) == 0 {
+		return nil
+	}
+	return g.chain.WithState(g.chain.CurrentHeader(), func(db *state.StateDB) error {
+		balance, queued := db.GetBalance(s.from).ToBig(), s.user.costFrom(db.GetNonce(s.from))
+		if over := new(big.Int).Add(queued, s.cost); over.Sub(over, balance).Sign() > 0 {
+			return fmt.Errorf("%w: balance %v, queued cost %v, tx cost %v, overshot %v", core.ErrInsufficientFunds, balance, queued, s.cost, over)
+		}
+		return nil
+	})
+}
+
+// costFrom returns the most that the user's sent transactions can take, from a nonce on. The caller holds the user's lock.
+func (u *user) costFrom(first uint64) *big.Int {
+	sum := new(big.Int)
+	for nonce, s := range u.sent {
+		if nonce >= first {
+			sum.Add(sum, s.cost)
+		}
+	}
+	return sum
 }
 
 // send puts a transaction on the user's Stream. The caller holds the user's

@@ -200,7 +200,7 @@ func TestWhatCannotBeSentIsRefusedWithItsCause(t *testing.T) {
 
 func TestACallMayGiveNullForWhatItLeavesOut(t *testing.T) {
 	var args callArgs
-	if err := json.Unmarshal([]byte(`{"to": null, "gas": null, "value": null, "input": null, "data": "0x60015ff3"}`), &args); err != nil {
+	if err := json.Unmarshal([]byte(`{"from": null, "to": null, "gas": null, "value": null, "input": null, "data": "0x60015ff3"}`), &args); err != nil {
 		t.Fatal(err)
 	}
 	if code, err := (callAPI{newRig(t).Gateway}).Call(t.Context(), args, nil, nil, nil); err != nil || len(code) != 1 {

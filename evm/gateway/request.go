@@ -101,6 +101,7 @@ func (r *request) run(server http.Handler, head *http.Request) (*reply, error) {
 }
 
 func (g *Gateway) servePost(server http.Handler, w http.ResponseWriter, head *http.Request) {
+	head = head.WithContext(context.WithoutCancel(head.Context())) // which ends when a caller shuts only its sending side
 	var answer *reply
 	r, err := g.readRequest(head.Context(), head.Body)
 	if err == nil {

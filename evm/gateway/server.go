@@ -18,7 +18,7 @@ import (
 
 const (
 	maxRequestBytes            = 8 * rollup.MaxTxSize
-	maxBatch, maxResponseBytes = 100, 25 << 20
+	maxBatch, maxResponseBytes = 1000, 25 << 20
 )
 
 // Handler serves JSON-RPC over HTTP and WebSocket. It holds no user's key, so pages of any origin may call it.
