@@ -11,10 +11,13 @@ import (
 	"unicode"
 )
 
+// byteOrderMark begins the files of Windows editors.
+const byteOrderMark = "\ufeff"
+
 // DecodeStrictly reads one JSON value. It refuses unknown fields, so that a misspelt
 // one cannot fall back to its default unnoticed, and keys that readers differ on.
 func DecodeStrictly(data []byte, into any) error {
-	data = bytes.TrimPrefix(data, []byte("\ufeff")) // the byte order mark of Windows editors
+	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	standard "crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -49,7 +50,7 @@ func KeyFromSeed(seed [32]byte) *PrivateKey {
 
 // KeyFromPEM reads a file that tidewater keygen wrote. Its error never quotes the text.
 func KeyFromPEM(text []byte) (*PrivateKey, error) {
-	if block, _ := pem.Decode(text); block != nil {
+	if block, _ := pem.Decode(bytes.TrimPrefix(text, []byte(byteOrderMark))); block != nil {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(standard.PrivateKey); ok {
 			return KeyFromSeed([32]byte(key.Seed())), nil

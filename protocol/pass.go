@@ -113,7 +113,7 @@ func (p Pass) String() string { return hex.EncodeToString(p.Append(nil)) }
 
 // ParsePass reads what String gives, and verifies nothing. Its errors are *Error.
 func ParsePass(text string) (Pass, error) {
-	b, err := hex.DecodeString(strings.TrimSpace(text))
+	b, err := hex.DecodeString(strings.TrimSpace(strings.TrimPrefix(text, byteOrderMark)))
 	if err != nil || len(b) != PassSize {
 		return Pass{}, Errorf(CodeMalformed, "a pass is %d hex digits, as tidewater pass issue prints it", 2*PassSize)
 	}

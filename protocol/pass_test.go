@@ -46,7 +46,7 @@ func TestPassesMatchTheVectors(t *testing.T) {
 			t.Errorf("%s gives %v, not %v", v.Pass, err, v.Code)
 		}
 	}
-	if parsed, err := ParsePass(pass.String() + "\r\n"); err != nil || parsed != pass || parsed.Verify(network) != nil {
+	if parsed, err := ParsePass(byteOrderMark + pass.String() + "\r\n"); err != nil || parsed != pass || parsed.Verify(network) != nil {
 		t.Errorf("a good pass is read as %v: %v", parsed, err)
 	}
 	issuers := &Issuers{sampleFree, []Issuer{{pass.Issuer, Quota{400_000, 204_800_000}, "https://venue.example/passes"}}}
