@@ -4,6 +4,7 @@ package main
 import "C"
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 
@@ -19,8 +20,8 @@ func parseGenesis(text *C.const_char) (*protocol.Genesis, error) {
 	return genesis, nil
 }
 
-//export tw_connect
-func tw_connect(genesis *C.const_char, relays *C.const_text, relayCount C.size_t, timeout C.int64_t, handle *C.tw_client, out *C.tw_error) C.tw_status {
+//export go_tw_connect
+func go_tw_connect(genesis *C.const_char, relays *C.const_text, relayCount C.size_t, timeout C.int64_t, handle *C.tw_client, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		g, genesisErr := parseGenesis(genesis)
 		urls, err := array("relays", relays, relayCount)
@@ -31,29 +32,36 @@ func tw_connect(genesis *C.const_char, relays *C.const_text, relayCount C.size_t
 		for _, url := range urls {
 			config.Relays = append(config.Relays, C.GoString(url))
 		}
-		return open(&handle.id, func() (*client.Client, error) { return dial(config, timeout) })
+		return open(&handle.id, func() (*session, error) { return dial(config, timeout) })
 	})
 }
 
 // dial is client.Dial, but tells a bad configuration from a network that cannot be reached.
-func dial(config client.Config, timeout C.int64_t) (*client.Client, error) {
+func dial(config client.Config, timeout C.int64_t) (*session, error) {
 	c, err := client.New(config)
 	if err != nil {
 		return nil, invalidError{err}
 	}
-	ctx, cancel := within(timeout)
-	defer cancel()
-	if err := c.Wait(ctx); err != nil {
+	if timeout == 0 {
+		return newSession(c), nil
+	}
+	reached := make(chan error, 1)
+	go func() { reached <- c.Wait(context.Background()) }()
+	err, inTime := receive(reached, timeout)
+	if !inTime {
+		err = context.DeadlineExceeded
+	}
+	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	return c, nil
+	return newSession(c), nil
 }
 
-//export tw_carry
-func tw_carry(handle C.tw_client, text *C.const_char, out *C.tw_error) C.tw_status {
+//export go_tw_carry
+func go_tw_carry(handle C.tw_client, text *C.const_char, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
-		c, err := find[*client.Client]("client", handle.id)
+		c, err := find[*session]("client", handle.id)
 		if err != nil {
 			return err
 		}
@@ -68,10 +76,10 @@ func tw_carry(handle C.tw_client, text *C.const_char, out *C.tw_error) C.tw_stat
 	})
 }
 
-//export tw_allowance
-func tw_allowance(handle C.tw_client, rate *C.double, out *C.tw_error) C.tw_status {
+//export go_tw_allowance
+func go_tw_allowance(handle C.tw_client, rate *C.double, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
-		c, err := find[*client.Client]("client", handle.id)
+		c, err := find[*session]("client", handle.id)
 		if err = errors.Join(err, needed("rate", rate)); err == nil {
 			*rate = C.double(c.Allowance())
 		}
@@ -79,16 +87,14 @@ func tw_allowance(handle C.tw_client, rate *C.double, out *C.tw_error) C.tw_stat
 	})
 }
 
-//export tw_await
-func tw_await(handle C.tw_client, id *C.const_hash, timeout C.int64_t, entry *C.tw_entry, text **C.char, out *C.tw_error) C.tw_status {
+//export go_tw_await
+func go_tw_await(handle C.tw_client, id *C.const_hash, timeout C.int64_t, entry *C.tw_entry, text **C.char, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
-		c, err := find[*client.Client]("client", handle.id)
+		c, err := find[*session]("client", handle.id)
 		if err := errors.Join(err, needed("id", id), needed("entry", entry)); err != nil {
 			return err
 		}
-		ctx, cancel := within(timeout)
-		defer cancel()
-		receipt, err := c.Await(ctx, *bytesOf(id))
+		receipt, err := c.outcome(*bytesOf(id), timeout)
 		if err != nil {
 			return err
 		}
@@ -102,20 +108,20 @@ func tw_await(handle C.tw_client, id *C.const_hash, timeout C.int64_t, entry *C.
 func giveReceipt(receipt *protocol.Receipt, text **C.char) error {
 	encoded, err := json.Marshal(receipt)
 	if err == nil {
-		*text = C.CString(string(encoded))
+		give(text, C.CString(string(encoded)))
 	}
 	return err
 }
 
-//export tw_verify_receipt
-func tw_verify_receipt(genesis, text *C.const_char, entry *C.tw_entry, out *C.tw_error) C.tw_status {
+//export go_tw_verify_receipt
+func go_tw_verify_receipt(genesis, text *C.const_char, entry *C.tw_entry, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		g, err := parseGenesis(genesis)
 		if err := errors.Join(err, needed("entry", entry)); err != nil {
 			return err
 		}
 		var receipt protocol.Receipt
-		if err = json.Unmarshal([]byte(C.GoString(text)), &receipt); err == nil {
+		if err = protocol.DecodeStrictly([]byte(C.GoString(text)), &receipt); err == nil {
 			err = receipt.Verify(g)
 		}
 		if err != nil {

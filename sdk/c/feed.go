@@ -4,7 +4,6 @@ package main
 import "C"
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -16,7 +15,7 @@ import (
 
 // feed turns a reader's callbacks into pages that C asks for.
 type feed struct {
-	pages chan page
+	pages chan page       // closed once the feed has ended
 	ctx   context.Context // its cause is why the feed ended
 	end   context.CancelCauseFunc
 }
@@ -38,20 +37,23 @@ func (f *feed) offer(p page) error {
 }
 
 func openFeed(handle C.tw_client, to *C.tw_feed, read func(*client.Client, *feed) error) error {
-	c, err := find[*client.Client]("client", handle.id)
+	c, err := find[*session]("client", handle.id)
 	if err := errors.Join(err, needed("feed", to)); err != nil {
 		return err
 	}
 	return open(&to.id, func() (*feed, error) {
 		f := &feed{pages: make(chan page)}
 		f.ctx, f.end = context.WithCancelCause(context.Background())
-		go func() { f.end(read(c, f)) }()
+		go func() {
+			f.end(read(c.Client, f))
+			close(f.pages)
+		}()
 		return f, nil
 	})
 }
 
-//export tw_follow
-func tw_follow(handle C.tw_client, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+//export go_tw_follow
+func go_tw_follow(handle C.tw_client, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		return openFeed(handle, to, func(c *client.Client, f *feed) error {
 			return c.Follow(f.ctx, uint64(from), func(p *protocol.Proven) error { return f.offer(page{p.All(), p.End()}) })
@@ -59,8 +61,8 @@ func tw_follow(handle C.tw_client, from C.uint64_t, to *C.tw_feed, out *C.tw_err
 	})
 }
 
-//export tw_select_account
-func tw_select_account(handle C.tw_client, account *C.const_hash, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+//export go_tw_select_account
+func go_tw_select_account(handle C.tw_client, account *C.const_hash, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		if err := needed("account", account); err != nil {
 			return err
@@ -69,8 +71,8 @@ func tw_select_account(handle C.tw_client, account *C.const_hash, from C.uint64_
 	})
 }
 
-//export tw_select_topic
-func tw_select_topic(handle C.tw_client, topic C.uint16_t, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
+//export go_tw_select_topic
+func go_tw_select_topic(handle C.tw_client, topic C.uint16_t, from C.uint64_t, to *C.tw_feed, out *C.tw_error) C.tw_status {
 	return answer(out, func() error { return openSelection(handle, protocol.ByTopic(uint16(topic)), from, to) })
 }
 
@@ -80,8 +82,8 @@ func openSelection(handle C.tw_client, selector protocol.Selector, from C.uint64
 	})
 }
 
-//export tw_feed_next
-func tw_feed_next(handle C.tw_feed, timeout C.int64_t, to **C.tw_page, out *C.tw_error) C.tw_status {
+//export go_tw_feed_next
+func go_tw_feed_next(handle C.tw_feed, timeout C.int64_t, to **C.tw_page, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		f, err := find[*feed]("feed", handle.id)
 		if err := errors.Join(err, needed("page", to)); err != nil {
@@ -89,27 +91,20 @@ func tw_feed_next(handle C.tw_feed, timeout C.int64_t, to **C.tw_page, out *C.tw
 		}
 		p, err := f.next(timeout)
 		if err == nil {
-			*to = p.copyToC()
+			give(to, p.copyToC())
 		}
 		return err
 	})
 }
 
 func (f *feed) next(timeout C.int64_t) (page, error) {
-	ctx, cancel := within(timeout)
-	defer cancel()
-	select {
-	case p := <-f.pages:
+	switch p, inTime := receive(f.pages, timeout); {
+	case p.calls != nil:
 		return p, nil
-	case <-f.ctx.Done():
-	case <-ctx.Done():
+	case inTime:
+		return page{}, context.Cause(f.ctx)
 	}
-	select { // a page or an end that is there already comes before the timeout
-	case p := <-f.pages:
-		return p, nil
-	default:
-		return page{}, cmp.Or(context.Cause(f.ctx), errTimeout)
-	}
+	return page{}, errTimeout
 }
 
 // copyToC lays out the page, its items and their payloads in one allocation.

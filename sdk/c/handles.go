@@ -50,8 +50,8 @@ func find[T any](kind string, id C.uint64_t) (T, error) {
 	return value, nil
 }
 
-//export tw_free
-func tw_free(id C.uint64_t) {
+//export go_tw_free
+func go_tw_free(id C.uint64_t) {
 	handles.Lock()
 	value := handles.open[id]
 	delete(handles.open, id)

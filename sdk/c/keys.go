@@ -18,13 +18,13 @@ func openKey(key *C.tw_key, out *C.tw_error, build func() (*protocol.PrivateKey,
 	})
 }
 
-//export tw_key_generate
-func tw_key_generate(key *C.tw_key, out *C.tw_error) C.tw_status {
+//export go_tw_key_generate
+func go_tw_key_generate(key *C.tw_key, out *C.tw_error) C.tw_status {
 	return openKey(key, out, func() (*protocol.PrivateKey, error) { return protocol.GenerateKey(), nil })
 }
 
-//export tw_key_from_seed
-func tw_key_from_seed(seed *C.const_hash, key *C.tw_key, out *C.tw_error) C.tw_status {
+//export go_tw_key_from_seed
+func go_tw_key_from_seed(seed *C.const_hash, key *C.tw_key, out *C.tw_error) C.tw_status {
 	return openKey(key, out, func() (*protocol.PrivateKey, error) {
 		if err := needed("seed", seed); err != nil {
 			return nil, err
@@ -33,8 +33,8 @@ func tw_key_from_seed(seed *C.const_hash, key *C.tw_key, out *C.tw_error) C.tw_s
 	})
 }
 
-//export tw_key_from_pem
-func tw_key_from_pem(text *C.const_char, key *C.tw_key, out *C.tw_error) C.tw_status {
+//export go_tw_key_from_pem
+func go_tw_key_from_pem(text *C.const_char, key *C.tw_key, out *C.tw_error) C.tw_status {
 	return openKey(key, out, func() (*protocol.PrivateKey, error) {
 		private, err := protocol.KeyFromPEM([]byte(C.GoString(text)))
 		if err != nil {
@@ -44,8 +44,8 @@ func tw_key_from_pem(text *C.const_char, key *C.tw_key, out *C.tw_error) C.tw_st
 	})
 }
 
-//export tw_key_account
-func tw_key_account(key C.tw_key, account *C.tw_hash, out *C.tw_error) C.tw_status {
+//export go_tw_key_account
+func go_tw_key_account(key C.tw_key, account *C.tw_hash, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		private, err := find[*protocol.PrivateKey]("key", key.id)
 		if err = errors.Join(err, needed("account", account)); err == nil {

@@ -9,12 +9,10 @@ package main
 import "C"
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
-	"time"
 	"unsafe"
 
 	"tidewater/client"
@@ -89,12 +87,10 @@ func array[T any](name string, first *T, count C.size_t) ([]T, error) {
 	return unsafe.Slice(first, count), nil
 }
 
-// within ends after a timeout, unless that is negative or longer than a Duration can be.
-func within(ms C.int64_t) (context.Context, context.CancelFunc) {
-	if ms < 0 || ms > math.MaxInt64/C.int64_t(time.Millisecond) {
-		return context.WithCancel(context.Background())
-	}
-	return context.WithTimeout(context.Background(), time.Duration(ms)*time.Millisecond)
+// give stores a pointer to C's memory in the caller's variable. A plain store would show
+// the collector what that held before, which may be anything.
+func give[T any](to **T, pointer *T) {
+	*(*uintptr)(unsafe.Pointer(to)) = uintptr(unsafe.Pointer(pointer))
 }
 
 func bytesOf(hash *C.tw_hash) *[32]byte { return (*[32]byte)(unsafe.Pointer(&hash.bytes)) }

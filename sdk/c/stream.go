@@ -11,10 +11,10 @@ import (
 	"tidewater/protocol"
 )
 
-//export tw_stream_open
-func tw_stream_open(handle C.tw_client, lifetime C.uint32_t, stream *C.tw_stream, out *C.tw_error) C.tw_status {
+//export go_tw_stream_open
+func go_tw_stream_open(handle C.tw_client, lifetime C.uint32_t, stream *C.tw_stream, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
-		c, err := find[*client.Client]("client", handle.id)
+		c, err := find[*session]("client", handle.id)
 		if err := errors.Join(err, needed("stream", stream)); err != nil {
 			return err
 		}
@@ -28,17 +28,21 @@ func tw_stream_open(handle C.tw_client, lifetime C.uint32_t, stream *C.tw_stream
 	})
 }
 
-//export tw_send
-func tw_send(stream C.tw_stream, calls *C.const_call, count C.size_t, ticket *C.tw_ticket, out *C.tw_error) C.tw_status {
+//export go_tw_send
+func go_tw_send(stream C.tw_stream, calls *C.const_call, count C.size_t, ticket *C.tw_ticket, out *C.tw_error) C.tw_status {
 	return answer(out, func() error { return send(stream, calls, count, ticket, (*client.Stream).Send) })
 }
 
-//export tw_send_urgent
-func tw_send_urgent(stream C.tw_stream, after C.tw_ticket, calls *C.const_call, count C.size_t, ticket *C.tw_ticket, out *C.tw_error) C.tw_status {
+//export go_tw_send_urgent
+func go_tw_send_urgent(stream C.tw_stream, after C.tw_ticket, calls *C.const_call, count C.size_t, ticket *C.tw_ticket, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
-		order, err := find[*client.Ticket]("ticket", after.id)
-		if err != nil && after.id != 0 {
-			return err
+		var order *client.Ticket
+		if after.id != 0 {
+			earlier, err := find[*sent]("ticket", after.id)
+			if err != nil {
+				return err
+			}
+			order = earlier.Ticket
 		}
 		return send(stream, calls, count, ticket, func(s *client.Stream, done func([]client.Outcome), calls ...client.Call) (*client.Ticket, error) {
 			return s.SendAfter(order, done, calls...)
@@ -53,12 +57,13 @@ func send(stream C.tw_stream, first *C.tw_call, count C.size_t, ticket *C.tw_tic
 	if err := errors.Join(streamErr, err); err != nil {
 		return err
 	}
-	build := func() (*client.Ticket, error) {
-		t, err := method(s, nil, calls...)
+	build := func() (*sent, error) {
+		ended := make(chan struct{})
+		t, err := method(s, func([]client.Outcome) { close(ended) }, calls...)
 		if err != nil && (!errors.Is(err, client.ErrNotSent) || errors.Is(err, client.ErrTooLarge)) {
 			return nil, invalidError{err}
 		}
-		return t, err
+		return &sent{t, ended}, err
 	}
 	if ticket != nil {
 		return open(&ticket.id, build)
@@ -74,9 +79,14 @@ func viewCalls(first *C.tw_call, count C.size_t) ([]client.Call, error) {
 	}
 	given, err := array("calls", first, count)
 	calls := make([]client.Call, len(given))
-	for i, call := range given {
+	for i := range given {
+		call := &given[i]
 		key, keyErr := find[*protocol.PrivateKey]("key", call.key.id)
-		payload, payloadErr := array("payload", (*byte)(call.payload), call.payload_size)
+		var payload []byte
+		var payloadErr error
+		if call.payload_size > 0 { // or the pointer may be no address, on which Go's runtime aborts
+			payload, payloadErr = array("payload", (*byte)(call.payload), call.payload_size)
+		}
 		if err := errors.Join(keyErr, payloadErr); err != nil {
 			return nil, invalid("call %d: %w", i, err)
 		}

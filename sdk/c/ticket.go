@@ -10,9 +10,15 @@ import (
 	"tidewater/protocol"
 )
 
+// sent is a ticket, and a way to wait for it.
+type sent struct {
+	*client.Ticket
+	ended chan struct{}
+}
+
 // fill gives C one value for each of a ticket's calls.
-func fill[From, To any](ticket C.tw_ticket, first *To, count C.size_t, values func(*client.Ticket) ([]From, error), convert func(From) To) error {
-	t, ticketErr := find[*client.Ticket]("ticket", ticket.id)
+func fill[From, To any](ticket C.tw_ticket, first *To, count C.size_t, values func(*sent) ([]From, error), convert func(From) To) error {
+	t, ticketErr := find[*sent]("ticket", ticket.id)
 	to, err := array("the array", first, count)
 	if err := errors.Join(ticketErr, err); err != nil {
 		return err
@@ -30,35 +36,36 @@ func fill[From, To any](ticket C.tw_ticket, first *To, count C.size_t, values fu
 	return nil
 }
 
-//export tw_ticket_nonces
-func tw_ticket_nonces(ticket C.tw_ticket, nonces *C.uint64_t, count C.size_t, out *C.tw_error) C.tw_status {
+//export go_tw_ticket_nonces
+func go_tw_ticket_nonces(ticket C.tw_ticket, nonces *C.uint64_t, count C.size_t, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		return fill(ticket, nonces, count,
-			func(t *client.Ticket) ([]uint64, error) { return t.Nonces(), nil },
+			func(t *sent) ([]uint64, error) { return t.Nonces(), nil },
 			func(nonce uint64) C.uint64_t { return C.uint64_t(nonce) })
 	})
 }
 
-//export tw_ticket_ids
-func tw_ticket_ids(ticket C.tw_ticket, ids *C.tw_hash, count C.size_t, out *C.tw_error) C.tw_status {
+//export go_tw_ticket_ids
+func go_tw_ticket_ids(ticket C.tw_ticket, ids *C.tw_hash, count C.size_t, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		return fill(ticket, ids, count,
-			func(t *client.Ticket) ([]protocol.ID, error) { return t.IDs(), nil },
+			func(t *sent) ([]protocol.ID, error) { return t.IDs(), nil },
 			func(id protocol.ID) C.tw_hash { return hashOf(id) })
 	})
 }
 
-func wait(t *client.Ticket, timeout C.int64_t) ([]client.Outcome, error) {
-	ctx, cancel := within(timeout)
+func wait(t *sent, timeout C.int64_t) ([]client.Outcome, error) {
+	receive(t.ended, timeout)
+	ctx, cancel := within(0)
 	defer cancel()
 	return t.Wait(ctx)
 }
 
-//export tw_wait
-func tw_wait(ticket C.tw_ticket, timeout C.int64_t, entries *C.tw_entry, count C.size_t, out *C.tw_error) C.tw_status {
+//export go_tw_wait
+func go_tw_wait(ticket C.tw_ticket, timeout C.int64_t, entries *C.tw_entry, count C.size_t, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
 		return fill(ticket, entries, count,
-			func(t *client.Ticket) ([]client.Outcome, error) { return wait(t, timeout) },
+			func(t *sent) ([]client.Outcome, error) { return wait(t, timeout) },
 			func(outcome client.Outcome) C.tw_entry {
 				entry := entryOf(outcome.Entry)
 				entry.reached_too_few = C.bool(outcome.ReachedTooFew)
@@ -67,10 +74,10 @@ func tw_wait(ticket C.tw_ticket, timeout C.int64_t, entries *C.tw_entry, count C
 	})
 }
 
-//export tw_receipt
-func tw_receipt(ticket C.tw_ticket, index C.size_t, text **C.char, out *C.tw_error) C.tw_status {
+//export go_tw_receipt
+func go_tw_receipt(ticket C.tw_ticket, index C.size_t, text **C.char, out *C.tw_error) C.tw_status {
 	return answer(out, func() error {
-		t, err := find[*client.Ticket]("ticket", ticket.id)
+		t, err := find[*sent]("ticket", ticket.id)
 		if err := errors.Join(err, needed("json", text)); err != nil {
 			return err
 		}

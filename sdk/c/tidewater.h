@@ -2,7 +2,8 @@
  * docs/clients.md says what each outcome proves.
  *
  * Any thread may call any function, on any handle. No function keeps a pointer that you pass, or calls you back.
- * Even for an empty array, a pointer must be NULL or a real address.
+ * Your signals are held back while a function works, but not while it waits, and the library's own threads take none. The
+ * exceptions are SIGCHLD, SIGURG, SIGPROF and SIGRTMIN, which Go cannot block. Each call adds SA_ONSTACK to their handlers.
  * The library starts threads, so a child of fork() must not use it before exec().
  */
 #ifndef TIDEWATER_H
@@ -62,7 +63,8 @@ tw_status tw_key_from_pem(const char *text, tw_key *key, tw_error *error);
 tw_status tw_key_account(tw_key key, tw_hash *account, tw_error *error);
 
 /* Keep one client for each process. genesis is the text of genesis.json. relays are the URLs of followers to use in place
- * of the operators. With none, each call goes to every operator, as a fair position needs. */
+ * of the operators. With none, each call goes to every operator, as a fair position needs.
+ * With a timeout of 0 it connects in the background, and calls that you send meanwhile may reach too few operators. */
 tw_status tw_connect(const char *genesis, const char *const *relays, size_t relay_count, int64_t timeout_ms, tw_client *client, tw_error *error);
 
 /* Carries a pass, which a network with issuers asks for. pass is the text that `tidewater pass issue` printed.
@@ -112,7 +114,8 @@ tw_status tw_wait(tw_ticket ticket, int64_t timeout_ms, tw_entry *entries, size_
 /* Gives the receipt of one call of an ordered ticket, as the JSON that `tidewater verify` reads. Pass it to free(). */
 tw_status tw_receipt(tw_ticket ticket, size_t index, char **json, tw_error *error);
 
-/* Waits for the outcome of any ID, whoever sent it. Unless json is NULL, it gets the receipt as from tw_receipt. */
+/* Waits for the outcome of any ID, whoever sent it. Unless json is NULL, it gets the receipt as from tw_receipt.
+ * After a timeout the client goes on looking, for up to 16,384 IDs, so you can poll. */
 tw_status tw_await(tw_client client, const tw_hash *id, int64_t timeout_ms, tw_entry *entry, char **json, tw_error *error);
 
 /* Checks a saved receipt with no network. */

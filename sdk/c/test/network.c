@@ -1,27 +1,10 @@
 /* The library against real operators, as C and as C++. Its argument is the text of their genesis. */
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 
-#include "tidewater.h"
-
-#define HANG_MS 120000
-
-static tw_error error;
-
-static void check(bool holds, int line) {
-	if (!holds) {
-		fprintf(stderr, "line %d failed; the last error was: %s\n", line, error.message);
-		exit(1);
-	}
-}
-
-#define CHECK(condition) check(condition, __LINE__)
-#define OK(status) CHECK((status) == TW_OK)
-#define INVALID(status, text) CHECK((status) == TW_INVALID && strstr(error.message, text))
+#include "check.h"
 
 static void trade(const char *genesis, tw_client client, tw_stream stream, tw_key key) {
-	const tw_call quotes[] = {{key, "buy\0 10", 7, 0}, {key, NULL, 0, 7}}, cancel = {key, "cancel", 6, 0};
+	const tw_call quotes[] = {{key, "buy\0 10", 7, 0}, {key, (void *)1, 0, 7}}, cancel = {key, "cancel", 6, 0};
 	tw_ticket order, urgent;
 	tw_entry entries[2], last, found;
 	uint64_t nonces[2];
@@ -38,6 +21,9 @@ static void trade(const char *genesis, tw_client client, tw_stream stream, tw_ke
 	OK(tw_receipt(order, 1, &json, &error));
 	OK(tw_verify_receipt(genesis, json, &found, &error));
 	CHECK(!memcmp(&found.id, &ids[1], sizeof(tw_hash)));
+	char marked[1 << 14];
+	CHECK(snprintf(marked, sizeof marked, "\xef\xbb\xbf%s\r\n", json) < (int)sizeof marked);
+	OK(tw_verify_receipt(genesis, marked, &found, &error));
 	free(json);
 	OK(tw_await(client, &ids[0], HANG_MS, &found, NULL, &error));
 	CHECK(found.position == entries[0].position && found.time_ms == entries[0].time_ms);
@@ -84,6 +70,8 @@ int main(int argc, char **argv) {
 	tw_stream stream;
 	tw_key key;
 	CHECK(argc == 2);
+	OK(tw_connect(argv[1], NULL, 0, 0, &client, &error));
+	tw_free(client.id);
 	OK(tw_connect(argv[1], NULL, 0, HANG_MS, &client, &error));
 	OK(tw_stream_open(client, 25000, &stream, &error));
 	OK(tw_key_generate(&key, &error));

@@ -22,8 +22,7 @@ impl Client {
         let relays = relays.iter().map(|url| c_text("a relay's URL", url)).collect::<Result<Vec<_>>>()?;
         let urls: Vec<_> = relays.iter().map(|url| url.as_ptr()).collect();
         // SAFETY: the texts end with a zero byte, and outlive the call.
-        let connect =
-            |id: &mut _, error: &mut _| unsafe { ffi::tw_connect(genesis.as_ptr(), ffi::first(&urls), urls.len(), millis(timeout), id, error) };
+        let connect = |id: &mut _, error: &mut _| unsafe { ffi::tw_connect(genesis.as_ptr(), urls.as_ptr(), urls.len(), millis(timeout), id, error) };
         Ok(Client(Arc::new(Handle::open(None, connect)?)))
     }
 

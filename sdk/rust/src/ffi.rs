@@ -66,8 +66,3 @@ unsafe extern "C" {
     pub safe fn tw_select_topic(client: Id, topic: u16, from: u64, feed: &mut Id, error: &mut Error) -> c_int;
     pub safe fn tw_feed_next(feed: Id, timeout_ms: i64, page: &mut *mut Page, error: &mut Error) -> c_int;
 }
-
-/// Gives NULL for an empty slice. Rust gives it a made-up address, on which Go's runtime would abort.
-pub fn first<T>(slice: &[T]) -> *const T {
-    slice.first().map_or(std::ptr::null(), |_| slice.as_ptr())
-}

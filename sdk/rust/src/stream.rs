@@ -47,18 +47,14 @@ impl Stream {
     }
 
     fn launch(&self, calls: &[Call], urgent_after: Option<ffi::Id>) -> Result<Ticket> {
-        let view = |call: &Call| ffi::Call {
-            key: call.key.handle.id,
-            payload: ffi::first(call.payload),
-            payload_size: call.payload.len(),
-            nonce: call.nonce,
-        };
+        let view =
+            |call: &Call| ffi::Call { key: call.key.handle.id, payload: call.payload.as_ptr(), payload_size: call.payload.len(), nonce: call.nonce };
         let (views, count): (Vec<_>, _) = (calls.iter().map(view).collect(), calls.len());
         // SAFETY: the views and their payloads outlive the call, which copies them.
         let handle = Handle::open(Some(&self.0), |id, error| unsafe {
             match urgent_after {
-                None => ffi::tw_send(self.0.id, ffi::first(&views), count, id, error),
-                Some(after) => ffi::tw_send_urgent(self.0.id, after, ffi::first(&views), count, id, error),
+                None => ffi::tw_send(self.0.id, views.as_ptr(), count, id, error),
+                Some(after) => ffi::tw_send_urgent(self.0.id, after, views.as_ptr(), count, id, error),
             }
         })?;
         Ok(Ticket { handle, count })
