@@ -31,21 +31,23 @@ func formatOf(id protocol.ID) int {
 	return 0
 }
 
-// decided has the expiries below which a lookup need not wait. passed is for format 1 below the crossover.
+// decided has the expiries below which a lookup need not wait. passed is for format 1 below the crossover,
+// and for both formats at a follower, which has no horizon of its own.
 type decided struct {
 	horizon, passed protocol.Stamp
 	crossover       ledger.Crossover
+	follows         bool
 }
 
 func (d *decided) has(id protocol.ID) bool {
-	if d.crossover.ByHorizon(id) {
+	if d.crossover.ByHorizon(id) && !d.follows {
 		return id.UnitExpiry() < d.horizon
 	}
-	return id.Expiry() < d.passed
+	return id.UnitExpiry() < d.passed
 }
 
 // decided reports whether the client's lookup of an ID need not wait. It needs the desk's lock. A follower
-// leaves statements to the operators, so it asks for them as early in format 1 as for a bundle.
+// leaves statements to the operators, so it asks for them as soon as an ID has expired.
 func (c *Client) decided(id protocol.ID) bool {
 	d := c.line.desk
 	return d.decided.has(id) || c.never && d.config.Gather != nil && id.UnitExpiry() < d.decided.horizon
@@ -133,7 +135,7 @@ func (c *Client) needless(l lookup) bool { return l.beside && !c.line.desk.watch
 // decidedBy returns the expiries below which an ID with no position is no longer on its way to one, unless it lingers.
 // A node that is not ready has nothing to wait for, since it will say only that. Mere lag leaves a horizon worth the wait.
 func (d *Desk) decidedBy(state State) decided {
-	by := decided{max(state.Horizon, state.Final), d.passedBy(state), state.Crossover}
+	by := decided{max(state.Horizon, state.Final), d.passedBy(state), state.Crossover, d.config.Gather != nil}
 	if d.unready(state) != "" {
 		by.passed = protocol.MaxStamp
 	}

@@ -12,30 +12,57 @@ import (
 func (d *Desk) Match() {
 	d.matching.Lock()
 	defer d.matching.Unlock()
+	d.matchAll()
+}
+
+// matchAll needs the matching lock. The past can come more slowly than the feed grows, from the disk
+// or from peers. So a cursor that has spent too long outside the recent pages skips to the present.
+func (d *Desk) matchAll() {
 	size := d.config.Archive.Size()
 	d.pokeFollowers(size, 0)
 	for cursor := d.cursor(size); cursor < size; cursor = d.cursor(size) {
+		if _, recent := d.config.Archive.Recent(cursor); recent {
+			d.trailed.Store(0)
+		} else if d.trailed.Load() > holePatience {
+			size = d.config.Archive.Size()
+			d.skipTo(d.present(cursor, size))
+			continue
+		}
 		page, err := d.config.Archive.Around(cursor)
 		if err != nil {
 			break
 		}
-		d.stuck = 0
 		d.matchPage(&page, cursor)
 	}
 	d.announce(false)
 }
 
-// cursor returns the first position that must be matched. While nobody watches,
-// it skips to size, or to the start of a hole that ends there. A follower has
-// such a hole while a block's last pages are still coming.
+// present returns the start of the newest recent page, or size if none lies beyond a position.
+func (d *Desk) present(beyond, size uint64) uint64 {
+	if page, recent := d.config.Archive.Recent(d.heldEnd(beyond, size) - 1); recent && page.Entries[0].Position > beyond {
+		return page.Entries[0].Position
+	}
+	return size
+}
+
+// heldEnd returns size, or the start of a hole that ends there, looking from a position on.
+// A follower has such a hole while a block's last pages are still coming.
+func (d *Desk) heldEnd(from, size uint64) uint64 {
+	if holes := d.config.Archive.Holes(archive.Range{From: from, To: size}); len(holes) > 0 && holes[len(holes)-1].To == size {
+		return holes[len(holes)-1].From
+	}
+	return size
+}
+
+// cursor returns the first position that must be matched. While nobody watches, it skips all that is held.
 func (d *Desk) cursor(size uint64) uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.watches.empty() && d.watches.cursor < size {
-		if holes := d.config.Archive.Holes(archive.Range{From: d.watches.cursor, To: size}); len(holes) > 0 && holes[len(holes)-1].To == size {
-			size = holes[len(holes)-1].From
-		}
-		d.watches.cursor = max(d.watches.cursor, size)
+		d.watches.cursor = max(d.watches.cursor, d.heldEnd(d.watches.cursor, size))
+	}
+	if d.watches.cursor >= size {
+		d.trailed.Store(0)
 	}
 	return d.watches.cursor
 }
@@ -139,27 +166,20 @@ func (d *Desk) pokeFollowers(size uint64, beats int) {
 func (d *Desk) outwaitHoles() {
 	size := d.config.Archive.Size()
 	d.pokeFollowers(size, 1)
-	if !d.matching.TryLock() {
-		return // the cursor is moving
+	d.mu.Lock()
+	trails := d.watches.cursor < size
+	d.mu.Unlock()
+	if trails && d.trailed.Add(1) > holePatience && d.matching.TryLock() { // or else the cursor is moving, and will see it
+		defer d.matching.Unlock()
+		d.matchAll()
 	}
-	cursor := d.cursor(size)
-	if d.stuck++; cursor >= size {
-		d.stuck = 0
-	}
-	if d.stuck > holePatience {
-		if holes := d.config.Archive.Holes(archive.Range{From: cursor, To: size}); len(holes) > 0 && holes[0].From == cursor {
-			size = holes[0].To
-		}
-		d.skipTo(size)
-		defer d.Match()
-	}
-	d.matching.Unlock()
 }
 
 // skipTo moves the cursor on, and answers the watches of the positions that it passes.
 func (d *Desk) skipTo(cursor uint64) {
 	d.mu.Lock()
-	d.watches.cursor, d.stuck = cursor, 0
+	d.watches.cursor = cursor
+	d.trailed.Store(0)
 	watched := slices.Collect(maps.Keys(d.watches.byID))
 	d.mu.Unlock()
 	var positions [lockedSteps]uint64

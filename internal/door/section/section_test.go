@@ -216,6 +216,22 @@ func TestAnIdleReaderIsAnsweredOnceASecondAndNeverLeftWaiting(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatFallsBehindWhileAReaderWaitsSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		follower, began := n.follower(n.seats(-1)), time.Now()
+		follower.config.Unready = func() string {
+			if time.Since(began) > time.Second {
+				return "cut off"
+			}
+			return ""
+		}
+		if err := n.ask(t.Context(), follower, &reading{selector: protocol.ByTopic(9)}); protocol.CodeOf(err) != protocol.CodeBehind {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}
+
 func TestThePastIsReadFromAnyPositionAndMadeOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)

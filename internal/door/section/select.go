@@ -82,11 +82,22 @@ func (k *Keeper) Select(r *http.Request) (any, error) {
 		return nil, err
 	}
 	body, count, err := k.collect(r.Context(), deskapi.AddressOf(r), q)
-	if count == 0 && !errors.Is(err, errNotYet) {
+	if count == 0 && errors.Is(err, errNotYet) {
+		err = k.behind()
+	}
+	if count == 0 && err != nil {
 		return nil, err
 	}
 	binary.BigEndian.PutUint32(body, uint32(count))
 	return answer.Binary(body), nil
+}
+
+// behind returns the refusal of a follower whose empty answer would pass for an idle feed, or nil.
+func (k *Keeper) behind() error {
+	if reason := k.config.Unready(); reason != "" {
+		return &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+	}
+	return nil
 }
 
 // collect returns the next excerpts after room for their count, and what ended them. Once it has a selected call, it
@@ -95,8 +106,8 @@ func (k *Keeper) collect(caller context.Context, party uint32, q query) (body []
 	ctx, enough := context.WithTimeout(caller, protocol.SelectionWait)
 	defer enough()
 	if q.from >= k.cutter.end() {
-		if reason := k.config.Unready(); reason != "" { // an empty answer would pass for an idle feed
-			return nil, 0, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+		if err := k.behind(); err != nil {
+			return nil, 0, err
 		}
 		if !q.wait {
 			enough()
