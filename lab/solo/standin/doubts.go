@@ -49,21 +49,25 @@ func (d *doubts) hold(f *frame) bool {
 	return true
 }
 
+// header is for a frame that is a bundle.
+func (f *frame) header() *protocol.BundleHeader { return protocol.Bundle(f.data[refSize:]).Header() }
+
 // predecessor returns the bundle that a frame comes after, if that waits.
 func (d *doubts) predecessor(f *frame) *doubt {
 	if !f.bundle || len(d.byKey) == 0 {
 		return nil
 	}
-	after, _ := protocol.Bundle(f.data[refSize:]).Header().After()
+	after, _ := f.header().After()
 	return d.byKey[keyOf(1, (*protocol.Hash)(&after))]
 }
 
 // release appends the frames that waited for the subject to list a run. Its predecessors
-// go first, since the subject may have listed those before they were tapped.
-func (d *doubts) release(frames []*frame, listed key) []*frame {
+// go first, since the subject may have listed those before they were tapped. Those that had expired by
+// then stay behind: the subject has refused them, and to list them now would only make it fetch the dead.
+func (d *doubts) release(frames []*frame, listed key, stamp protocol.Stamp) []*frame {
 	start := len(frames)
 	if held := d.byKey[listed]; held != nil {
-		for before := d.predecessor(held.frame); before != nil; before = d.predecessor(frames[len(frames)-1]) {
+		for before := d.predecessor(held.frame); before != nil && before.header().Expiry() >= stamp; before = d.predecessor(frames[len(frames)-1]) {
 			frames = append(frames, d.take(before))
 		}
 		slices.Reverse(frames[start:])

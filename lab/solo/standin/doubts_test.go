@@ -43,6 +43,14 @@ func TestStandInsRefuseWhatTheSubjectDoesAndKeepAChainsOrder(t *testing.T) {
 	if frames, _ := traffic.since(3); !slices.Equal(frames, []*frame{first, second}) {
 		t.Errorf("%d frames of a chain of two are to be listed, or out of turn", len(frames))
 	}
+
+	// The subject refused the first, and lists the second once the first is dead.
+	dead := send(7, nil)
+	heir := send(8, dead)
+	traffic.listed(2*protocol.Second, mention{key: run{heir, whole}.key()})
+	if frames, _ := traffic.since(5); !slices.Equal(frames, []*frame{heir}) {
+		t.Errorf("%d frames are to be listed, where one has expired", len(frames))
+	}
 }
 
 func TestStandInsListWhatTheSubjectListedBeforeItWasTapped(t *testing.T) {

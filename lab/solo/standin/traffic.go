@@ -216,7 +216,7 @@ func (t *traffic) listed(stamp protocol.Stamp, m mention) (calls int) {
 	} else {
 		t.untapped[m.key], calls = stamp, m.count
 	}
-	t.frames = t.doubts.release(t.frames, m.key)
+	t.frames = t.doubts.release(t.frames, m.key, stamp)
 	a, ok := t.awaited[m.key]
 	if !ok {
 		return calls
