@@ -33,6 +33,7 @@ func (ls *listing) open(c *common, exchange exchangeForListing, execution execut
 	ls.gate = gate{common: c, execution: execution, window: &ls.own.window, place: ls.intake.place, bringIn: ls.relay.bringIn}
 	conduct, vetting, gate, own := &ls.conduct, &ls.vetting, &ls.gate, &ls.own
 	ls.own = ownLane{common: c, execution: execution, conduct: conduct, gate: gate, writer: lane.NewWriter(c.Genesis, c.Self, c.Key)}
+	own.forwards.Bound, own.forwards.Lanes = float64(vetting.relayRate().Burst), c.Genesis.N()
 	ls.forms = forms{common: c, exchange: exchange, own: own}
 	ls.signer = signer{common: c, exchange: exchange, execution: execution, machine: machine, conduct: conduct, vetting: vetting, gate: gate, own: own}
 	ls.intake = intake{common: c, conduct: conduct, outcomes: &ls.outcomes, gate: gate, own: own, forms: &ls.forms}
@@ -42,7 +43,7 @@ func (ls *listing) open(c *common, exchange exchangeForListing, execution execut
 
 func (ls *listing) status() ownStatus {
 	return ownStatus{rejoined: ls.own.rejoined, stale: ls.own.stale, displaced: ls.signer.rival.waiting,
-		noRoom: ls.own.room <= ls.own.reserve() && !ls.own.backlogged(), bundles: ls.gate.enabled, window: ls.own.window.State()}
+		noRoom: ls.own.room <= ls.own.reserve() && !ls.own.backlogged(), bundles: ls.gate.enabled, window: ls.own.backlog()}
 }
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {
@@ -65,6 +66,7 @@ func (ls *listing) forgetRelays() {
 // endPass lists what has had its turn since the pass's arrivals.
 func (ls *listing) endPass() {
 	ls.gate.passWindow()
+	ls.own.forwards.settle(ls.own.execution.result().Time)
 	ls.gate.listReady(ls.now.Clock)
 	ls.gate.woken, ls.gate.held.fresh = 0, ls.now.Clock-protocol.SpanOf(staleAfter)
 	ls.own.window.Mark(ls.now.Clock)

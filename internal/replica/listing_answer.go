@@ -36,6 +36,9 @@ type awaited struct {
 	overdue []overdue
 	txs     int    // in both
 	judged  uint64 // the height of the checkpoint that overdue was last held against
+	// These sum overdue.
+	lateIDs    int
+	lateWeight float64
 }
 
 type admission struct {
@@ -48,7 +51,19 @@ type admission struct {
 // overdue holds no body, since it may wait for as long as an expiry.
 type overdue struct {
 	ids    []protocol.ID
+	each   float64 // their mean weight
 	client Client
+}
+
+func (w *awaited) keep(late overdue) {
+	w.overdue, w.lateIDs, w.lateWeight = append(w.overdue, late), w.lateIDs+len(late.ids), w.lateWeight+late.each*float64(len(late.ids))
+}
+
+// lonelyWeight returns about the weight that is overdue for want of relays, given the own lane's count of lonely IDs.
+// A count alone would not bound their memory, since a long bundle is one ID.
+func (oc *outcomes) lonelyWeight(lonely int) float64 {
+	w := &oc.awaited
+	return w.lateWeight * float64(min(lonely, w.lateIDs)) / float64(max(w.lateIDs, 1))
 }
 
 // fits reports whether there is room to follow an arrival.
@@ -93,21 +108,22 @@ func (oc *outcomes) answer() {
 		for i, tx := range a.txs {
 			if (a.refused == nil || !a.refused[i]) && tx.Reached != pool.Output {
 				late.ids = append(late.ids, tx.ID)
+				late.each += (costOfUnit(tx) - late.each) / float64(len(late.ids))
 			}
 		}
 		if w.txs += len(late.ids) - len(a.txs); oc.settle(&late, func(protocol.ID) bool { return false }) {
-			w.overdue = append(w.overdue, late)
+			w.keep(late)
 		}
 	}
 	if height := oc.execution.checkpointHeight(); height != w.judged && len(w.overdue) > 0 {
-		dead, kept := oc.execution.dead(), w.overdue[:0]
-		for _, late := range w.overdue {
+		dead, all := oc.execution.dead(), w.overdue
+		w.overdue, w.lateIDs, w.lateWeight, w.judged = all[:0], 0, 0, height
+		for _, late := range all {
 			if oc.settle(&late, dead) {
-				kept = append(kept, late)
+				w.keep(late)
 			}
 		}
-		clear(w.overdue[len(kept):])
-		w.overdue, w.judged = kept, height
+		clear(all[len(w.overdue):])
 	}
 }
 

@@ -142,7 +142,7 @@ func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 		a.turnAway(run, protocol.CodeNotEnabled)
 	case run.IsBundle() && !in.gate.enabled:
 		a.turnAway(run, protocol.CodeBehind)
-	case !in.conduct.affordsRun(run, skip) || few && in.conduct.breaking():
+	case !in.conduct.affordsRun(run, skip) || few && (in.conduct.breaking() || in.overfull(a, run, source)):
 		a.turnAway(run, protocol.CodeBusy)
 	case a.Late || in.own.hasPassed(a.Stamp) || in.tooFar(a, run) || !in.own.reporting() || few && in.own.crowded() && in.forms.exclusive(a, source):
 		a.turnAway(run, protocol.CodeBehind)
@@ -157,6 +157,9 @@ func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 		in.own.noteDeath(run)
 		listed := in.own.listInTurn(run, a.Stamp, in.forms.formFor(a, run, source), skip)
 		in.forms.credit(source, listed)
+		if listed > 0 && a.forward && few {
+			in.own.forwards.add(run, listed, a.Stamp)
+		}
 		if listed > 0 && a.refused == nil && run.Loc() == 0 {
 			in.logAhead(run)
 		}

@@ -19,6 +19,7 @@ type ownLane struct {
 
 	writer   *lane.Writer
 	window   backlog.Window
+	forwards forwards
 	rejoined bool // the peers have confirmed that it is safe to sign
 	stale    bool // they proved the disk stale, and it has no vote yet
 	lonely   int  // its pending IDs that f or fewer lanes list, as of the last block
@@ -47,7 +48,16 @@ func (ol *ownLane) hasPassed(stamp protocol.Stamp) bool { return ol.passed != 0 
 
 // crowded reports whether the lane is so full of lonely IDs that it should
 // keep its room for what the other operators have too.
-func (ol *ownLane) crowded() bool { return ol.lonely > ledger.MaxLonely(ol.Genesis)/2 }
+func (ol *ownLane) crowded() bool { return ol.lonely > ol.mostLonely() }
+
+func (ol *ownLane) mostLonely() int { return ledger.MaxLonely(ol.Genesis) / 2 }
+
+// backlog returns what admission goes by.
+func (ol *ownLane) backlog() backlog.State {
+	s := ol.window.State()
+	s.Forwards = ol.forwards.Forwards
+	return s
+}
 
 // noteDeath marks as done the units of a run that the final horizon has passed.
 func (ol *ownLane) noteDeath(run *pool.Run) {

@@ -271,7 +271,14 @@ func (rl *relay) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip 
 	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && rl.mayRelay(tx, few) }) {
 		form = rl.forms.refsWithin(&rl.forms.refs, run)
 	}
+	rl.take(run, stamp, form, skip)
+}
+
+// take is ownLane.list, and counts what it lists as relayed.
+func (rl *relay) take(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) {
+	before := rl.own.window.Listed()
 	rl.counts.Relayed += uint64(rl.own.list(run, stamp, form, skip))
+	rl.own.forwards.Relayed += rl.own.window.Listed() - before
 }
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.

@@ -84,7 +84,7 @@ func (sw *sweep) moveSweep() {
 			continue
 		case len(kept) == 0 && sw.own.room > 0 && (!s.lonely || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
 			if run := sw.pool.Single(tx); sw.relay.makeWay(run, sw.now.Clock, s.share) {
-				sw.counts.Relayed += uint64(sw.own.list(run, sw.now.Clock, pool.Stubs, func(int) bool { return false }))
+				sw.relay.take(run, sw.now.Clock, pool.Stubs, func(int) bool { return false })
 			}
 			continue
 		}

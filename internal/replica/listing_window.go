@@ -13,11 +13,14 @@ import (
 // costOf returns what a run counts for in the window.
 func costOf(run *pool.Run) (cost float64) {
 	for _, tx := range run.Txs {
-		if run.IsBundle() && tx.Body != nil {
-			cost += float64(advice.WeighBundle(tx.Body.Bundle().Header()))
-		} else {
-			cost += float64(advice.Weigh(protocol.Tx(tx.Body)))
-		}
+		cost += costOfUnit(tx)
 	}
 	return cost
+}
+
+func costOfUnit(tx *pool.Tx) float64 {
+	if tx.Body != nil && tx.IsBundle() {
+		return float64(advice.WeighBundle(tx.Body.Bundle().Header()))
+	}
+	return float64(advice.Weigh(protocol.Tx(tx.Body)))
 }

@@ -37,6 +37,20 @@ type State struct {
 	Wait, Took time.Duration
 	// Stalled says that entries wait, and that the next block is overdue.
 	Stalled bool
+	// Forwards is not the Window's to set.
+	Forwards Forwards
+}
+
+// Forwards is a lane's part in the calls that clients send to one operator only.
+type Forwards struct {
+	// Own is the weight that its clients have forwarded since the start, and Relayed what it has taken from other lanes.
+	Own, Relayed float64
+	// Waiting is the part of Own that is not output or dead yet. The lane takes no more once that is at Bound.
+	Waiting, Bound float64
+	// Passed is the part of Waiting that the watermark has passed, and Overdue what it has passed by more than a relay takes.
+	Passed, Overdue float64
+	// Lanes is how many the network has.
+	Lanes int
 }
 
 // Window follows one lane's entries until the final watermark has passed them. Its zero value is ready.
@@ -65,6 +79,9 @@ type tally struct {
 func (w *Window) List(weight float64, units int) {
 	w.listed.weight, w.listed.units = w.listed.weight+weight, w.listed.units+units
 }
+
+// Listed returns the weight of all entries since the start.
+func (w *Window) Listed() float64 { return w.listed.weight }
 
 // Mark stamps what has been listed since the last call.
 func (w *Window) Mark(now protocol.Stamp) {

@@ -30,7 +30,7 @@ type Frame struct {
 	Age time.Duration
 	// Backlogged is deskapi.Backlogged.
 	Backlogged bool
-	// Forwarded is pass.Offer's.
+	// Forwarded says that its client has not sent it to the other nodes.
 	Forwarded bool
 	// Steady is set by Judge, if its connection is light or keeps to its accounts' own rates.
 	Steady bool
@@ -138,6 +138,9 @@ func (c *Controller) judgeFrame(first *deskapi.Item, claims []claim, codes []pro
 		waited = max(waited, backloggedWait)
 	}
 	c.checked, c.waited = c.checked+float64(offer.within), c.waited+float64(offer.within)*waited.Seconds()
+	if f.From.route = direct; f.Forwarded {
+		f.From.route = forwarded
+	}
 	urgent := first.Body.Bundle() != nil && advice.Urgent(first.Expiry())
 	busy := loses(c.chance(f.From, offer, urgent)) || c.shut || !c.bulk.take(now, offer.long)
 	f.Steady = f.From.rate <= max(f.From.reserved+f.From.usual+f.From.passed, lightRate)
@@ -192,7 +195,7 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 	from.passed += o.passed - from.passed*o.weight/from.rate
 	c.demand.note(from)
 
-	rate, weight := float64(from.rate), float64(o.within)
+	level, rate, weight := c.levelOf(from), float64(from.rate), float64(o.within)
 	reserved := min(float64(from.reserved)/rate, 1)
 	usual := min(float64(from.usual)/rate, 1-reserved)
 	passing := float64(from.passed) / rate
@@ -209,19 +212,19 @@ func (c *Controller) chance(from *Connection, o offer, urgent bool) float32 {
 		chance := (overGrant*max(from.grant, from.granted) + loan) / rate
 		if from.metered += weight / from.grant; from.metered <= borrowing || weight == 0 {
 			from.sent += weight
-			return float32(max(chance, c.level.allows(from)*lots))
+			return float32(max(chance, level.allows(from)*lots))
 		}
 		lent = min(chance, c.loans.ask(c.accounts.last, weight, c.budget))
 	}
-	if from.busy != nil && (!favoured || !c.level.Sheds()) {
+	if from.busy != nil && (!favoured || !level.Sheds()) {
 		from.sent += weight
 	} else { // a favoured lot can win far more than its connection's allowance, so the level must count it as a lot
-		sent := &c.demand.sent
+		sent := &c.demand.sent[from.route]
 		sent.reserved, sent.usual, sent.rest = sent.reserved+weight*reserved, sent.usual+weight*usual, sent.rest+weight*(1-reserved-usual-passed)
 		sent.passed, sent.passing = sent.passed+weight*passed, sent.passing+weight*passing
-		sent.lots += weight * (1 - reserved - c.level.Usual*usual - min(c.level.Passed*passing, passed)) * lots
+		sent.lots += weight * (1 - reserved - level.Usual*usual - min(level.Passed*passing, passed)) * lots
 	}
-	return float32(max(lent, reserved+c.level.Usual*usual+c.level.Passed*passing+c.level.Share*lots))
+	return float32(max(lent, reserved+level.Usual*usual+level.Passed*passing+level.Share*lots))
 }
 
 // draw returns a frame's lot, in [0, 1).

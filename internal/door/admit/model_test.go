@@ -434,7 +434,7 @@ func (n *network) observe() {
 		}
 		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
 		if g := &o.governor; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
-			fmt.Printf("%v lag %v usual %.2f rate %.0f lumps %.2f capacity %.0f budget %.0f level %.2f offered %.0f W %.0f\n", n.now, load.Lag, g.usual, load.Window.Rate, g.lumps, g.capacity, o.budget, o.level, o.demand.at(o.level), load.Window.Waiting)
+			fmt.Printf("%v lag %v usual %.2f rate %.0f lumps %.2f capacity %.0f budget %.0f level %.2f offered %.0f W %.0f\n", n.now, load.Lag, g.usual, load.Window.Rate, g.lumps, g.capacity, o.budget, o.level, o.spends(o.level), load.Window.Waiting)
 		}
 	}
 }

@@ -40,6 +40,11 @@ var open = Level{1, 1, unlimited}
 // Sheds reports whether any connection is limited.
 func (l Level) Sheds() bool { return l.Share < unlimited }
 
+// within returns what both levels allow.
+func (l Level) within(other Level) Level {
+	return Level{min(l.Usual, other.Usual), min(l.Passed, other.Passed), min(l.Share, other.Share)}
+}
+
 func (l Level) allows(c *Connection) float64 {
 	owed := float64(c.reserved) + l.Usual*float64(c.usual) + l.Passed*float64(c.passed)
 	return max(owed, min(owed, leeway*float64(c.rate))*c.youth) + c.share(l.Share)
@@ -55,6 +60,7 @@ type Connection struct {
 	began, at               time.Duration // of its first frame, and of its rate
 	rate                    float32       // what it offers, over about a second
 	usual, reserved, passed float32       // its part of its accounts' rates
+	route                   route         // of its last frame
 	uncovered               uncovered
 	*busy                   // nil while it is light
 }
@@ -92,8 +98,8 @@ type light struct {
 // demand is what all connections offer.
 type demand struct {
 	busy        []*Connection
-	light, sent light // rates, and the sums since the last Observe
-	hidden      bool  // the doors are too late to pass on all that is offered
+	light, sent [routes]light // rates, and the sums since the last Observe
+	hidden      bool          // the doors are too late to pass on all that is offered
 }
 
 // note adds a connection to the busy ones, if it has become one and there is room.
@@ -107,14 +113,17 @@ func (d *demand) note(c *Connection) {
 func (d *demand) measure(now, elapsed time.Duration) (offered, protected float64) {
 	dt, quick, slow := elapsed.Seconds(), stride(elapsed, smoothing), stride(elapsed, time.Second)
 	follow := func(mean *float64, sum float64) { *mean += (sum/dt - *mean) * quick }
-	follow(&d.light.reserved, d.sent.reserved)
-	follow(&d.light.usual, d.sent.usual)
-	follow(&d.light.passed, d.sent.passed)
-	follow(&d.light.passing, d.sent.passing)
-	follow(&d.light.rest, d.sent.rest)
-	follow(&d.light.lots, d.sent.lots)
-	d.sent, protected = light{}, d.light.reserved+d.light.usual
-	offered = protected + d.light.passed + d.light.rest
+	for route, sent := range d.sent {
+		light := &d.light[route]
+		follow(&light.reserved, sent.reserved)
+		follow(&light.usual, sent.usual)
+		follow(&light.passed, sent.passed)
+		follow(&light.passing, sent.passing)
+		follow(&light.rest, sent.rest)
+		follow(&light.lots, sent.lots)
+		offered, protected = offered+light.reserved+light.usual+light.passed+light.rest, protected+light.reserved+light.usual
+	}
+	clear(d.sent[:])
 	d.busy = slices.DeleteFunc(d.busy, func(c *Connection) bool {
 		follow(&c.using, c.sent)
 		c.sent, c.granted = 0, c.granted+(c.grant-c.granted)*slow
@@ -144,33 +153,35 @@ func stride[T time.Duration | float64](elapsed, span T) float64 {
 	return -math.Expm1(-float64(elapsed) / float64(span))
 }
 
-// at returns what would be admitted at a level.
-func (d *demand) at(l Level) float64 {
-	passed := min(l.Passed*d.light.passing, d.light.passed)
-	sum := d.light.reserved + l.Usual*d.light.usual + passed +
-		min(l.Share*d.light.lots, d.light.rest+(1-l.Usual)*d.light.usual+d.light.passed-passed)
-	for _, c := range d.busy {
-		sum += d.uses(c, l.allows(c))
+// at returns what would be admitted at a level, of the calls that take each route.
+func (d *demand) at(levels [routes]Level) (sums [routes]float64) {
+	for route, l := range levels {
+		light := &d.light[route]
+		passed := min(l.Passed*light.passing, light.passed)
+		sums[route] = light.reserved + l.Usual*light.usual + passed + min(l.Share*light.lots, light.rest+(1-l.Usual)*light.usual+light.passed-passed)
 	}
-	return sum
+	for _, c := range d.busy {
+		sums[c.route] += d.uses(c, levels[c.route].allows(c))
+	}
+	return sums
 }
 
-// divide returns the level that admits a budget, given the last one.
-func (d *demand) divide(budget float64, last Level, elapsed time.Duration) Level {
+// divide returns the level that admits a budget, given the last one. A level uses what at says of the budget.
+func (d *demand) divide(budget float64, last Level, elapsed time.Duration, at func(Level) float64) Level {
 	most := last.Share * math.Exp(elapsed.Seconds()/easing.Seconds())
 	if budget < unlimited {
 		most = max(most, last.Share+budget*elapsed.Seconds()/float64(1+len(d.busy)))
 	}
-	if whole := d.at(Level{1, 1, min(most, budget)}); whole <= budget && most > min(budget, whole, advice.AccountLimit) {
+	if whole := at(Level{1, 1, min(most, budget)}); whole <= budget && most > min(budget, whole, advice.AccountLimit) {
 		return open
 	}
 	l := Level{1, 1, most}
 	if budget == unlimited {
 		return l
 	}
-	l.Usual = highest(leastRate, 1, func(usual float64) bool { return d.at(Level{usual, 0, 0}) <= usualShare*budget })
-	l.Passed = highest(leastPassed, 1, func(passed float64) bool { return d.at(Level{l.Usual, passed, 0}) <= usualShare*budget })
-	l.Share = highest(leastRate, min(most, budget), func(share float64) bool { return d.at(Level{l.Usual, l.Passed, share}) <= budget })
+	l.Usual = highest(leastRate, 1, func(usual float64) bool { return at(Level{usual, 0, 0}) <= usualShare*budget })
+	l.Passed = highest(leastPassed, 1, func(passed float64) bool { return at(Level{l.Usual, passed, 0}) <= usualShare*budget })
+	l.Share = highest(leastRate, min(most, budget), func(share float64) bool { return at(Level{l.Usual, l.Passed, share}) <= budget })
 	return l
 }
 
@@ -195,12 +206,12 @@ func (c *Controller) Grants(door any) (grants []deskapi.Grant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, conn := range c.demand.busy {
-		switch {
+		switch level := c.levelOf(conn); {
 		case conn.Door != door:
-		case !c.holdsToPasses(conn) && !c.level.Sheds():
+		case !c.holdsToPasses(conn) && !level.Sheds():
 			conn.grant, conn.kept = 0, 1
 		default:
-			conn.renew(c.level.allows(conn))
+			conn.renew(level.allows(conn))
 			grants = append(grants, deskapi.Grant{Stream: conn.Stream, Rate: float32(conn.grant), Cutback: float32(1 - conn.kept), Limit: conn.uncovered.limit})
 		}
 	}
