@@ -118,10 +118,10 @@ func (o *Orders[T]) fetchTakers() {
 	if w := o.waiting.Peek(12); w != nil {
 		flat.Prefetch(w)
 	}
-	if w := o.waiting.Peek(6); w != nil && w.Taker != 0 {
+	if w := o.waiting.Peek(6); w != nil && w.Taker != 0 && w.Taker != served {
 		flat.Prefetch(o.open.Peek(w.Taker))
 	}
-	if w := o.waiting.Peek(2); w != nil && w.Taker != 0 {
+	if w := o.waiting.Peek(2); w != nil && w.Taker != 0 && w.Taker != served {
 		o.Prefetch(o.open.Peek(w.Taker))
 	}
 }

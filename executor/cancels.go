@@ -8,15 +8,19 @@ import (
 )
 
 // Cancel cancels the sender's order with a nonce, even if the call has expired. If a granted key has not used
-// the nonce, it means the orders with that nonce of the owner's other keys. A cancel can overtake its order, which it then stops.
+// the nonce, it means the orders with that nonce of the owner's other keys, unless both count their nonces.
+// A cancel can overtake its order, which it then stops.
 func (o *Orders[T]) Cancel(call *Call, nonce uint64) {
 	own, anyKeys := Name{call.Owner, call.Key, nonce}, Name{Owner: call.Owner, Nonce: nonce}
 	if o.withdraw(&own, true) {
 		return
 	}
-	used := o.x.nonces.check(call.signer, nonce)
+	used := o.x.checkSpent(&call.Key, nonce)
 	// Counters of two keys overlap, and default nonces hardly ever do.
 	others := call.Granted() && (used == nil || errors.Is(used, ErrNonceTooLow) && isDefault(nonce))
+	if others && o.withNonce(&anyKeys) != 0 && o.mayBeOwnCounter(call, nonce) && o.x.NewRules() {
+		others = false
+	}
 	if others && o.withdraw(&anyKeys, true) {
 		return
 	}
@@ -30,6 +34,11 @@ func (o *Orders[T]) Cancel(call *Call, nonce uint64) {
 	o.miss(own, early)
 }
 
+// mayBeOwnCounter reports whether a nonce may be that of an order of the call's own key, which is late or was never ordered.
+func (o *Orders[T]) mayBeOwnCounter(call *Call, nonce uint64) bool {
+	return !isDefault(nonce) && (o.x.usesCounters(call) || !isDefault(call.Nonce) && nonce < call.Nonce)
+}
+
 // CancelOf is Cancel for only one key's order. That key must trade for the call's owner.
 func (o *Orders[T]) CancelOf(call *Call, nonce uint64, key protocol.PublicKey) {
 	name := Name{call.Owner, key, nonce}
@@ -38,7 +47,7 @@ func (o *Orders[T]) CancelOf(call *Call, nonce uint64, key protocol.PublicKey) {
 	case key == call.Key:
 		o.miss(name, o.x.spend(call, nonce) == nil)
 	default:
-		o.miss(name, call.Granted() && o.x.nonces.check(o.x.nonces.signers.Find(&key), nonce) == nil && o.early.add(name))
+		o.miss(name, call.Granted() && o.x.checkSpent(&key, nonce) == nil && o.early.add(name))
 	}
 }
 

@@ -69,19 +69,28 @@ func (x *Executor) flush() {
 
 // Sync waits until the events so far are on disk and published. It is for a venue's tests.
 func (x *Executor) Sync() error {
-	if x.flush(); x.publisher != nil {
-		done := make(chan struct{})
-		x.publisher.send(job{then: func(int64, mailState) { close(done) }})
-		<-done
-	}
+	x.logged()
 	return x.usable()
 }
 
-// job is a batch of events, or else something to start once those before it are on disk.
+// logged waits until the events so far are on disk, and returns where their lines end.
+func (x *Executor) logged() int64 {
+	if x.flush(); x.publisher == nil {
+		return x.log.size
+	}
+	end := make(chan int64)
+	x.publisher.send(job{then: func(logged int64, _ mailState) { end <- logged }})
+	return <-end
+}
+
+// job is a batch of events, or else one of the other things, in its turn among them.
 type job struct {
 	events []byte
 	next   uint64 // the first position that was not executed whole
-	then   func(logged int64, mail mailState)
+
+	then     func(logged int64, mail mailState) // to start once the events before it are on disk
+	history  protocol.Hash                      // that begins here
+	caughtUp bool
 
 	lines []byte
 	mail  mailState
@@ -134,8 +143,14 @@ func (p *publisher) stop() {
 
 // file gives a job's events to their owners, and makes their lines. Streams wait for no sync, since a replay gives the same events.
 func (x *Executor) file(j *job) error {
-	if j.then != nil {
+	switch {
+	case j.then != nil:
 		j.mail = x.mail.state()
+		return nil
+	case j.history != protocol.Hash{}:
+		return x.mail.beginEra(j.history)
+	case j.caughtUp:
+		x.mail.catchUp()
 		return nil
 	}
 	if err := x.mail.add(j.events, j.next); err != nil {

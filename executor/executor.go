@@ -41,7 +41,7 @@ type Config struct {
 	// use fresh default nonces at a time. The default is 2,097,152.
 	Keys int
 	// Grants is how many grants and revocations are kept before new keys are refused. A key that has a grant can always
-	// be revoked. The default is 67,108,864. It can be changed only until it is reached.
+	// be revoked. The default is 67,108,864. To raise it once it is reached, the venue may need a new name.
 	Grants int
 	// KeepBytes is how much of the log stays on disk, and how much of the owners' events. The default is 64 GiB of each.
 	KeepBytes int64
@@ -52,6 +52,11 @@ type Config struct {
 	Upgrade func(from int) error
 	// Begin fills the tables of a new folder, and may call Import.
 	Begin func() error
+	// StopAt ends Run with ErrStopped just before that position, unless it is zero. Give it to every copy, so that all change their rules there.
+	StopAt uint64
+	// NewRulesFrom is the position at which a venue that began under release 0.7.0 leaves this package's rules of that release. Give
+	// every copy the same one. Without it, a folder of 0.7.0 stops where the rules first differ, and a new folder has only the new rules.
+	NewRulesFrom uint64
 
 	// Granted is told of each valid grant or revocation. Refused is told of each invalid one, and of each call of a key
 	// that is revoked or has expired. The venue executes none of those. By default, both emit a line of text.
@@ -83,19 +88,15 @@ type state struct {
 	// Grants is a chain of hashes over the valid grants and revocations.
 	Grants protocol.Hash `json:"grants"`
 	// Shared says that Import may have given nonces to the owners of granted keys.
-	Shared bool         `json:"shared"`
-	Tables []flat.Shape `json:"tables"`
-}
-
-// rules are the settings on which results depend.
-type rules struct {
-	Name    string        `json:"name"`
-	Origins []string      `json:"origins"`
-	Version int           `json:"version"`
-	Keys    int           `json:"keys"`
-	Grants  int           `json:"grants"`
-	Orders  int           `json:"orders"`
-	Delay   time.Duration `json:"delay"`
+	Shared bool `json:"shared"`
+	// History is a chain of hashes over the changes of rules. NewRules says that a result has differed from that of release 0.7.0.
+	History  protocol.Hash `json:"history,omitzero"`
+	NewRules bool          `json:"new_rules,omitzero"`
+	// Split says that a key's counters have got a window of their own.
+	Split bool `json:"split,omitzero"`
+	// Forgotten is later than the nonces of all guests that came before Keys rose.
+	Forgotten protocol.Stamp `json:"forgotten,omitzero"`
+	Tables    []flat.Shape   `json:"tables"`
 }
 
 // cause is the call whose effects are being executed.
@@ -117,12 +118,16 @@ type Executor struct {
 	nonces  nonces
 	grants  grant.Table
 	shelf   shelf
+	// ownNonces has the keys that were first granted after an Import, and so spent none of its shared nonces.
+	ownNonces         *flat.Map[protocol.PublicKey, bool]
+	refusedRevocation bool
 	// unverified is the page that is being executed, until its grants have been checked on all cores.
 	unverified iter.Seq2[protocol.Entry, protocol.Call]
 	orders     interface { // or nil
 		hasAccount(*protocol.PublicKey) bool
-		settle(protocol.Stamp)
+		settle(settled protocol.Stamp, atEntry bool)
 		forget()
+		checkLimit() error
 		fetchAhead(*line, uint64)
 	}
 	batch []byte // events that the publisher has yet to get
@@ -130,7 +135,15 @@ type Executor struct {
 	log   eventLog
 	mail  mail
 
+	oldRules *oldRules // nil if the venue began with the new ones
+	// The copy is behind until it reaches the time at which Run began. Until then it may be repeating what it, or another copy, has told.
+	behind bool
+	began  protocol.Stamp
+	// mayHaveTold says that the folder was not closed cleanly, and that the copy has not caught up since.
+	mayHaveTold bool
+
 	lock      io.Closer
+	running   string     // the name of the folder's runningFile, if it has one
 	publisher *publisher // nil unless the executor is open
 	// sound ends when the disk fails. Nothing is published or saved after that.
 	sound context.Context
@@ -141,7 +154,7 @@ var errNotOpen = errors.New("the executor is not open")
 
 // New returns an Executor that has touched no file yet.
 func New(config Config) *Executor {
-	x := &Executor{config: config}
+	x := &Executor{config: config, behind: true}
 	c := &x.config
 	if c.Keys = cmp.Or(c.Keys, defaultKeys); c.Granted == nil {
 		c.Granted = x.emitGrant
@@ -162,6 +175,8 @@ func New(config Config) *Executor {
 	x.state = state{Network: c.Venue.Network, Rules: rules{Name: c.Venue.Name, Version: c.Version, Keys: c.Keys, Grants: c.Grants}}
 	x.state.Rules.Origins = slices.Sorted(slices.Values(c.Venue.Origins))
 	x.nonces = newNonces(&x.store, c.Keys, &x.state.Time)
+	x.state.Rules.FormerNames = slices.Sorted(slices.Values(c.Venue.FormerNames))
+	x.ownNonces = flat.NewMap[protocol.PublicKey, bool](&x.store, ownNoncesTable, c.Keys)
 	x.grants = grant.Table{Venue: c.Venue, Shelf: &x.shelf, MaxRecords: c.Grants}
 	x.sound, x.fail = context.WithCancelCause(context.Background())
 	c.KeepBytes = cmp.Or(c.KeepBytes, defaultKeep)
@@ -200,9 +215,15 @@ func (x *Executor) Run(ctx context.Context, network *client.Client) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(x.sound, func() { stop(context.Cause(x.sound)) })()
-	return network.FollowSettled(ctx, x.state.Next,
-		func(page *protocol.Proven) error { return x.Apply(page.All()) },
-		func(certificate *protocol.Certificate) error { return x.Settle(certificate.Result.Settled()) })
+	start := time.Now()
+	setClock := func() { x.began = network.Now() - protocol.SpanOf(time.Since(start)) } // the client may correct its clock
+	return network.FollowSettled(ctx, x.state.Next, func(page *protocol.Proven) error {
+		setClock()
+		return x.Apply(page.All())
+	}, func(certificate *protocol.Certificate) error {
+		setClock()
+		return x.settle(certificate.Result.Settled(), certificate.Result.Time)
+	})
 }
 
 // Apply executes calls, whose positions must run on from Next. It may read them twice, and their payloads must stay unchanged meanwhile.
@@ -214,11 +235,16 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	x.tables.Lock()
 	defer x.tables.Unlock()
 	var err error
+	var stop protocol.Entry
 	x.unverified, x.busy = calls, true
 	end := x.state.Next
 	for entry, call := range calls {
 		if entry.Position != end {
 			err = fmt.Errorf("position %d was given, and %d is next", entry.Position, end)
+			break
+		}
+		if end == x.config.StopAt && end > 0 {
+			stop, err = entry, ErrStopped
 			break
 		}
 		c := &x.line.at(end).Call
@@ -231,6 +257,10 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 	for x.state.Next < end {
 		x.step(&x.line.at(x.state.Next).Call)
 	}
+	if errors.Is(err, ErrStopped) { // here a live copy and a replay have the same state
+		x.release(stop.Settled(), true)
+		x.mayHaveTold = false
+	}
 	x.unverified, x.busy, x.line = nil, false, line{}
 	x.flush()
 	return cmp.Or(x.usable(), err)
@@ -238,10 +268,9 @@ func (x *Executor) Apply(calls iter.Seq2[protocol.Entry, protocol.Call]) error {
 
 func (x *Executor) step(call *Call) {
 	entry := &call.Entry
-	if x.orders != nil {
-		x.orders.settle(entry.Settled())
-	}
+	x.release(entry.Settled(), true)
 	x.saveBefore(entry) // here a live copy and a replay have the same state
+	x.reach(entry.Time)
 	if entry.Time > x.state.Time {
 		x.state.Time = entry.Time
 		if x.nonces.forgetGuests(); x.orders != nil {
@@ -255,19 +284,36 @@ func (x *Executor) step(call *Call) {
 }
 
 // Settle executes what is due at a settled time. Run calls it for each certificate, and a venue's tests can instead.
-func (x *Executor) Settle(settled protocol.Stamp) error {
+func (x *Executor) Settle(settled protocol.Stamp) error { return x.settle(settled, settled) }
+
+func (x *Executor) settle(settled, now protocol.Stamp) error {
 	if err := x.usable(); err != nil {
 		return err
 	}
 	x.tables.Lock()
 	defer x.tables.Unlock()
-	if x.busy = true; x.orders != nil {
-		x.orders.settle(settled)
-	}
+	x.busy = true
+	x.release(settled, false)
 	x.busy = false
+	x.reach(now)
 	x.flush()
 	x.saveIfIdle(settled)
 	return x.usable()
+}
+
+func (x *Executor) release(settled protocol.Stamp, atEntry bool) {
+	if x.orders != nil {
+		x.orders.settle(settled, atEntry)
+	}
+}
+
+// reach notes that all before a time of the feed has been executed.
+func (x *Executor) reach(now protocol.Stamp) {
+	if x.behind && now >= x.began {
+		x.behind, x.mayHaveTold = false, false
+		x.flush()
+		x.publisher.send(job{caughtUp: true})
+	}
 }
 
 // usable says why the executor cannot go on, if it cannot.
@@ -276,7 +322,7 @@ func (x *Executor) usable() error {
 		return errNotOpen
 	}
 	if x.shelf.err != nil {
-		x.fail(fmt.Errorf("the grants in %s: %w", x.config.Dir, x.shelf.err))
+		x.fail(fmt.Errorf("%s: %w", x.path(shelfFile), x.shelf.err))
 	}
 	return context.Cause(x.sound)
 }
@@ -296,9 +342,12 @@ func (x *Executor) Close() error {
 	}
 	x.tables.Unlock()
 	x.publisher.stop()
-	x.saver.wait()
+	x.saver.waitUntilTold()
 	err := x.usable()
-	if x.publisher = nil; err == nil && x.log.printed <= x.log.size {
+	switch x.publisher = nil; {
+	case x.log.printed < x.log.end():
+		err = errors.Join(err, x.markRunning(fmt.Sprint(runningFile, ".", x.log.printed)))
+	case err == nil && !x.mayHaveTold && x.log.size == x.log.end():
 		err = x.config.files.Remove(x.path(runningFile))
 	}
 	x.closeFiles()

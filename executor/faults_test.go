@@ -213,7 +213,7 @@ func TestAnIdleFeedGetsASnapshot(t *testing.T) {
 	for range 2 {
 		s.saver.rested = today.Time().AddDate(-100, 0, 0)
 		must(0, s.Settle(today+10*protocol.Second))
-		s.saver.wait()
+		s.saver.waitUntilTold()
 	}
 	if at := slices.IndexFunc(s.saved, func(s Snapshot) bool { return s.Position == 3 }); at != len(s.saved)-1 {
 		t.Errorf("it saved %v", s.saved)

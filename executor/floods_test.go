@@ -26,7 +26,7 @@ func TestACancelOfManyKeysTakersCannotFillTheQueue(t *testing.T) {
 	if err := orders.Hold(must(orders.Place(freshCall(keyOf(-2), keyOf(-2), 1), struct{}{}))); err != nil || orders.waiting.Len() > 2*grant.KeysOfOwner+cancels {
 		t.Errorf("%d wait, and another owner's taker gets %v", orders.waiting.Len(), err)
 	}
-	if orders.settle(today + protocol.Second); orders.Len() != 1 {
+	if orders.settle(today+protocol.Second, true); orders.Len() != 1 {
 		t.Errorf("%d orders are left", orders.Len())
 	}
 }

@@ -10,13 +10,15 @@ import (
 	"tidewater/protocol"
 )
 
+const ownNoncesTable = "executor/own-nonces"
+
 // Past is the state of a venue that executed the feed by itself. One that only wants to start late sets just Next.
 type Past struct {
 	// Next is the first position to execute, and Time that of the entry before it.
 	Next uint64
 	Time protocol.Stamp
 	// Nonces has up to 128 of each account's highest spent nonces. The nonces of an
-	// owner of granted keys count as spent for all its keys.
+	// owner of granted keys count as spent for all the keys that it has granted so far.
 	Nonces map[protocol.PublicKey][]uint64
 	// Logged is how much of the folder's events.log to keep.
 	Logged int64
@@ -56,7 +58,7 @@ func (x *Executor) Import(past Past) error {
 // checkShared refuses what an owner's keys spent together, in an imported past. Such
 // a window no longer moves. If one key pushed it into the future, only its own nonces count.
 func (x *Executor) checkShared(call *Call, nonce uint64) error {
-	if !x.state.Shared || !call.Granted() {
+	if !x.state.Shared || !call.Granted() || x.ownNonces.Find(&call.Key) != 0 {
 		return nil
 	}
 	owner := x.nonces.signers.Find(&call.Owner)
@@ -65,6 +67,13 @@ func (x *Executor) checkShared(call *Call, nonce uint64) error {
 		return nil
 	}
 	return err
+}
+
+// exemptFromShared notes the first grant of a key, if its owner has shared nonces.
+func (x *Executor) exemptFromShared(m *grant.Message) {
+	if x.state.Shared && x.nonces.signers.Find(&m.Owner) != 0 && !x.ownNonces.Full() && x.NewRules() {
+		x.ownNonces.Add(&m.Key)
+	}
 }
 
 // Import opens an order of a past, which the call at a position placed. Only Config.Begin may call it.
@@ -87,6 +96,11 @@ func (o *Orders[T]) ImportCancel(name Name, entry protocol.Entry) error {
 	if o.waiting.Len() >= maxWaiting {
 		return ErrTooManyTakers
 	}
-	o.waiting.Push(waiter{Time: entry.Time, Position: entry.Position, Name: name})
+	if ref := o.withNonce(&name); ref != 0 && o.open.Peek(ref).held && o.open.Peek(ref).Name == name {
+		o.x.cause = cause{entry.Position, entry.Time}
+		o.doom(o.open.At(ref))
+	} else {
+		o.waiting.Push(waiter{Time: entry.Time, Position: entry.Position, Name: name})
+	}
 	return nil
 }

@@ -10,13 +10,23 @@ import (
 )
 
 const (
-	// maxConnections leaves room beside the streams, to refuse more of them with a reason.
-	maxConnections = maxStreams + 2000
+	maxStreams = 10_000
+	// ownFiles are kept from readers, for the folder and the feed.
+	ownFiles = 512
 	// maxUnsent bounds what waits in the kernel for one reader. It does not bound what is on its way.
 	maxUnsent = 32 << 10
 )
 
-// Listen returns a listener for serving an Executor. It takes 12,000 connections at a time.
+// readerLimits fits readers into the process's limit on open files. It leaves connections beside the streams, to refuse more of those with a reason.
+func readerLimits() (streams, connections int) {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, assume the traditional limit
+	files := int(min(limit.Cur, 1<<28))
+	connections = min(max(files-ownFiles, files/4), maxStreams*6/5)
+	return connections * 5 / 6, connections
+}
+
+// Listen returns a listener for serving an Executor. It takes 12,000 connections at a time, or fewer if the process would run out of files.
 // With another listener, each reader that stops reading can hold megabytes of the kernel's memory.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
@@ -29,5 +39,6 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return netutil.LimitListener(listener, maxConnections), nil
+	_, connections := readerLimits()
+	return netutil.LimitListener(listener, connections), nil
 }

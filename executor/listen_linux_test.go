@@ -2,6 +2,7 @@ package executor
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -17,5 +18,17 @@ func TestAReaderThatStopsHoldsLittleOfTheKernelsMemory(t *testing.T) {
 	must(0, writer.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
 	if taken, _ := writer.Write(make([]byte, 8<<20)); taken > 1<<20 { // that includes the reader's own buffer
 		t.Errorf("the kernel took %d bytes", taken)
+	}
+}
+
+// It changes the process's limit, so it is not parallel.
+func TestReadersLeaveFilesForTheFolder(t *testing.T) {
+	var limit syscall.Rlimit
+	must(0, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	defer func() { must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }()
+	const files = 1024
+	must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: limit.Max}))
+	if _, connections := readerLimits(); connections > files-ownFiles || New(Config{}).mail.room >= connections {
+		t.Errorf("it takes %d connections, and %d streams", connections, New(Config{}).mail.room)
 	}
 }

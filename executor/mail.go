@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -13,7 +14,7 @@ import (
 	"tidewater/protocol"
 )
 
-// Events are numbered from 0, and filed by owner in blocks of one size. So a reader finds its place by bisection, reads only
+// Events have rising numbers, and are filed by owner in blocks of one size. So a reader finds its place by bisection, reads only
 // its owner's bucket of each block, and needs no queue. The block that is not full yet is in memory, and in each snapshot.
 //
 //	block  = first number:u64, its CRC:u32, (start:u32, end:u32, CRC:u32) for each bucket, the buckets, zeros
@@ -44,6 +45,7 @@ type mailState struct {
 	First   uint64   `json:"first"`
 	Next    uint64   `json:"next"`
 	Buckets [][]byte `json:"buckets"`
+	Eras    eras     `json:"eras"`
 }
 
 // mail files events for their owners. The publisher alone changes it, and does so under mu.
@@ -59,22 +61,27 @@ type mail struct {
 	executed uint64      // how many positions the filed events cover
 	watches  map[tag]*watch
 	streams  int
+	room     int // for streams
 	ready    bool
+	// Once caughtUp is closed, no event from firstNew on was told before this run.
+	caughtUp chan struct{}
+	firstNew uint64
 	running  context.Context
 	stop     context.CancelFunc
 	serving  sync.WaitGroup
-	// Readers take turns, so that they leave cores to execution, and those that read the disk delay no live one.
-	liveTurns, diskTurns chan struct{}
+	// Readers take turns, so that they leave cores to execution, and those that read old events delay no live one.
+	liveTurns, oldTurns chan struct{}
 }
 
 func (m *mail) init() {
 	turns := max(runtime.GOMAXPROCS(0)/4, 1)
-	m.watches = map[tag]*watch{}
+	m.watches, m.caughtUp = map[tag]*watch{}, make(chan struct{})
+	m.room, _ = readerLimits()
 	m.running, m.stop = context.WithCancel(context.Background())
-	m.liveTurns, m.diskTurns = make(chan struct{}, turns), make(chan struct{}, turns)
+	m.liveTurns, m.oldTurns = make(chan struct{}, turns), make(chan struct{}, turns)
 }
 
-func (m *mail) open(saved mailState, position uint64) error {
+func (m *mail) open(saved mailState, s *state) error {
 	if size, err := m.file.open(); err != nil {
 		return err
 	} else if size < saved.Blocks*blockBytes {
@@ -82,12 +89,22 @@ func (m *mail) open(saved mailState, position uint64) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.mailState, m.executed, m.ready = saved, position, true
+	m.mailState, m.executed, m.ready = saved, s.Next, true
+	if len(m.Eras) == 0 {
+		m.Eras = eras{newEra(sha256.Sum256(s.historyName()), 0)}
+	}
 	m.Buckets = make([][]byte, buckets)
 	for i := range copy(m.Buckets, saved.Buckets) {
 		m.filled += len(m.Buckets[i])
 	}
 	return nil
+}
+
+func (m *mail) catchUp() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.firstNew = m.Next
+	close(m.caughtUp)
 }
 
 func (m *mail) close() {
@@ -165,7 +182,7 @@ func (m *mail) seal() error {
 	err := m.file.write(m.block, m.Blocks*blockBytes)
 	if m.mu.Lock(); err == nil {
 		m.recent = append(m.recent[max(len(m.recent)+1-recentBlocks, 0):], m.mailState)
-		m.mailState, m.filled = mailState{m.Blocks + 1, m.Next, m.Next, fresh}, 0
+		m.mailState, m.filled = mailState{m.Blocks + 1, m.Next, m.Next, fresh, m.Eras}, 0
 	}
 	return err
 }

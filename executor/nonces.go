@@ -11,9 +11,9 @@ import (
 const (
 	// nonceWindow is how many later calls of its key may overtake a call.
 	nonceWindow = 128
-	// freshTime is how long a default nonce of a later key stays good.
+	// freshTime is how long a default nonce stays fresh.
 	freshTime = 60 * protocol.Second
-	// firstKeys may use any nonce at any time. A later key's default nonces must be fresh, so it keeps few.
+	// firstKeys may use any nonce at any time. A later key forgets its stale default nonces, so it keeps few.
 	firstKeys = 10_000
 	// leastDefault is too high for a counter. It names a time in 2004.
 	leastDefault = 1 << 62
@@ -155,26 +155,59 @@ func (s *signer) find(spent []uint64, nonce uint64) (int, error) {
 	}
 }
 
-// spend spends a nonce of a call's key, or says why it cannot.
-func (n *nonces) spend(call *Call, nonce uint64) error {
-	lasting := n.signers.Len() - n.guests.Len()
-	guest, later := lasting >= n.places, lasting >= firstKeys
-	if call.signer != 0 {
-		guest, later = n.signers.Value(call.signer).Guest, call.signer > firstKeys
+// ends returns the lowest and highest nonces of a window that has any.
+func (n *nonces) ends(s *signer) (lowest, highest uint64) {
+	if s.Count == nonceWindow {
+		ring := n.many.Peek(s.Block)
+		return ring[s.Oldest], ring[(s.Oldest-1)%nonceWindow]
 	}
-	switch {
-	case guest && !n.isFresh(nonce), later && n.isStaleDefault(nonce):
-		return ErrStaleNonce
-	case call.signer != 0:
-	case guest && n.guests.Len() >= n.places:
-		return ErrTooManyKeys
-	default:
-		call.signer = n.signers.Add(&call.Key)
-		if *n.signers.Value(call.signer) = (signer{Owner: call.Owner, Until: call.until, Guest: guest}); guest {
-			n.guests.Push(visit{*n.now + freshTime, call.signer})
-		}
+	spent := n.window(s)
+	return spent[0], spent[len(spent)-1]
+}
+
+func (n *nonces) hasLastingPlace() bool { return n.signers.Len()-n.guests.Len() < n.places }
+
+// standing reports whether a key is a guest, and whether it came after the firstKeys. For zero, it speaks of the next new key.
+func (n *nonces) standing(key flat.Ref) (guest, later bool) {
+	if key != 0 {
+		return n.signers.Peek(key).Value.Guest, key > firstKeys
 	}
-	return n.add(call.signer, nonce)
+	return !n.hasLastingPlace(), n.signers.Len()-n.guests.Len() >= firstKeys
+}
+
+// admit adds a key, or returns zero if there is no room.
+func (n *nonces) admit(key *protocol.PublicKey, owner protocol.PublicKey, until protocol.Stamp) flat.Ref {
+	guest := !n.hasLastingPlace()
+	if guest && n.guests.Len() >= n.places || n.signers.Full() {
+		return 0
+	}
+	ref := n.signers.Add(key)
+	if *n.signers.Value(ref) = (signer{Owner: owner, Until: until, Guest: guest}); guest {
+		n.guests.Push(visit{*n.now + freshTime, ref})
+	}
+	return ref
+}
+
+// isSurelyUnspent reports whether a stale nonce is neither in a lasting key's window nor among those that dropStale may have forgotten.
+// Those are all below the window's second default nonce, and a window that has only ever had one nonce has forgotten none.
+func (n *nonces) isSurelyUnspent(key flat.Ref, nonce uint64) bool {
+	if key == 0 || n.signers.Peek(key).Value.Count == 0 {
+		return true
+	}
+	s := n.signers.Value(key)
+	spent := n.peekWindow(s)
+	first, _ := slices.BinarySearch(spent, leastDefault)
+	at, found := slices.BinarySearch(spent, nonce)
+	return !found && (at >= first+2 || len(spent) == 1 && first == 0 && at == 1 && !s.Filled)
+}
+
+// peekWindow is window for a caller that must leave a ring as it is.
+func (n *nonces) peekWindow(s *signer) []uint64 {
+	if s.Oldest == 0 {
+		return n.window(s)
+	}
+	ring := n.many.Peek(s.Block)
+	return slices.Concat(ring[s.Oldest:], ring[:s.Oldest])
 }
 
 func (n *nonces) add(key flat.Ref, nonce uint64) error {
@@ -192,7 +225,7 @@ func (n *nonces) add(key flat.Ref, nonce uint64) error {
 		}
 	}
 	spent := n.window(s)
-	if len(spent) == cap(spent) && key > firstKeys {
+	if len(spent) == cap(spent) && key > firstKeys && !n.isStaleDefault(nonce) { // a stale one must stay above all that are dropped
 		spent = n.dropStale(s, spent)
 	}
 	at, err := s.find(spent, nonce)
@@ -211,7 +244,7 @@ func (n *nonces) add(key flat.Ref, nonce uint64) error {
 	return nil
 }
 
-// dropStale forgets the nonces that spend refuses anyway. The lowest stays, since Filled speaks of it.
+// dropStale forgets stale nonces, which isSurelyUnspent then refuses. The lowest stays, since Filled speaks of it.
 func (n *nonces) dropStale(s *signer, spent []uint64) []uint64 {
 	from := 1
 	if !isDefault(spent[from]) {
@@ -231,28 +264,11 @@ func (n *nonces) dropStale(s *signer, spent []uint64) []uint64 {
 func (n *nonces) forgetGuests() {
 	for first := n.guests.Peek(0); first != nil && first.At < *n.now; first = n.guests.Peek(0) {
 		key := n.guests.Pop().Ref
-		if s := n.signers.Value(key); n.isStale(n.window(s)[s.Count-1]) {
+		if s := n.signers.Value(key); s.Count == 0 || n.isStale(n.window(s)[s.Count-1]) {
 			n.move(s, nil)
 			n.signers.Remove(key)
 		} else {
 			n.guests.Push(visit{*n.now + freshTime, key})
 		}
 	}
-}
-
-// Spend uses up a call's nonce for its key, or says why the venue must ignore the call. A replacement and its
-// original may both be ordered, so call it before any effect that must happen once. [Orders.Place] does.
-func (x *Executor) Spend(call *Call) error {
-	// After an outage, a call can get its position long after its expiry. Its nonce stays free for a replacement.
-	if call.Entry.Time > call.Entry.ID.UnitExpiry() {
-		return ErrExpired
-	}
-	return x.spend(call, call.Nonce)
-}
-
-func (x *Executor) spend(call *Call, nonce uint64) error {
-	if err := x.checkShared(call, nonce); err != nil {
-		return err
-	}
-	return x.nonces.spend(call, nonce)
 }

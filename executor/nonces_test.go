@@ -9,19 +9,29 @@ import (
 	"tidewater/protocol"
 )
 
-func spendFor(n *nonces, key protocol.PublicKey, nonce uint64) error {
-	return n.spend(&Call{Key: key, Owner: key, signer: n.signers.Find(&key)}, nonce)
+func spendFor(x *Executor, key protocol.PublicKey, nonce uint64) error {
+	return x.spend(&Call{Key: key, Owner: key, signer: x.nonces.signers.Find(&key)}, nonce)
+}
+
+// withKeys returns an executor with room for some keys, of which some are taken.
+func withKeys(room, taken int) *Executor {
+	x := New(Config{Keys: room})
+	x.state.Time = today
+	for i := range taken {
+		must(0, spendFor(x, keyOf(i), 1))
+	}
+	return x
 }
 
 func TestSpentNoncesAreBoundedAndNeverFreed(t *testing.T) {
-	now, maker := today, protocol.PublicKey{9}
-	n := newNonces(new(flat.Store), firstKeys, &now)
+	x, maker := withKeys(firstKeys, 0), protocol.PublicKey{9}
+	n := &x.nonces
 	random, taken := rand.New(rand.NewPCG(1, 1)), map[uint64]bool{}
 	for i := range uint64(20 * nonceWindow) {
 		// The first nonce is new and within the window. The second may be anything.
 		fresh, stray := 2*(i^15), 2*random.Uint64N(i+1)+1
 		for _, nonce := range []uint64{fresh, stray, fresh} {
-			err := spendFor(&n, maker, nonce)
+			err := spendFor(x, maker, nonce)
 			if err == nil && taken[nonce] || err != nil && nonce == fresh && !taken[nonce] {
 				t.Fatalf("nonce %d, taken %v: %v", nonce, taken[nonce], err)
 			}
@@ -29,48 +39,87 @@ func TestSpentNoncesAreBoundedAndNeverFreed(t *testing.T) {
 		}
 	}
 	for i := range firstKeys {
-		if err := spendFor(&n, keyOf(i), 1); (err == nil) != (i < firstKeys-1) {
+		if err := spendFor(x, keyOf(i), 1); (err == nil) != (i < firstKeys-1) {
 			t.Fatalf("account %d: %v", i, err)
 		}
 	}
-	if kept := n.signers.Value(1).Count; n.signers.Len() != firstKeys || kept != nonceWindow || spendFor(&n, maker, 1<<20) != nil {
+	if kept := n.signers.Value(1).Count; n.signers.Len() != firstKeys || kept != nonceWindow || spendFor(x, maker, 1<<20) != nil {
 		t.Errorf("%d accounts, of which the maker has %d nonces", n.signers.Len(), kept)
 	}
 }
 
 func TestALaterKeyKeepsFewNoncesAndSpendsNoneTwice(t *testing.T) {
-	now := today
-	n := newNonces(new(flat.Store), 2*firstKeys, &now)
-	for i := range firstKeys {
-		must(0, spendFor(&n, keyOf(i), 1))
-	}
-	old := nonceAt(now - 2*freshTime)
-	if spendFor(&n, keyOf(0), old) != nil || !errors.Is(spendFor(&n, keyOf(firstKeys), old), ErrStaleNonce) {
-		t.Error("only a first key may use an old default nonce")
-	}
+	x := withKeys(2*firstKeys, firstKeys)
+	n := &x.nonces
 	for seed := range 20 {
 		key, random, taken := keyOf(firstKeys+seed), rand.New(rand.NewPCG(uint64(seed), 1)), []uint64{}
 		for i := range 1500 {
-			now += protocol.Stamp(random.Int64N(int64(protocol.Second) << (i / 300) / 4)) // from bursts to a call in seconds
-			nonce := nonceAt(now) + uint64(i)
+			x.state.Time += protocol.Stamp(random.Int64N(int64(protocol.Second) << (i / 300) / 4)) // from bursts to a call in seconds
+			nonce := nonceAt(x.state.Time) + uint64(i)
 			if i < 10*seed {
 				nonce = uint64(i)
 			}
-			must(0, spendFor(&n, key, nonce))
+			must(0, spendFor(x, key, nonce))
 			taken = append(taken, nonce)
 			for _, again := range []uint64{taken[random.IntN(len(taken))], taken[max(i-random.IntN(nonceWindow), 0)]} {
-				if spendFor(&n, key, again) == nil {
+				if spendFor(x, key, again) == nil {
 					t.Fatalf("seed %d: nonce %d was spent twice", seed, again)
 				}
 			}
 		}
 		for range nonceWindow {
-			now += freshTime
-			must(0, spendFor(&n, key, nonceAt(now)))
+			x.state.Time += freshTime
+			must(0, spendFor(x, key, nonceAt(x.state.Time)))
 		}
 	}
-	if n.many.Len()+n.some.Len() > 0 {
-		t.Errorf("keys that make a call a minute take %d large places and %d small ones", n.many.Len(), n.some.Len())
+	for seed := range 20 {
+		key := keyOf(firstKeys + seed)
+		if kept := n.signers.Value(n.signers.Find(&key)).Count; kept > fewNonces {
+			t.Errorf("seed %d: a key that makes a call a minute keeps %d default nonces", seed, kept)
+		}
+	}
+}
+
+func TestALaterKeysOldNoncesAreTakenInTheirOrder(t *testing.T) {
+	x := withKeys(2*firstKeys, firstKeys)
+	for nonce := range uint64(2 * nonceWindow) {
+		if err := spendFor(x, desk, nonceAt(today-60*freshTime)+nonce); err != nil {
+			t.Fatalf("nonce %d: %v", nonce, err)
+		}
+	}
+}
+
+func TestNoMixOfNoncesIsSpentTwiceOrLosesARisingOne(t *testing.T) {
+	x := withKeys(2*firstKeys, firstKeys-10)
+	for seed := range 60 {
+		random, taken := rand.New(rand.NewPCG(uint64(seed), 2)), map[uint64]bool{}
+		var all []uint64
+		counter, key, counts := uint64(0), keyOf(firstKeys+seed), 0
+		for i := range 1200 {
+			if i%200 == 0 {
+				counts = []int{0, 0, 5, 10}[random.IntN(4)]
+			}
+			x.state.Time += protocol.Stamp(random.Int64N(freshTime.Duration().Milliseconds()>>(seed%12))) * protocol.Millisecond
+			rising := nonceAt(x.state.Time) + uint64(i)
+			if random.IntN(10) < counts {
+				counter++
+				rising = counter
+			}
+			if err := spendFor(x, key, rising); err != nil {
+				t.Fatalf("seed %d: call %d: %v", seed, i, err)
+			}
+			all, taken[rising] = append(all, rising), true
+			again := all[max(i-random.IntN(1+i)>>random.IntN(8), 0)]
+			if isDefault(again) && random.IntN(8) == 0 {
+				again ^= 1 << 21 // an old one that may be unspent
+			}
+			if spendFor(x, key, again) == nil {
+				if taken[again] {
+					t.Fatalf("seed %d: nonce %d was spent twice", seed, again)
+				}
+				all[len(all)-1], taken[again] = again, true
+			}
+		}
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
@@ -18,7 +20,8 @@ const (
 	logFile      = "events.log"
 	mailFile     = "events.by-owner"
 	shelfFile    = "grants.db"
-	// runningFile exists unless the snapshot has all that was ever published.
+	// runningFile exists unless the snapshot has all that was ever published. If the log has lines that were
+	// not printed, its name ends with their offset. A full disk still has room for that.
 	runningFile = "running"
 )
 
@@ -62,6 +65,10 @@ func (x *Executor) openFiles() error {
 	if err := x.config.files.SyncDir(x.config.Dir); err != nil { // a kill may have left the snapshot's name unsynced
 		return err
 	}
+	names, err := x.config.files.List(x.config.Dir)
+	if err != nil {
+		return err
+	}
 	wanted := x.state.Rules
 	found, err := x.load()
 	if err != nil {
@@ -76,59 +83,92 @@ func (x *Executor) openFiles() error {
 	if err := x.log.open(kept.Logged); err != nil {
 		return fmt.Errorf("%s: %w", logFile, err)
 	}
+	x.findRunning(names)
+	// The program of a past had not published the log's tail. One that only starts late had no log, and none had a mailFile.
+	cutsTail := x.saver.imported && (kept.Logged > 0 || x.state.Next == 0) && !slices.Contains(names, mailFile)
 	changed := !reflect.DeepEqual(stored, wanted)
-	names, err := x.config.files.List(x.config.Dir)
 	switch {
-	case err != nil:
-		return err
-	case x.log.printed > 0 && !found && !x.saver.imported:
-		return errors.New("it has an event log but has lost its state: restore the folder, or empty it to replay the feed")
-	case changed && slices.Contains(names, runningFile):
+	case !found && x.log.end() > kept.Logged && !cutsTail:
+		return fmt.Errorf("it has an event log but has lost its %s: restore the folder, or empty it to replay the feed", snapshotFile)
+	case changed && x.mayHaveTold:
 		return fmt.Errorf("it may have events past its snapshot, which the settings %+v made: run it with those until it has caught up, and stop it cleanly", stored)
 	case stored.Version > wanted.Version, stored.Version < wanted.Version && x.config.Upgrade == nil:
 		return fmt.Errorf("version %d of the venue's rules made it, and this program has version %d", stored.Version, wanted.Version)
+	case x.config.StopAt > 0 && x.config.StopAt < x.state.Next:
+		return fmt.Errorf("it has reached position %d, so it cannot stop at %d", x.state.Next, x.config.StopAt)
+	}
+	if err := x.chooseOldRules(found, x.mayHaveTold); err != nil {
+		return err
 	}
 	if x.grants.Recorded, err = x.shelf.open(x.path(shelfFile), kept.Records, kept.Shelved); err != nil {
 		return fmt.Errorf("%s: %w", shelfFile, err)
 	}
-	if x.grants.Recorded >= stored.Grants && wanted.Grants > stored.Grants {
-		return fmt.Errorf("it has reached its limit of %d grants, and may since have refused revocations, so that limit cannot rise", stored.Grants)
-	}
-	if err := x.mail.open(kept.Mail, x.state.Next); err != nil {
-		return fmt.Errorf("%s: %w", mailFile, err)
-	}
-	if x.state.Rules = wanted; stored.Version < wanted.Version {
-		if err := x.config.Upgrade(stored.Version); err != nil {
-			return err
-		}
-	}
-	return x.start(!found || changed)
-}
-
-// start begins to publish. New rules get a snapshot before their first event, so a log without one means damage.
-func (x *Executor) start(newRules bool) error {
-	if len(x.batch) > 0 {
-		return errors.New("a venue can emit no event in Begin or Upgrade")
-	}
-	if x.saver.imported { // the earlier program had not published the rest
+	x.refusedRevocation = kept.RefusedRevocation || x.saver.isOld && x.grants.Recorded >= stored.Grants
+	if cutsTail {
 		if err := x.log.cutTail(); err != nil {
 			return err
 		}
 	}
-	x.publisher, x.saver.at = x.newPublisher(), x.progress()
-	if newRules {
+	if err := x.mail.open(kept.Mail, &x.state); err != nil {
+		return fmt.Errorf("%s: %w", mailFile, err)
+	}
+	if changed {
+		if err := x.change(wanted); err != nil {
+			return err
+		}
+	}
+	if stored.Version < wanted.Version {
+		if err := x.config.Upgrade(stored.Version); err != nil {
+			return err
+		}
+	}
+	return x.start(changed, !found || x.oldRules != kept.OldRules)
+}
+
+// start begins to publish. New rules get a snapshot before their first event, so a log without one means damage.
+func (x *Executor) start(changed, unsaved bool) error {
+	if len(x.batch) > 0 {
+		return errors.New("a venue can emit no event in Begin or Upgrade")
+	}
+	if x.publisher, x.saver.at = x.newPublisher(), x.progress(); changed {
+		x.beginHistory()
+	}
+	if changed || unsaved {
 		x.save()
-		x.saver.wait()
+		x.saver.waitUntilTold()
 	}
 	err := x.usable()
 	if err == nil {
-		err = disk.Replace(x.config.files, x.path(runningFile), func(io.Writer) error { return nil })
+		err = x.markRunning(runningFile)
 	}
 	if err != nil {
 		x.publisher.stop()
 		x.publisher = nil
 	}
 	return err
+}
+
+func (x *Executor) findRunning(names []string) {
+	for _, name := range names {
+		suffix, has := strings.CutPrefix(name, runningFile+".")
+		if printed, err := strconv.ParseInt(suffix, 10, 64); has && err == nil {
+			x.running, x.log.printed = name, min(printed, x.log.printed)
+		} else if name == runningFile {
+			x.running = name
+		}
+	}
+	x.mayHaveTold = x.running != ""
+}
+
+// markRunning gives the folder a runningFile of a name.
+func (x *Executor) markRunning(name string) error {
+	files, before := x.config.files, x.running
+	if x.running = name; before == "" {
+		return disk.Replace(files, x.path(name), func(io.Writer) error { return nil })
+	} else if before == name {
+		return nil
+	}
+	return errors.Join(files.Rename(x.path(before), x.path(name)), files.SyncDir(x.config.Dir))
 }
 
 func openOrCreate(files disk.FS, path string) (file disk.File, size int64, err error) {

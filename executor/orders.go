@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -54,6 +55,9 @@ type Order[T any] struct {
 // ID returns the order's.
 func (o *Order[T]) ID() OrderID { return OrderID(o.id) }
 
+// Withdrawn reports whether a cancel of a held taker has come. Release should then match it only with the orders from before it.
+func (o *Order[T]) Withdrawn() bool { return o.doomed }
+
 // account exists while its owner has an open order or a deadline.
 type account struct {
 	// Deadline is when all its orders are cancelled, or zero. The call at SetAt chose it.
@@ -68,7 +72,7 @@ type OrdersConfig[T any] struct {
 	Limit int
 	// Delay is how long Hold holds a taker, on the settled time. The default is 200 ms.
 	Delay time.Duration
-	// Release executes a taker whose delay has ended. What it does not close stays open.
+	// Release executes a taker whose delay has ended. What it does not close stays open, or is cancelled at once if it is Withdrawn.
 	Release func(*Order[T])
 	// Cancelled takes an order off the venue's book. The executor then closes it, and it must close no other. It is never a held taker.
 	Cancelled func(*Order[T])
@@ -95,6 +99,9 @@ type Orders[T any] struct {
 	waiting  *flat.Queue[waiter]
 	early    earlyCancels
 	switches switches
+	// firstCancels has the place in waiting of each doomed taker's first cancel, plus popped. Neither is saved.
+	firstCancels map[flat.Ref]int
+	popped       int
 }
 
 // NewOrders declares the executor's one table of orders. Call it before Open, which reports any mistake.
@@ -102,7 +109,7 @@ func NewOrders[T any](x *Executor, config OrdersConfig[T]) *Orders[T] {
 	config.Limit, config.Delay = cmp.Or(config.Limit, defaultOrders), cmp.Or(config.Delay, defaultDelay)
 	store := x.declare()
 	o := &Orders[T]{
-		x: x, config: config,
+		x: x, config: config, firstCancels: map[flat.Ref]int{},
 		open:     flat.NewPool[Order[T]](store, "executor/orders", config.Limit),
 		accounts: flat.NewMap[protocol.PublicKey, account](store, "executor/accounts", 2*config.Limit+x.config.Keys),
 		waiting:  flat.NewQueue[waiter](store, "executor/takers", 2*maxWaiting),
@@ -111,6 +118,7 @@ func NewOrders[T any](x *Executor, config OrdersConfig[T]) *Orders[T] {
 	o.switches.accounts = o.accounts
 	o.byNonce = flat.NewIndex(store, config.Limit, func() {
 		o.switches.load()
+		o.findFirstCancels()
 		for ref := range o.open.Refs() {
 			if order := o.open.Peek(ref); !order.isTwin {
 				o.byNonce.Add(nonceHash(&order.Owner, order.Nonce), ref)
@@ -137,6 +145,13 @@ func (o *Orders[T]) withNonce(name *Name) flat.Ref {
 }
 
 func (o *Orders[T]) hasAccount(owner *protocol.PublicKey) bool { return o.accounts.Find(owner) != 0 }
+
+func (o *Orders[T]) checkLimit() error {
+	if room := o.config.Limit + o.x.config.Keys; o.switches.Len() > room {
+		return fmt.Errorf("it has %d switches, so Limit and Keys cannot add up to %d", o.switches.Len(), room)
+	}
+	return nil
+}
 
 // Place spends a call's nonce and opens its order, or says why the venue must ignore the call.
 // The venue then puts the order on its book, holds it, or closes it.
@@ -166,7 +181,7 @@ func (o *Orders[T]) dropIfIdle(ref flat.Ref) {
 }
 
 func (o *Orders[T]) add(name *Name, position uint64, data T) (*Order[T], error) {
-	if o.open.Full() {
+	if o.open.Full() || o.accounts.Full() && !o.hasAccount(&name.Owner) {
 		return nil, ErrFull
 	}
 	last := o.withNonce(name)
@@ -223,6 +238,9 @@ func (o *Orders[T]) Close(order *Order[T]) {
 			o.open.At(order.twin).isTwin = false
 			o.byNonce.Add(hash, order.twin)
 		}
+	}
+	if order.doomed {
+		delete(o.firstCancels, order.id)
 	}
 	o.unlist(order)
 	o.dropIfIdle(order.account)

@@ -92,24 +92,36 @@ func (p *parts) write(data []byte, offset int64) error {
 		return nil
 	}
 	_, err := last.WriteAt(data[skip:], offset+skip-last.start)
-	last.end = max(last.end, offset+int64(len(data)))
-	return err
+	if last.end = max(last.end, offset+int64(len(data))); err != nil { // a failed write may have reached that far
+		return err
+	}
+	return p.prune()
 }
 
-// roll begins a new part, and removes those that are not needed to keep enough.
+// room returns how much fills the part that a write at an offset goes to.
+func (p *parts) room(offset int64) int64 {
+	full := p.keep / partsKept
+	if used := offset - p.newest().start; used >= 0 && used < full {
+		return full - used
+	}
+	return full
+}
+
 func (p *parts) roll() error {
-	dir, end := filepath.Dir(p.path), p.newest().end
 	if err := p.sync(); err != nil {
 		return err
 	}
-	if err := p.closeNewest(end); err != nil {
-		return err
-	}
-	for oldest := p.list[0]; end-oldest.end >= p.keep; oldest = p.list[0] {
+	return p.closeNewest(p.newest().end)
+}
+
+// prune removes the parts that are not needed to keep enough, or that make it over an eighth too much. The last full one says where the newest begins.
+func (p *parts) prune() error {
+	end := p.newest().end
+	for oldest := p.list[0]; len(p.list) > 2 && (end-oldest.end >= p.keep || end-oldest.start-p.keep > p.keep/8); oldest = p.list[0] {
 		p.mu.Lock()
 		p.list = p.list[1:]
 		p.mu.Unlock()
-		if err := errors.Join(oldest.Close(), p.files.Remove(p.nameOf(oldest.end)), p.files.SyncDir(dir)); err != nil {
+		if err := errors.Join(oldest.Close(), p.files.Remove(p.nameOf(oldest.end)), p.files.SyncDir(filepath.Dir(p.path))); err != nil {
 			return err
 		}
 	}

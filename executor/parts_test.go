@@ -109,3 +109,24 @@ func TestOldEventsGoAndAReaderIsToldSo(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFileKeepsOverAnEighthMore(t *testing.T) {
+	t.Parallel()
+	const keep = 9 << 20
+	files, dir := disk.NewMemory(1), t.TempDir()
+	s := newSums(dir, files, func(c *Config) { c.KeepBytes = keep })
+	s.padding = MaxEvent
+	must(0, s.open())
+	defer s.Close()
+	for end := 1000; end <= 6000; end += 1000 {
+		must(0, errors.Join(s.feed(end, unevenCall), s.Sync()))
+		for _, p := range []*parts{&s.log.file, &s.mail.file} {
+			if size := p.newest().end - p.start(); size > keep+keep/8 {
+				t.Errorf("it keeps %d bytes of %s", size, p.path)
+			}
+		}
+	}
+	if size := s.log.end() - s.log.file.start(); size < keep {
+		t.Errorf("it keeps only %d bytes of the log", size)
+	}
+}

@@ -17,6 +17,8 @@ type Message[E any] struct {
 	Events []Numbered[E] `json:"events"`
 	// Next is where to resume: the reader now has all its owner's events with lower numbers, from where it began.
 	Next uint64 `json:"next"`
+	// History names the rules that made the events before Next. Give it with Next, and a copy that has others refuses the stream.
+	History string `json:"history"`
 	// Executed is how many positions the venue has executed.
 	Executed uint64 `json:"executed"`
 }
@@ -46,18 +48,21 @@ type reader struct {
 	offset int
 	wake   chan struct{}
 	idle   bool
+	from   *cursor // or nil
+	// A reader is live once it has been idle. Before that, it is old if one message could not take all its events.
+	live, old bool
 }
 
-// join adds a reader, unless the mail is not open or has maxStreams. With no number, the reader gets only new events.
-func (m *mail) join(owner tag, from *uint64) *reader {
+// join adds a reader, unless the mail is not open or has no room. With no cursor, the reader must first call skipOld.
+func (m *mail) join(owner tag, from *cursor) *reader {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.ready || m.streams == maxStreams {
+	if !m.ready || m.streams == m.room {
 		return nil
 	}
-	r := &reader{owner: owner, next: m.Next, block: -1, wake: make(chan struct{}, 1)}
+	r := &reader{owner: owner, next: m.Next, block: -1, wake: make(chan struct{}, 1), from: from}
 	if from != nil {
-		r.next = *from
+		r.next = from.number
 	}
 	if m.watches[owner] == nil {
 		m.watches[owner] = &watch{after: m.Next}
@@ -66,6 +71,17 @@ func (m *mail) join(owner tag, from *uint64) *reader {
 	m.streams++
 	m.serving.Add(1)
 	return r
+}
+
+// skipOld waits until the copy has caught up, and moves a reader past the events that may have been told before it joined.
+func (m *mail) skipOld(ctx context.Context, r *reader) error {
+	select {
+	case <-m.caughtUp:
+		r.next = max(r.next, m.firstNew)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (m *mail) leave(r *reader) {
@@ -98,7 +114,7 @@ func (m *mail) rest(r *reader) bool {
 		return false
 	}
 	if m.skipToEnd(r); !r.idle {
-		r.idle, w.idle = true, append(w.idle, r)
+		r.idle, r.live, w.idle = true, true, append(w.idle, r)
 	}
 	return true
 }
@@ -120,17 +136,26 @@ func (m *mail) inMemory(r *reader) *mailState {
 // read takes a reader through at most one block.
 func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (result reading, err error) {
 	m.mu.Lock()
-	message := Message[any]{Events: []Numbered[any]{}, Executed: m.executed}
+	if r.from != nil {
+		if err := m.check(r.from); err != nil {
+			m.mu.Unlock()
+			return result, err
+		}
+	}
+	message, eras := Message[any]{Events: []Numbered[any]{}, Executed: m.executed}, m.Eras
 	if m.rest(r) {
-		message.Next = r.next
+		message.Next, message.History = r.next, eras.nameAt(r.next)
 		m.mu.Unlock()
 		text, err := json.Marshal(message)
 		return reading{text, true, true}, err
 	}
 	var bucket []byte
-	turns, blocks, first, end := m.diskTurns, m.Blocks, m.First, m.Next
-	if block := m.inMemory(r); block != nil {
-		turns, bucket, first, end = m.liveTurns, block.Buckets[r.owner.bucket()], block.First, block.Next
+	turns, blocks, first, end := m.oldTurns, m.Blocks, m.First, m.Next
+	block := m.inMemory(r)
+	if block != nil {
+		if bucket, first, end = block.Buckets[r.owner.bucket()], block.First, block.Next; r.live || !r.old {
+			turns = m.liveTurns
+		}
 	}
 	m.mu.Unlock()
 	select {
@@ -139,7 +164,7 @@ func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (re
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
-	if turns == m.diskTurns {
+	if block == nil {
 		if bucket, first, end, err = m.readSealed(r, blocks, first); err != nil {
 			return result, err
 		}
@@ -148,7 +173,7 @@ func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (re
 	for r.offset < len(bucket) {
 		e, length := cutRecord(bucket[r.offset:], first)
 		if size >= messageBytes {
-			upTo = e.number
+			upTo, r.old = e.number, true
 			break
 		}
 		if r.offset += length; e.owner == r.owner && e.number >= r.next {
@@ -158,7 +183,7 @@ func (m *mail) read(ctx context.Context, r *reader, decode func([]byte) any) (re
 	if r.next = max(r.next, upTo); r.block < blocks && r.next >= end {
 		r.block, r.offset = r.block+1, 0
 	}
-	message.Next, result.empty = r.next, size == 0
+	message.Next, message.History, result.empty = r.next, eras.nameAt(r.next), size == 0
 	result.message, err = json.Marshal(message)
 	return result, err
 }

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,13 +38,23 @@ func (s Snapshot) String() string {
 	return fmt.Sprintf("position %d with %d released has the hash %v", s.Position, s.Released, s.Hash)
 }
 
-// saver has at most one snapshot under way. Its goroutine owns kept and rested until it closes done.
+// saver has at most one snapshot under way. Its goroutine owns kept, took and rested until it closes done.
 type saver struct {
 	done     chan struct{}
+	told     chan struct{} // closed once Config.Saved has had every snapshot so far
+	took     time.Duration
 	rested   time.Time
 	at       Snapshot // the last that was begun, without its hash
 	kept     kept
 	imported bool
+	isOld    bool // release 0.7.0 wrote the snapshot that was loaded
+}
+
+// waitUntilTold must not be called with the tables locked, since Config.Saved may read them.
+func (s *saver) waitUntilTold() {
+	if s.wait(); s.told != nil {
+		<-s.told
+	}
 }
 
 func (s *saver) wait() {
@@ -95,7 +106,9 @@ func (x *Executor) save() {
 	state, s, began := x.state, &x.saver, time.Now()
 	state.Tables = nil
 	for _, region := range x.store.Regions {
-		state.Tables = append(state.Tables, region.Freeze())
+		if shape := region.Freeze(); shape.Cells > 0 || !strings.HasPrefix(shape.Name, ownNoncesTable) { // release 0.7.0 has no such table to hash
+			state.Tables = append(state.Tables, shape)
+		}
 	}
 	var thaw sync.WaitGroup
 	thaw.Go(func() {
@@ -105,21 +118,32 @@ func (x *Executor) save() {
 	})
 	records := x.grants.Records()
 	x.grants.Shelved()
-	done, snapshot := make(chan struct{}), x.progress()
-	x.shelf.saving, s.done, s.at = records, done, snapshot
+	done, told, earlier, snapshot := make(chan struct{}), make(chan struct{}), s.told, x.progress()
+	k := kept{Records: records, Shelved: x.shelf.take(records), OldRules: x.oldRules, RefusedRevocation: x.refusedRevocation}
+	s.done, s.told, s.at = done, told, snapshot
 	x.publisher.send(job{then: func(logged int64, mail mailState) {
-		defer close(done)
-		if thaw.Wait(); x.sound.Err() != nil {
-			return
+		defer close(told)
+		thaw.Wait()
+		k.Logged, k.Mail = logged, mail
+		s.kept = k
+		saved := x.sound.Err() == nil && x.writeOrFail(&state, began)
+		snapshot.Hash = s.kept.Hash
+		if close(done); earlier != nil {
+			<-earlier
 		}
-		s.kept = kept{Logged: logged, Mail: mail, Records: records, Shelved: s.kept.Shelved}
-		if err := x.write(&state, &s.kept); err != nil {
-			x.fail(fmt.Errorf("saving to %s: %w", x.config.Dir, err))
-			return
-		}
-		s.rested = time.Now().Add(restFactor * time.Since(began))
-		if snapshot.Hash = s.kept.Hash; x.config.Saved != nil {
+		if saved && x.config.Saved != nil {
 			x.config.Saved(snapshot)
 		}
 	}})
+}
+
+func (x *Executor) writeOrFail(frozen *state, began time.Time) bool {
+	s := &x.saver
+	if err := x.write(frozen, &s.kept); err != nil {
+		x.fail(fmt.Errorf("saving to %s: %w", x.config.Dir, err))
+		return false
+	}
+	took := time.Since(began)
+	s.took, s.rested = took, time.Now().Add(restFactor*min(took, s.took)) // one slow snapshot says little of the next
+	return true
 }

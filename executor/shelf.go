@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/maphash"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,13 +14,7 @@ import (
 	"slices"
 
 	"go.etcd.io/bbolt"
-
-	"tidewater/executor/internal/flat"
-	"tidewater/protocol"
 )
-
-// filterBits is the size of a shelf's filter. With 2 million grants, it passes 1 key in 60 that has none.
-const filterBits = 1 << 27
 
 var shelfBucket = []byte("grants")
 
@@ -29,9 +24,20 @@ type shelf struct {
 	db *bbolt.DB
 	// saving has the records of the last snapshot, which may not be in db yet.
 	saving map[string][]byte
-	// filter has a bit set for each key with a record, which spares most plain keys a read. It is nil if there are none.
-	filter []uint64
-	err    error // of the first Get that failed
+	// sums has the checksum of each record, and total their sum. So no damage to the file can hide a record, or bring back an older one.
+	sums  map[nameHash]uint32
+	total uint32
+	err   error // of the first Get that failed
+}
+
+// nameHash stands for a record's name. It is long enough for no two to be the same.
+type nameHash [3]uint32
+
+var nameSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashName(name string) nameHash {
+	first, second := maphash.String(nameSeeds[0], name), maphash.String(nameSeeds[1], name)
+	return nameHash{uint32(first), uint32(first >> 32), uint32(second)}
 }
 
 // guarded turns the panic of a damaged or unreadable page into an error.
@@ -69,6 +75,9 @@ func (s *shelf) open(path string, records map[string][]byte, sum uint32) (count 
 			return 0, err
 		}
 	}
+	if err := checkPages(path); err != nil {
+		return 0, err
+	}
 	if err := guarded(func() (err error) {
 		s.db, err = bbolt.Open(path, 0o600, nil)
 		return err
@@ -78,34 +87,33 @@ func (s *shelf) open(path string, records map[string][]byte, sum uint32) (count 
 	if err := s.put(records); err != nil {
 		return 0, err
 	}
+	s.sums, s.total = map[nameHash]uint32{}, 0
 	err = s.view(func(bucket *bbolt.Bucket) error {
 		return bucket.ForEach(func(name, stored []byte) error {
-			var key protocol.PublicKey
-			if len(name) == 2*len(key) && key.UnmarshalText(name) == nil {
-				s.note(&key)
-			}
 			record, err := unseal(name, stored)
-			sum, count = sum-checksum(name, record), count+1
+			s.note(string(name), record)
 			return err
 		})
 	})
-	if err == nil && sum != 0 {
+	if err == nil && s.total != sum {
 		return 0, ErrDamaged
 	}
-	return count, err
+	return len(s.sums), err
 }
 
-func (s *shelf) note(key *protocol.PublicKey) {
-	if s.filter == nil {
-		s.filter = make([]uint64, filterBits/64)
+func (s *shelf) note(name string, record []byte) {
+	hash, sum := hashName(name), checksum([]byte(name), record)
+	s.total += sum - s.sums[hash]
+	s.sums[hash] = sum
+}
+
+// take makes records the shelf's, before they are put in its file. It returns the sum of all.
+func (s *shelf) take(records map[string][]byte) uint32 {
+	for name, record := range records {
+		s.note(name, record)
 	}
-	bit := flat.Hash(key) % filterBits
-	s.filter[bit/64] |= 1 << (bit % 64)
-}
-
-func (s *shelf) mayHave(key *protocol.PublicKey) bool {
-	bit := flat.Hash(key) % filterBits
-	return s.filter != nil && s.filter[bit/64]&(1<<(bit%64)) != 0
+	s.saving = records
+	return s.total
 }
 
 func (s *shelf) view(read func(*bbolt.Bucket) error) error {
@@ -124,43 +132,30 @@ func (s *shelf) Get(name string) []byte {
 	if record := s.saving[name]; record != nil {
 		return record
 	}
-	record, err := s.read(name)
-	s.err = cmp.Or(s.err, err)
-	return record
-}
-
-// read trusts no page of the file. A record is absent only if it would stand between two sound ones.
-func (s *shelf) read(name string) (record []byte, err error) {
-	err = s.view(func(bucket *bbolt.Bucket) error {
-		cursor := bucket.Cursor()
-		next, stored := cursor.Seek([]byte(name))
-		found, err := unseal(next, stored)
-		if string(next) == name || err != nil {
-			record = slices.Clone(found)
-			return err
-		}
-		back := cursor.Prev
-		if next == nil {
-			back = cursor.Last
-		}
-		previous, stored := back()
-		if string(previous) >= name || next != nil && string(next) < name {
-			return ErrDamaged
-		}
-		_, err = unseal(previous, stored)
+	sum, has := s.sums[hashName(name)]
+	if !has {
+		return nil
+	}
+	var record []byte
+	err := s.view(func(bucket *bbolt.Bucket) error {
+		found, err := unseal([]byte(name), bucket.Get([]byte(name)))
+		record = slices.Clone(found)
 		return err
 	})
-	return record, err
+	if err == nil && (record == nil || checksum([]byte(name), record) != sum) {
+		err = ErrDamaged
+	}
+	s.err = cmp.Or(s.err, err)
+	return record
 }
 
 func seal(name, record []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(record), checksum(name, record))
 }
 
-// unseal checks what a cursor gave, which is nil past either end.
 func unseal(name, stored []byte) ([]byte, error) {
 	record := stored[:max(len(stored)-crc32.Size, 0)]
-	if name != nil && !slices.Equal(seal(name, record), stored) {
+	if !slices.Equal(seal(name, record), stored) {
 		return nil, ErrDamaged
 	}
 	return record, nil
@@ -188,16 +183,4 @@ func checksum(name, record []byte) uint32 {
 		return 0
 	}
 	return crc32.Update(crc32.ChecksumIEEE(name), crc32.IEEETable, record)
-}
-
-// change returns what putting records would add to the sum of all checksums.
-func (s *shelf) change(records map[string][]byte) (change uint32, err error) {
-	for name, record := range records {
-		old, err := s.read(name)
-		if err != nil {
-			return 0, err
-		}
-		change += checksum([]byte(name), record) - checksum([]byte(name), old)
-	}
-	return change, nil
 }

@@ -168,9 +168,9 @@ func TestAFullShelfTakesNoNewKeyAndLetsNoRevokedOneTrade(t *testing.T) {
 		}{
 			{desk, granted, "granted"}, {desk, granted, "granted"}, {desk, revoke(withheld), "revoked"}, {desk, revoke(withheld), "revoked"},
 			{spare, until(spare, 50), "granted"}, // which fills it
-			{late, until(late, 50), noRoom}, {desk, revoke(late), noRoom}, {withheld, until(withheld, 50), "the key is revoked"},
+			{late, until(late, 50), noRoom}, {desk, revoke(late), "revoked"}, {withheld, until(withheld, 50), "the key is revoked"},
 			{spare, until(spare, 99), "granted"}, {spare, revoked, "revoked"}, {spare, revoked, "revoked"},
-			{desk, []byte("1"), "the key is revoked"}, {spare, []byte("1"), wallet.Account().String()}, {late, until(late, 50), noRoom},
+			{desk, []byte("1"), "the key is revoked"}, {spare, []byte("1"), wallet.Account().String()}, {keyOf(4), until(keyOf(4), 50), noRoom},
 		} {
 			if got := must(s.send(step.key, step.payload)); !strings.Contains(got, step.want) {
 				t.Errorf("position %d: got %q, want %q", position, got, step.want)
@@ -185,11 +185,46 @@ func TestAFullShelfTakesNoNewKeyAndLetsNoRevokedOneTrade(t *testing.T) {
 		return s.saved[len(s.saved)-1]
 	}
 	dir := t.TempDir()
-	if steady, restarted := play(t.TempDir(), false), play(dir, true); steady != restarted || steady.Grants != limit+1 {
+	if steady, restarted := play(t.TempDir(), false), play(dir, true); steady != restarted || steady.Grants != limit+2 {
 		t.Errorf("the copies saved %#v and %#v", steady, restarted)
 	}
-	if err := limited(dir, 100).open(); err == nil || !strings.Contains(err.Error(), "cannot rise") {
-		t.Errorf("raising a limit that was reached gives %v", err)
+	s := limited(dir, 100)
+	must(0, s.open())
+	defer s.Close()
+	if got := must(s.send(late, until(late, 50))) + must(s.send(keyOf(4), until(keyOf(4), 50))); !strings.Contains(got, "the key is revoked") || !strings.Contains(got, "granted") {
+		t.Errorf("once the limit has risen, a revoked key and a new one get %q", got)
+	}
+}
+
+func TestAVenueThatRefusedARevocationTakesNewKeysUnderANewName(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	named := func(grants int, name string, former ...string) *sums {
+		return newSums(dir, nil, func(c *Config) { c.Grants, c.Venue.Name, c.Venue.FormerNames = grants, name, former })
+	}
+	s := named(1, "sums")
+	must(0, s.open())
+	s.grants.Recorded = 1 + leastSpare // as if strangers had filled it
+	if got := must(s.send(desk, revoked)); !strings.Contains(got, grant.ErrNoRoom.Error()) {
+		t.Fatalf("a revocation gets %q", got)
+	}
+	if must(0, s.Close()); named(9, "sums").open() == nil || named(9, "sums 2").open() == nil {
+		t.Fatal("the limit rose with no change of name")
+	}
+	s = named(9, "sums 2", "sums")
+	must(0, s.open())
+	fresh := must(wallet.Grant(s.config.Venue, keyOf(1), (2 * today).Time()))
+	for _, step := range []struct {
+		key     protocol.PublicKey
+		payload []byte
+		want    string
+	}{{desk, granted, "did not sign"}, {keyOf(1), fresh, "granted"}, {desk, must(wallet.Revoke(testVenue, keyOf(1))), "revoked"}} {
+		if got := must(s.send(step.key, step.payload)); !strings.Contains(got, step.want) {
+			t.Errorf("got %q, want %q", got, step.want)
+		}
+	}
+	if must(0, s.Close()); named(9, "sums", "sums 2").open() == nil {
+		t.Error("it took its former name again")
 	}
 }
 
@@ -218,7 +253,7 @@ func BenchmarkShelf(b *testing.B) {
 			for range maxUnshelved {
 				table.Revoked[fmt.Sprintf("%064x/%v", count, desk)], count = true, count+1
 			}
-			sum += must(s.change(table.Records()))
+			sum = s.take(table.Records())
 			must(0, s.put(table.Records()))
 		}
 		must(0, s.view(func(bucket *bbolt.Bucket) error {

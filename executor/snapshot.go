@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -18,9 +19,15 @@ import (
 )
 
 // A snapshot file has the magic line, a section with the state, the cells of each table, and a section with what is kept.
-// A section is a u32 length, that much JSON, and its CRC-32. The state's hash is the SHA-256 of all before the last section.
-// The number in the line rises with each change of the format or of this package's rules.
-const snapshotMagic = "tidewater executor 1\n"
+// A section is a u32 length, that much JSON, and its CRC-32. The number in the line rises with each change of the format or of this
+// package's rules. The state's hash is the SHA-256 of all before the last section, with the oldMagic as its line.
+const snapshotMagic, oldMagic = "tidewater executor 2\n", "tidewater executor 1\n"
+
+func newStateHash() hash.Hash {
+	h := sha256.New()
+	h.Write([]byte(oldMagic))
+	return h
+}
 
 // kept is the part of a snapshot that may differ among copies.
 type kept struct {
@@ -31,6 +38,10 @@ type kept struct {
 	// Records are the grants and revocations since the snapshot before. Shelved is the sum of the shelf, once it has them.
 	Records map[string][]byte `json:"records"`
 	Shelved uint32            `json:"shelved"`
+
+	OldRules *oldRules `json:"old_rules"`
+	// RefusedRevocation says that a revocation may have found no room, since the venue took its name.
+	RefusedRevocation bool `json:"refused_revocation"`
 }
 
 func writeSection(to io.Writer, value any) error {
@@ -75,31 +86,24 @@ func (u uncached) Create(name string) (disk.File, error) {
 
 // write makes a frozen state durable, and then moves its grants to the shelf.
 func (x *Executor) write(s *state, k *kept) error {
-	change, err := x.shelf.change(k.Records)
-	if err != nil {
-		return fmt.Errorf("%s: %w", shelfFile, err)
-	}
-	k.Shelved += change
 	if err := x.mail.file.sync(); err != nil {
 		return err
 	}
 	if err := x.config.files.SyncDir(x.config.Dir); err != nil { // the other files may be new
 		return err
 	}
-	err = disk.Replace(uncached{x.config.files}, x.path(snapshotFile), func(to io.Writer) error {
-		file, hash := bufio.NewWriterSize(to, 4<<20), sha256.New()
+	err := disk.Replace(uncached{x.config.files}, x.path(snapshotFile), func(to io.Writer) error {
+		file, hash := bufio.NewWriterSize(to, 4<<20), newStateHash()
 		hashed := io.MultiWriter(file, hash)
-		if _, err := io.WriteString(hashed, snapshotMagic); err != nil {
+		if _, err := file.WriteString(snapshotMagic); err != nil {
 			return err
 		}
 		if err := writeSection(hashed, s); err != nil {
 			return err
 		}
 		for _, region := range x.store.Regions {
-			for part := range slices.Chunk(region.Frozen(), 256<<10) {
-				if _, err := hashed.Write(part); err != nil {
-					return err
-				}
+			if err := region.WriteFrozen(hashed); err != nil {
+				return err
 			}
 		}
 		hash.Sum(k.Hash[:0])
@@ -108,7 +112,10 @@ func (x *Executor) write(s *state, k *kept) error {
 	if err != nil {
 		return err
 	}
-	return x.shelf.put(k.Records)
+	if err := x.shelf.put(k.Records); err != nil {
+		return fmt.Errorf("%s: %w", shelfFile, err)
+	}
+	return nil
 }
 
 // load reads the folder's snapshot, and reports whether it has one.
@@ -131,11 +138,11 @@ func (x *Executor) load() (found bool, err error) {
 }
 
 func (x *Executor) read(file *io.SectionReader) error {
-	hash, magic := sha256.New(), make([]byte, len(snapshotMagic))
+	hash, magic := newStateHash(), make([]byte, len(snapshotMagic))
 	hashed := io.TeeReader(file, hash)
-	if _, err := io.ReadFull(hashed, magic); err != nil {
+	if _, err := io.ReadFull(file, magic); err != nil {
 		return err
-	} else if string(magic) != snapshotMagic {
+	} else if x.saver.isOld = string(magic) == oldMagic; string(magic) != snapshotMagic && !x.saver.isOld {
 		return fmt.Errorf("it begins with %q, so a later release wrote it, or %w", magic, ErrDamaged)
 	}
 	var saved state
@@ -144,7 +151,7 @@ func (x *Executor) read(file *io.SectionReader) error {
 	}
 	if saved.Network != x.state.Network {
 		return errors.New("it belongs to another network")
-	} else if saved.Rules.Name != x.state.Rules.Name {
+	} else if saved.Rules.Name != x.state.Rules.Name && !slices.Contains(x.state.Rules.FormerNames, saved.Rules.Name) {
 		return fmt.Errorf("it belongs to the venue %q", saved.Rules.Name)
 	}
 	for _, table := range saved.Tables {

@@ -150,7 +150,7 @@ func TestABadRequestGetsItsReason(t *testing.T) {
 	for r := s.mail.join(tag{}, nil); r != nil; r = s.mail.join(tag{}, nil) {
 		readers = append(readers, r)
 	}
-	if check(owner, http.StatusServiceUnavailable, "10,000 streams"); len(readers) != maxStreams {
+	if check(owner, http.StatusServiceUnavailable, fmt.Sprint(s.mail.room, " streams")); len(readers) != s.mail.room {
 		t.Errorf("%d readers joined", len(readers))
 	}
 	for _, r := range readers {
@@ -162,8 +162,8 @@ func TestALiveReaderNeedsNoDisk(t *testing.T) {
 	t.Parallel()
 	s := openSums(t, t.TempDir(), disk.NewMemory(1))
 	s.padding = MaxEvent
-	for range cap(s.mail.diskTurns) { // readers of old events have them all
-		s.mail.diskTurns <- struct{}{}
+	for range cap(s.mail.oldTurns) { // readers of old events have them all
+		s.mail.oldTurns <- struct{}{}
 	}
 	r := s.mail.join(tagOf(keyOf(1)), nil)
 	defer s.mail.leave(r)
@@ -187,5 +187,29 @@ func TestAWalletsAddressNamesItsAccount(t *testing.T) {
 	must(s.send(desk, granted))
 	if got := receive(t, dial(t, s, fmt.Sprintf("owner=0x%X&from=0", wallet.Address))); len(got.Events) != 1 {
 		t.Errorf("it gets %+v", got)
+	}
+}
+
+func TestAReaderOfOldEventsInMemoryTakesNoLiveTurns(t *testing.T) {
+	t.Parallel()
+	s := openSums(t, t.TempDir(), disk.NewMemory(1))
+	s.padding = MaxEvent
+	live, old := s.mail.join(tagOf(keyOf(0)), &cursor{}), s.mail.join(tagOf(keyOf(0)), &cursor{})
+	defer s.mail.leave(live)
+	defer s.mail.leave(old)
+	must(s.mail.read(t.Context(), live, s.config.Decode))
+	must(0, errors.Join(s.feed(100, unevenCall), s.Sync()))
+	must(s.mail.read(t.Context(), old, s.config.Decode))
+	for r, taken := range map[*reader]chan struct{}{old: s.mail.liveTurns, live: s.mail.oldTurns} {
+		for range cap(taken) {
+			taken <- struct{}{}
+		}
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		for result := (reading{}); !result.idle; {
+			result = must(s.mail.read(ctx, r, s.config.Decode))
+		}
+		for stop(); len(taken) > 0; {
+			<-taken
+		}
 	}
 }

@@ -30,7 +30,7 @@ func (o *Orders[T]) CancelAllAfter(call *Call, wait time.Duration) error {
 	switch {
 	case isNew && wait == 0:
 		return nil
-	case isNew && o.switches.Len() >= o.switchesFor(call):
+	case isNew && o.switches.Len() >= o.switchesFor(call), owner == 0 && o.accounts.Full():
 		return ErrFull
 	}
 	owner = o.accountOf(&call.Owner)

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"tidewater/executor/internal/flat"
@@ -26,6 +27,9 @@ type waiter struct {
 	Taker    flat.Ref
 }
 
+// served is the Taker of a cancel that has taken effect before its turn.
+const served flat.Ref = math.MaxUint32
+
 // Hold delays an order that the current call has just placed, and that would take liquidity. Any cancel that
 // every honest operator had received within the delay then goes first. If it fails, it closes the order.
 func (o *Orders[T]) Hold(order *Order[T]) error {
@@ -40,13 +44,42 @@ func (o *Orders[T]) Hold(order *Order[T]) error {
 
 // doom makes the cancel of a held taker wait behind it, so that a taker cannot back out.
 func (o *Orders[T]) doom(order *Order[T]) {
-	order.doomed = true
+	if !order.doomed {
+		order.doomed, o.firstCancels[order.id] = true, o.popped+o.waiting.Len()
+	}
 	o.waiting.Push(waiter{Time: o.x.cause.time, Position: o.x.cause.position, Name: order.Name})
+}
+
+// findFirstCancels rebuilds firstCancels from the queue.
+func (o *Orders[T]) findFirstCancels() {
+	doomed := map[Name]flat.Ref{}
+	for i := range o.waiting.Len() {
+		if w := o.waiting.Peek(i); w.Taker == 0 {
+			if taker := doomed[w.Name]; taker != 0 {
+				o.firstCancels[taker] = i
+				delete(doomed, w.Name)
+			}
+		} else if order := o.heldBy(w); order != nil && order.doomed {
+			doomed[order.Name] = w.Taker
+		}
+	}
+}
+
+// heldBy returns a waiter's taker for reading, unless the venue has closed it.
+func (o *Orders[T]) heldBy(w *waiter) *Order[T] {
+	if w.Taker == served {
+		return nil
+	}
+	if order := o.open.Peek(w.Taker); order.held && order.Position == w.Position {
+		return order
+	}
+	return nil
 }
 
 // settle executes what is due at a settled time. A deadline counts as a taker that is due just then. So the order
 // of the steps depends only on the state, and a copy that learns the time in smaller steps takes the same ones.
-func (o *Orders[T]) settle(settled protocol.Stamp) {
+// Copies get different certificates, so only an entry may show that the rules differ.
+func (o *Orders[T]) settle(settled protocol.Stamp, atEntry bool) {
 	delay := o.config.Delay
 	for x := o.x; ; x.state.Released++ {
 		first := o.waiting.Peek(0)
@@ -56,15 +89,25 @@ func (o *Orders[T]) settle(settled protocol.Stamp) {
 			if x.cause = (cause{a.SetAt, a.Deadline - protocol.SpanOf(delay)}); !protocol.Releases(settled, x.cause.time, delay) {
 				return
 			}
+			if !o.hasPassed(settled, a.Deadline) && (!atEntry || x.NewRules()) {
+				return
+			}
 			o.trip(owner)
 		case first != nil && protocol.Releases(settled, first.Time, delay):
 			x.cause = cause{first.Position, first.Time}
 			o.fetchTakers()
+			o.popped++
 			o.release(o.waiting.Pop())
 		default:
 			return
 		}
 	}
+}
+
+// hasPassed reports whether a settled time vouches for a deadline. After a stall, it vouches only for a span past the last entry.
+func (o *Orders[T]) hasPassed(settled, deadline protocol.Stamp) bool {
+	last := o.x.state.Time
+	return deadline <= last+protocol.SpanOf(o.config.Delay) || protocol.Releases(settled, last, (deadline-last).Duration())
 }
 
 func (o *Orders[T]) release(w waiter) {
@@ -74,10 +117,10 @@ func (o *Orders[T]) release(w waiter) {
 		}
 		return
 	}
-	order := o.open.At(w.Taker)
-	if !order.held || order.Position != w.Position { // the venue has closed it
+	if o.heldBy(&w) == nil {
 		return
 	}
+	order := o.open.At(w.Taker)
 	if order.held = false; order.swept {
 		order.swept = false
 		o.unlist(order)
@@ -85,6 +128,18 @@ func (o *Orders[T]) release(w waiter) {
 	}
 	if o.config.Release != nil {
 		o.config.Release(order)
+	}
+	if order.doomed && !order.held {
+		o.cancelRest(order)
+	}
+}
+
+// cancelRest cancels what is left of a released taker. It is now a resting order, whose cancel goes before all the takers that still wait.
+func (o *Orders[T]) cancelRest(order *Order[T]) {
+	first := o.waiting.At(o.firstCancels[order.id] - o.popped)
+	if delete(o.firstCancels, order.id); o.x.NewRules() {
+		first.Taker, o.x.cause = served, cause{first.Position, first.Time}
+		o.cancel(order)
 	}
 }
 

@@ -63,6 +63,8 @@ type Venue struct {
 	Network protocol.Hash
 	// Name tells apart the venues of one network. Wallets show it.
 	Name string
+	// FormerNames are those that the venue had before. Revocations that were signed for them still count, and grants do not.
+	FormerNames []string
 	// Origins are the sites on which passkeys may sign, such as "https://trade.example".
 	Origins []string
 	// MaxKeys is how many grants and revocations a Table with no Shelf takes from owners that are not opened. Zero means a million.
@@ -112,7 +114,15 @@ func Parse(payload []byte) (*Message, error) {
 func (m *Message) Revokes() bool { return m.Expiry == 0 }
 
 // Verify checks only that the owner signed m for a venue. Table.Apply calls it.
-func (m *Message) Verify(venue Venue) error { return m.proof.verify(venue, m) }
+func (m *Message) Verify(venue Venue) error {
+	err := m.proof.verify(venue, m)
+	for _, venue.Name = range venue.FormerNames {
+		if err != nil && m.Revokes() && m.proof.verify(venue, m) == nil {
+			return nil
+		}
+	}
+	return err
+}
 
 func (m *Message) expiryMs() uint64 { return uint64(m.Expiry / protocol.Millisecond) }
 

@@ -46,8 +46,11 @@ type Table struct {
 	Unshared int `json:"unshared,omitempty"`
 	// MaxRecords bounds a Shelf, unless it is zero. Recorded counts the keys that are granted and those that are revoked, on the Shelf
 	// too, so set it on loading. From MaxRecords on, only opened owners can name a new key. Any that has a grant can still
-	// be revoked, which at most doubles the count. Never raise a limit that was reached: a grant could then outlive its refused revocation.
+	// be revoked, which at most doubles the count. Once a revocation has got ErrNoRoom, raise the limit
+	// only with a new Venue.Name: a withheld grant could otherwise outlive its revocation.
 	MaxRecords, Recorded int `json:"-"`
+	// SpareRecords is room past MaxRecords for the revocations of keys that have no grant yet.
+	SpareRecords int `json:"-"`
 
 	verdicts map[string]*error // by payload
 }
@@ -121,10 +124,14 @@ func put[K comparable, V any](table *map[K]V, key K, value V) {
 func (t *Table) admit(entry protocol.Entry, sender protocol.PublicKey, m *Message) error {
 	terms, known := t.terms(m.Key)
 	owned := known && terms.Owner == m.Owner
+	room := t.MaxRecords
+	if m.Revokes() {
+		room += t.SpareRecords
+	}
 	switch named, opened := t.Opened[m.Owner]; {
 	case t.Shelf == nil && !opened && !owned && t.size()-t.Unshared >= cmp.Or(t.Venue.MaxKeys, defaultMaxKeys):
 		return errFull
-	case t.MaxRecords > 0 && t.Recorded >= t.MaxRecords && !opened && !t.names(m):
+	case t.MaxRecords > 0 && t.Recorded >= room && !opened && !t.names(m):
 		return ErrNoRoom
 	case m.Revokes():
 		return nil

@@ -21,6 +21,7 @@ import (
 	"tidewater/examples/orderbook/book"
 	"tidewater/executor"
 	"tidewater/grant"
+	"tidewater/internal/config"
 	"tidewater/protocol"
 )
 
@@ -30,6 +31,10 @@ var (
 	via         = flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
 	origin      = flag.String("origin", "http://localhost:8000", "the `site` on which passkeys may sign grants; give every copy and every restart the same")
 	keepResults = flag.Bool("keep-results", false, "go on from a folder that an earlier release's rules made")
+	grants      = flag.Int("grants", 0, "how many grants and revocations to keep, if not 67,108,864")
+	names       = flag.String("name", "orderbook", "the `name` that owners sign in their grants, and then any former ones, with commas")
+	stopAt      = flag.Uint64("stop-at", 0, "the `position` before which every copy stops, for a change of rules")
+	newRules    = flag.Uint64("new-rules-from", 0, "the `position` at which every copy of a book that began under release 0.7.0 leaves that release's rules")
 	keepMiB     = flag.Int64("keep-mib", 64<<10, "how many `MiB` of the log to keep, and of the owners' events")
 	listen      = flag.String("listen", "", "the `address` at which to stream each owner's events, such as 127.0.0.1:7300")
 )
@@ -48,11 +53,7 @@ func run(ctx context.Context) error {
 	if flag.NArg() > 0 {
 		return fmt.Errorf("it takes only flags, and got %q", flag.Arg(0))
 	}
-	text, err := os.ReadFile(*genesisPath)
-	if err != nil {
-		return err
-	}
-	genesis, err := protocol.ParseGenesis(text)
+	genesis, err := config.ReadGenesis(*genesisPath)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,11 @@ func follow(ctx context.Context, b *book.Book, network *client.Client) error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Following from position %d.\n", b.Next())
-	return b.Run(ctx, network)
+	if err := b.Run(ctx, network); !errors.Is(err, executor.ErrStopped) {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Stopped at position %d.\n", b.Next())
+	return nil
 }
 
 func unlessStopped(ctx context.Context, err error) error {
@@ -95,12 +100,16 @@ func open(ctx context.Context, network *client.Client) (*book.Book, error) {
 	if err := shareLog(); err != nil {
 		return nil, err
 	}
+	all := strings.Split(*names, ",")
 	return book.Open(executor.Config{
-		Dir:       *dir,
-		Venue:     grant.Venue{Network: network.Genesis().Network(), Origins: []string{*origin}},
-		KeepBytes: min(*keepMiB, 1<<40) << 20,
-		Output:    os.Stdout,
-		Saved:     func(s executor.Snapshot) { fmt.Fprintf(os.Stderr, "Saved: %v.\n", s) },
+		Dir:          *dir,
+		Venue:        grant.Venue{Network: network.Genesis().Network(), Name: all[0], FormerNames: all[1:], Origins: []string{*origin}},
+		Grants:       *grants,
+		KeepBytes:    min(*keepMiB, 1<<40) << 20,
+		StopAt:       *stopAt,
+		NewRulesFrom: *newRules,
+		Output:       os.Stdout,
+		Saved:        func(s executor.Snapshot) { fmt.Fprintf(os.Stderr, "Saved: %v.\n", s) },
 	}, book.Earlier{KeepResults: *keepResults, Follow: func(from uint64, handle func(protocol.Entry, protocol.Call) error) error {
 		fmt.Fprintln(os.Stderr, "Checking the feed for payloads that the earlier book ignored. -keep-results skips this.")
 		return network.Follow(ctx, from, func(page *protocol.Proven) error {

@@ -64,26 +64,47 @@ func TestAForgottenGuestsOrderStillCountsAsAnAccount(t *testing.T) {
 	r.expect("10001 ignored 3b6a27bc/0: the key has traded for itself, so grant a fresh one\n")
 }
 
-func TestAFullSideGivesUpItsWorstOrder(t *testing.T) {
+// quoteFrom has each of many free keys place an offer.
+func quoteFrom(r *rig, first, count int, payload string) string {
+	r.flood(count, protocol.Entry{}, func(i int) protocol.Call {
+		return protocol.Call{Account: freeKey(first + i), Nonce: 1, Payload: []byte(payload)}
+	})
+	return r.events()
+}
+
+func TestAFloodPushesOutNoOrderFromBeforeIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
-	r.flood(maxResting, protocol.Entry{}, func(i int) protocol.Call {
-		return protocol.Call{Account: taker.Public(), Nonce: uint64(i), Payload: []byte("sell 1 at 999")}
-	})
-	r.events()
+	play(t, r, 0, step{maker, 1, "sell 1 at 999", "resting maker/1: sell 1 at 999"})
+	for price := 3; price > 0; price-- {
+		if events := quoteFrom(r, price*maxResting, maxResting, fmt.Sprint("sell 1 at ", price)); strings.Contains(events, "maker") {
+			t.Fatal("the maker's order was dropped")
+		}
+	}
+	if r.resting != 2*maxResting {
+		t.Errorf("%d orders rest", r.resting)
+	}
+}
+
+func TestAFullSideGivesUpItsWorstSpareOrder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	quoteFrom(r, 0, 2*maxResting-2, "sell 1 at 99")
+	play(t, r, 0, step{taker, 1, "sell 1 at 999", "resting taker/1: sell 1 at 999"}, step{taker, 2, "sell 1 at 999", "resting taker/2: sell 1 at 999"})
+	r.restart()
 	play(t, r, 0, step{maker, 1, "sell 1 at 999", "dropped maker/1: the book is full"},
-		step{maker, 2, "sell 1 at 9", "resting maker/2: sell 1 at 9|dropped taker/9999: the book is full"})
+		step{maker, 2, "sell 1 at 9", "resting maker/2: sell 1 at 9|dropped taker/2: the book is full"},
+		step{maker, 3, "cancel 2", "cancelled maker/2"},
+		step{maker, 4, "sell 1 at 9", "resting maker/4: sell 1 at 9"},
+		step{maker, 5, "sell 1 at 9", "resting maker/5: sell 1 at 9|dropped taker/1: the book is full"})
 }
 
 func TestAFloodOfOrdersShutsNoMarket(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
 	r.resting = crowded // as if other markets had them
-	r.flood(sureResting+1, protocol.Entry{}, func(i int) protocol.Call {
-		return protocol.Call{Account: taker.Public(), Nonce: uint64(i), Payload: []byte("BT sell 1 at 999")}
-	})
-	if events := r.events(); strings.Count(events, "resting") != sureResting || !strings.HasSuffix(events, "dropped taker/500: the book is full\n") {
+	if events := quoteFrom(r, 0, 2*sureResting+1, "BT sell 1 at 999"); strings.Count(events, "resting") != 2*sureResting || !strings.HasSuffix(events, "the book is full\n") {
 		t.Errorf("the events end with %q", events[len(events)-100:])
 	}
-	play(t, r, 0, step{maker, 1, "BT sell 1 at 9", "resting maker/1: sell 1 at 9 in BT|dropped taker/499: the book is full"})
+	play(t, r, 0, step{maker, 1, "BT sell 1 at 9", "resting maker/1: sell 1 at 9 in BT|dropped e7030001/1: the book is full"})
 }

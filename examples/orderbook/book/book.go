@@ -40,7 +40,8 @@ type Book struct {
 	sides   [markets][2]side
 	resting int
 
-	requests [8]parsed // by position
+	delay    time.Duration // of takers, or zero for the executor's default
+	requests [8]parsed     // by position
 	scratch  []byte
 }
 
@@ -62,7 +63,7 @@ func (b *Book) open(config executor.Config, begin func() error) error {
 	config.Granted, config.Refused, config.Line, config.Decode = b.tellGrant, b.reject, appendLine, decode
 	b.Executor = executor.New(config)
 	b.orders = executor.NewOrders(b.Executor, executor.OrdersConfig[terms]{
-		Limit: maxOrders, Release: b.take, Cancelled: b.cancel, Missed: b.tellMiss, Tripped: b.tellTrip,
+		Limit: maxOrders, Delay: b.delay, Release: b.take, Cancelled: b.cancel, Missed: b.tellMiss, Tripped: b.tellTrip,
 		Ahead: b.readAhead, Near: b.fetchAround,
 	})
 	if err := b.Open(b.execute); err != nil {

@@ -209,3 +209,20 @@ func TestABookWithSharedNoncesKeepsItsResults(t *testing.T) {
 		d.send(deskA, 0, "cancelled 09000000/5\n", "cancel 5")
 	}
 }
+
+func TestAKeyThatIsGrantedAfterAConversionSharesNoNonces(t *testing.T) {
+	t.Parallel()
+	venue, key, granted, _ := grantVectors()
+	owner, shared := must(grant.Parse(granted)).Owner, make([]uint64, nonceWindow)
+	for i := range shared {
+		shared[i] = nonceAt(protocol.Second) + uint64(i)
+	}
+	d := &desks{newRig(t, func(r *rig) {
+		grants := grant.Table{Grants: map[protocol.PublicKey]grant.Terms{deskA: {Owner: owner, Expiry: protocol.MaxStamp}}}
+		r.config.Venue, r.past = venue, &executor.Past{Grants: grants, Nonces: map[protocol.PublicKey][]uint64{owner: shared}}
+	}), 100 * protocol.Second}
+	d.send(key, 0, "granted", string(granted))
+	d.restart()
+	d.quote(key, 1, 20)
+	d.send(deskA, 1, executor.ErrNonceTooLow.Error(), "sell 1 at 9")
+}

@@ -183,9 +183,9 @@ func (s *earlierState) differsFromReplay(dir string, earlier Earlier) (bool, err
 	if s.Version < 3 || s.Shelved != 0 || len(s.Book.Spent) >= earlierAccounts {
 		return s.Next > 0, nil
 	}
-	first, last, overflowed, err := scanLog(filepath.Join(dir, "events.log"), s.Logged)
-	if err != nil || overflowed || first > last {
-		return overflowed, err
+	first, last, differs, err := scanLog(filepath.Join(dir, "events.log"), s.Logged)
+	if err != nil || differs || first > last {
+		return differs, err
 	}
 	// Anybody could send today's payloads before they had a meaning. A plain key's "cancel NONCE of KEY" still has none.
 	err = earlier.Follow(first, func(entry protocol.Entry, call protocol.Call) error {
@@ -197,14 +197,15 @@ func (s *earlierState) differsFromReplay(dir string, earlier Earlier) (bool, err
 		}
 		return nil
 	})
-	if errors.Is(err, errFoundNew) || errors.Is(err, errNoneNew) || protocol.CodeOf(err) == protocol.CodePruned { // nobody can replay what is pruned
-		return errors.Is(err, errFoundNew), nil
+	if errors.Is(err, errFoundNew) || errors.Is(err, errNoneNew) || protocol.CodeOf(err) == protocol.CodePruned { // other nodes may still have what is pruned
+		return !errors.Is(err, errNoneNew), nil
 	}
 	return false, err
 }
 
-// scanLog returns the first and last positions that an earlier book took for no order, and whether it ever dropped a taker.
-func scanLog(path string, size int64) (first, last uint64, overflowed bool, err error) {
+// scanLog returns the first and last positions that an earlier book took for no order, and whether it shows a rule that has changed since:
+// a limit that was reached, or the cancel of a taker that may have met later orders.
+func scanLog(path string, size int64) (first, last uint64, differs bool, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, 0, false, err
@@ -212,12 +213,28 @@ func scanLog(path string, size int64) (first, last uint64, overflowed bool, err 
 	defer file.Close()
 	first = math.MaxUint64
 	lines := bufio.NewScanner(io.LimitReader(file, size))
-	for lines.Scan() {
+	var next uint64              // above the position of every line so far
+	remains := map[string]bool{} // of takers, by name
+	for lines.Scan() && !differs {
 		word, rest, _ := strings.Cut(lines.Text(), " ")
-		if position, err := strconv.ParseUint(word, 10, 64); err == nil && strings.HasSuffix(rest, errNoOrder.Error()) {
-			first, last = min(first, position), position
+		position, err := strconv.ParseUint(word, 10, 64)
+		if err != nil {
+			continue
 		}
-		overflowed = overflowed || strings.HasSuffix(rest, executor.ErrTooManyTakers.Error())
+		verb, subject, _ := strings.Cut(rest, " ")
+		switch name, reason, _ := strings.Cut(subject, ": "); {
+		case reason == errNoOrder.Error():
+			first, last = min(first, position), position
+		case verb == "resting" && position < next:
+			remains[name] = true
+		case verb == "trade" && position+1 < next:
+			remains[strings.Split(reason, " ")[0]] = true
+		case verb == "cancelled", verb == "nothing":
+			differs = remains[strings.TrimPrefix(name, "to cancel at ")]
+		default:
+			differs = verb == "dropped" || reason == executor.ErrNonceTooLow.Error() || strings.Contains(reason, "grant")
+		}
+		next = max(next, position+1)
 	}
-	return first, last, overflowed, lines.Err()
+	return first, last, differs, lines.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,10 +16,10 @@ import (
 	"tidewater/protocol"
 )
 
-// release is what the program of release 0.6.0 made of a real feed: see testdata/README.md.
+// release is what the book of a release made of a feed: see testdata/README.md.
 type release struct {
-	Network protocol.Hash
-	Feed    []struct {
+	Network, Hash protocol.Hash
+	Feed          []struct {
 		Entry protocol.Entry
 		Call  protocol.Call
 	}
@@ -26,13 +27,30 @@ type release struct {
 }
 
 func loadRelease(name string) *release {
-	r := &release{dir: filepath.Join("testdata", "f6eab41c", name)}
+	r := &release{dir: filepath.Join("testdata", name)}
 	must(0, json.Unmarshal(must(os.ReadFile(filepath.Join(r.dir, "feed.json"))), r))
 	return r
 }
 
+// never is a position that no test reaches.
+const never = 1 << 60
+
+func (rel *release) file(name string) string {
+	return string(must(os.ReadFile(filepath.Join(rel.dir, name))))
+}
+
+func (rel *release) from(position uint64) iter.Seq2[protocol.Entry, protocol.Call] {
+	return func(yield func(protocol.Entry, protocol.Call) bool) {
+		for _, p := range rel.Feed[position:] {
+			if !yield(p.Entry, p.Call) {
+				return
+			}
+		}
+	}
+}
+
 func (rel *release) replay(r *rig) {
-	r.config.Venue.Network = rel.Network
+	r.config.Venue.Network, r.config.NewRulesFrom = rel.Network, never
 	r.earlier.Follow = func(from uint64, handle func(protocol.Entry, protocol.Call) error) error {
 		for _, position := range rel.Feed[from:] {
 			if err := handle(position.Entry, position.Call); err != nil {
@@ -59,12 +77,12 @@ func (rel *release) finish(r *rig) string {
 
 func TestAStoredBookOfTheReleaseGoesOnAsItDid(t *testing.T) {
 	t.Parallel()
-	for name, hasGrants := range map[string]bool{"plain": false, "grants": true} {
-		rel := loadRelease(name)
-		if needsChoice(t, rel.stored) != hasGrants {
-			t.Errorf("%s: only a book with grants needs -keep-results", name)
+	for _, name := range []string{"plain", "grants"} {
+		rel := loadRelease("f6eab41c/" + name)
+		if !needsChoice(t, rel.stored) {
+			t.Errorf("%s: a book that cancelled the rest of a taker needs -keep-results", name)
 		}
-		upgraded, want := newRig(t, rel.stored), string(must(os.ReadFile(filepath.Join(rel.dir, "whole.log"))))
+		upgraded, want := newRig(t, rel.stored), rel.file("whole.log")
 		if held := upgraded.orders.Len() - upgraded.resting; held == 0 || upgraded.resting == 0 {
 			t.Errorf("%s: it has %d held takers and %d resting orders", name, held, upgraded.resting)
 		}
@@ -80,17 +98,45 @@ func TestAStoredBookOfTheReleaseGoesOnAsItDid(t *testing.T) {
 	}
 }
 
+// withLog gives a rig a state of release 0.6.0 that has a log, and a feed that gives one payload or else an error.
+func withLog(log, payload string, err error) func(*rig) {
+	return func(r *rig) {
+		withVersion3(fmt.Sprintf(`"logged":%d,"book":{}`, len(log)))(r)
+		must(0, os.WriteFile(filepath.Join(r.config.Dir, "events.log"), []byte(log), 0o644))
+		r.earlier.Follow = func(_ uint64, handle func(protocol.Entry, protocol.Call) error) error {
+			if err != nil {
+				return err
+			}
+			return handle(protocol.Entry{}, protocol.Call{Payload: []byte(payload)})
+		}
+	}
+}
+
+const ignoredLine = "0 ignored 01000000/1: not an order\n"
+
 func TestABookThatIgnoredOneOfTodaysPayloadsGoesOnOnlyByChoice(t *testing.T) {
 	t.Parallel()
-	for _, payload := range []string{"cancel all", "cancel all after 1", "BT buy 1 at 1", "BT cancel 1"} {
-		rel := loadRelease("plain")
-		for i := range rel.Feed {
-			if call := &rel.Feed[i].Call; string(call.Payload) == "hello" {
-				call.Payload = []byte(payload)
-			}
+	for _, payload := range []string{"hello", "cancel all", "cancel all after 1", "BT buy 1 at 1", "BT cancel 1"} {
+		if needsChoice(t, withLog(ignoredLine, payload, nil)) != (payload != "hello") {
+			t.Errorf("it must ask only if %q has a meaning now", payload)
 		}
-		if !needsChoice(t, rel.stored) {
-			t.Errorf("it opened unasked after %q", payload)
+	}
+	if !needsChoice(t, withLog(ignoredLine, "", protocol.Errorf(protocol.CodePruned, "this follower lacks it"))) {
+		t.Error("it opened unasked, and could not read what it had ignored")
+	}
+}
+
+func TestABookThatCancelledAHeldTakerGoesOnOnlyByChoice(t *testing.T) {
+	t.Parallel()
+	const quote, trade = "0 resting a/1: sell 1 at 9\n", "1 trade 1 at 9: b/1 takes from a/1\n"
+	for log, asks := range map[string]bool{
+		quote + "1 cancelled a/1\n":                                    false,
+		quote + trade + "2 nothing to cancel at b/1\n":                 false,
+		quote + trade + "1 resting b/1: buy 1 at 9\n2 cancelled b/1\n": true,
+		quote + "2 resting a/2: sell 1 at 9\n" + trade + "1 trade 1 at 9: b/1 takes from a/2\n3 nothing to cancel at b/1\n": true,
+	} {
+		if needsChoice(t, withLog(log, "", nil)) != asks {
+			t.Errorf("asking must be %v after\n%s", asks, log)
 		}
 	}
 }
@@ -102,10 +148,7 @@ func TestABookThatReachedAnEarlierLimitGoesOnOnlyByChoice(t *testing.T) {
 		spent = append(spent, fmt.Sprintf(`"%v":[1]`, freeKey(i)))
 	}
 	const line = "0 dropped 01000000/1: too many takers wait\n"
-	if !needsChoice(t, withVersion3(`"book":{"spent":{`+strings.Join(spent, ",")+`}}`)) || !needsChoice(t, func(r *rig) {
-		withVersion3(fmt.Sprintf(`"logged":%d,"book":{}`, len(line)))(r)
-		must(0, os.WriteFile(filepath.Join(r.config.Dir, "events.log"), []byte(line), 0o644))
-	}) {
+	if !needsChoice(t, withVersion3(`"book":{"spent":{`+strings.Join(spent, ",")+`}}`)) || !needsChoice(t, withLog(line, "", nil)) {
 		t.Error("it opened unasked")
 	}
 }
@@ -130,7 +173,7 @@ func TestAStateOfTheReleaseKeepsItsGrants(t *testing.T) {
 
 func TestADamagedEarlierStateIsRefusedAndCostsNoEvent(t *testing.T) {
 	t.Parallel()
-	r := prepareRig(t, loadRelease("plain").stored)
+	r := prepareRig(t, loadRelease("f6eab41c/plain").stored)
 	path, logPath := filepath.Join(r.config.Dir, earlierFile), filepath.Join(r.config.Dir, "events.log")
 	sound, log := must(os.ReadFile(path)), must(os.ReadFile(logPath))
 	want := must(json.Marshal(must(decodeEarlier(sound))))

@@ -12,7 +12,11 @@ func (b *Book) crosses(t *terms) bool {
 func (b *Book) take(taker *order) {
 	// Makers that came later go last, or its trader could back out with a better offer of its own.
 	b.trade(taker, taker.Position)
-	if b.trade(taker, math.MaxUint64); taker.Data.Quantity > 0 {
+	// To what is left of it they are takers, so its cancel goes before them. The executor applies that as soon as it rests.
+	if !taker.Withdrawn() || taker.Data.Quantity == 0 || !b.crosses(&taker.Data) || !b.NewRules() {
+		b.trade(taker, math.MaxUint64)
+	}
+	if taker.Data.Quantity > 0 {
 		b.rest(taker, released)
 	} else {
 		b.orders.Close(taker)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/executor"
 	"tidewater/grant"
@@ -43,6 +44,7 @@ type rig struct {
 	config  executor.Config
 	earlier Earlier
 	past    *executor.Past
+	delay   time.Duration // with a past
 	output  strings.Builder
 }
 
@@ -69,7 +71,7 @@ func (r *rig) restart() {
 		r.Book = must(Open(r.config, r.earlier))
 		return
 	}
-	r.Book = new(Book)
+	r.Book = &Book{delay: r.delay}
 	must(0, r.open(r.config, func() error { return r.Import(*r.past) }))
 }
 

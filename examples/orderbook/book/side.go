@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxResting bounds each side of a market.
+	// maxResting bounds the orders of a side that no other can push out. As many spare places go to the best of those that come later.
 	maxResting = 10_000
-	// Once crowded orders rest in all markets, a side grows only to sureResting. So no flood shuts a market.
+	// Once crowded orders rest in all markets, both kinds grow only to sureResting. So no flood shuts a market.
 	crowded, sureResting = 3_000_000, 500
 )
 
@@ -22,6 +22,11 @@ const (
 	direct   = iota // orders that rested as they came
 	released        // what is left of takers
 )
+
+// spare is added to the Queue of an order that has a spare place.
+const spare = 0x80
+
+func (t *terms) queue() uint8 { return t.Queue &^ spare }
 
 type queue struct{ first, last executor.OrderID }
 
@@ -35,6 +40,7 @@ type level struct {
 type side struct {
 	levels []level // by rank, so the best is last
 	count  int
+	spares []executor.OrderID // the worst first
 	// worst and best repeat the ranks at its ends, which saves reading them.
 	worst, best uint64
 }
@@ -103,24 +109,52 @@ func (s *side) levelOf(rank uint64) int {
 	return at
 }
 
-// rest puts an order that crosses no other on its side. A full side drops its worst order.
+func (b *Book) isFull(count int) bool {
+	return count >= maxResting || count >= sureResting && b.resting >= crowded
+}
+
+// rest puts an order on its side. Orders cost nothing, so a flood must neither push out those that came before it, nor shut out better ones.
 func (b *Book) rest(o *order, kind uint8) {
 	s := b.side(o.Data.Market, o.Data.Sells)
-	full := s.count >= maxResting || s.count >= sureResting && b.resting >= crowded
-	if full && o.Data.rank() <= s.worst {
+	var worst *order
+	full := b.isFull(s.count - len(s.spares))
+	if full && !b.NewRules() {
+		worst, full = b.worstOf(s), false
+	} else if full && b.isFull(len(s.spares)) {
+		worst = b.orders.Get(s.spares[0])
+	}
+	if worst != nil && o.Data.rank() <= worst.Data.rank() {
 		b.drop(o, errSideFull)
 		return
 	}
-	b.enqueue(o, kind, 2*b.Next()+1-uint64(kind)) // a taker is released just before the call at Next
-	if b.tellOrder(o, &event{kind: resting}); full {
-		queues := &s.levels[0].queues
-		worst := b.orders.Get(queues[direct].last)
-		if other := b.orders.Get(queues[released].last); worst == nil || other != nil && other.Data.Arrival > worst.Data.Arrival {
-			worst = other
-		}
+	if b.enqueue(o, kind, 2*b.Next()+1-uint64(kind)); full { // a taker is released just before the call at Next
+		o.Data.Queue |= spare
+		s.spares = slices.Insert(s.spares, b.placeAmongSpares(s, o), o.ID())
+	}
+	if b.tellOrder(o, &event{kind: resting}); worst != nil {
 		b.unrest(worst)
 		b.drop(worst, errSideFull)
 	}
+}
+
+// worstOf returns the order that a full side dropped under release 0.7.0.
+func (b *Book) worstOf(s *side) *order {
+	queues := &s.levels[0].queues
+	worst := b.orders.Get(queues[direct].last)
+	if other := b.orders.Get(queues[released].last); worst == nil || other != nil && other.Data.Arrival > worst.Data.Arrival {
+		return other
+	}
+	return worst
+}
+
+func (b *Book) compareSpare(id executor.OrderID, o *order) int {
+	other := b.orders.Get(id)
+	return cmp.Or(cmp.Compare(other.Data.rank(), o.Data.rank()), cmp.Compare(o.Data.Arrival, other.Data.Arrival), cmp.Compare(o.Position, other.Position))
+}
+
+func (b *Book) placeAmongSpares(s *side, o *order) int {
+	at, _ := slices.BinarySearchFunc(s.spares, o, b.compareSpare)
+	return at
 }
 
 func (b *Book) enqueue(o *order, kind uint8, arrival uint64) {
@@ -141,7 +175,10 @@ func (b *Book) unrest(o *order) {
 	t := &o.Data
 	s := b.side(t.Market, t.Sells)
 	s.count--
-	b.resting--
+	if b.resting--; t.Queue&spare != 0 {
+		at := b.placeAmongSpares(s, o)
+		s.spares = slices.Delete(s.spares, at, at+1)
+	}
 	if t.Before != 0 {
 		b.orders.Get(t.Before).Data.After = t.After
 	}
@@ -154,10 +191,10 @@ func (b *Book) unrest(o *order) {
 	at := s.levelOf(t.rank())
 	l := &s.levels[at]
 	if t.Before == 0 {
-		l.queues[t.Queue].first = t.After
+		l.queues[t.queue()].first = t.After
 	}
 	if t.After == 0 {
-		l.queues[t.Queue].last = t.Before
+		l.queues[t.queue()].last = t.Before
 	}
 	if l.queues == [2]queue{} {
 		if s.setLevels(slices.Delete(s.levels, at, at+1)); 4*len(s.levels)+64 < cap(s.levels) {
@@ -172,15 +209,17 @@ func (b *Book) rebuildSides() {
 		t := &o.Data
 		s := b.side(t.Market, t.Sells)
 		s.count++
-		b.resting++
+		if b.resting++; t.Queue&spare != 0 {
+			s.spares = slices.Insert(s.spares, b.placeAmongSpares(s, o), o.ID())
+		}
 		if t.Before != 0 && t.After != 0 {
 			continue
 		}
 		at := s.levelOf(t.rank())
-		if q := &s.levels[at].queues[t.Queue]; t.Before == 0 {
+		if q := &s.levels[at].queues[t.queue()]; t.Before == 0 {
 			q.first = o.ID()
 		}
-		if q := &s.levels[at].queues[t.Queue]; t.After == 0 {
+		if q := &s.levels[at].queues[t.queue()]; t.After == 0 {
 			q.last = o.ID()
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 )
 
 type padded struct {
@@ -79,7 +81,7 @@ func TestAFrozenStateIsUntouchedByLaterChanges(t *testing.T) {
 			defer close(done)
 			for i, r := range live.Regions {
 				r.Thaw()
-				if err := loaded.Regions[i].Load(shapes[i], bytes.NewReader(r.Frozen())); err != nil {
+				if err := loaded.Regions[i].Load(shapes[i], bytes.NewReader(frozen(r))); err != nil {
 					done <- err
 					return
 				}
@@ -108,7 +110,35 @@ func TestPaddingIsSavedAsZeros(t *testing.T) {
 	copy(r.live, bytes.Repeat([]byte{0xff}, r.CellBytes))
 	value.Small, value.Large = 0, 0
 	r.Freeze()
-	if r.Thaw(); !bytes.Equal(r.Frozen(), make([]byte, r.CellBytes)) {
-		t.Errorf("it is saved as %x", r.Frozen())
+	if r.Thaw(); !bytes.Equal(frozen(r), make([]byte, r.CellBytes)) {
+		t.Errorf("it is saved as %x", frozen(r))
+	}
+}
+
+func frozen(r *Region) []byte {
+	var all bytes.Buffer
+	_ = r.WriteFrozen(&all) // a Buffer takes all
+	return all.Bytes()
+}
+
+// collector collects garbage before it reads what it is given.
+type collector struct{ bytes.Buffer }
+
+func (c *collector) Write(p []byte) (int, error) {
+	for range 3 {
+		runtime.GC()
+		time.Sleep(time.Millisecond) // for the cleanups
+	}
+	return c.Buffer.Write(p)
+}
+
+func TestARegionStaysMappedWhileItIsWritten(t *testing.T) {
+	a := newArray[uint8](new(Store), "bytes", 1)
+	a.push(7)
+	a.Freeze()
+	a.Thaw()
+	var got collector
+	if err := a.WriteFrozen(&got); err != nil || got.String() != "\x07" {
+		t.Errorf("it wrote %q, with %v", got.String(), err)
 	}
 }

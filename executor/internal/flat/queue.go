@@ -41,6 +41,9 @@ func (q *Queue[T]) Peek(before int) *T {
 	return &q.ring.cells[q.cell(before)]
 }
 
+// At is Peek for a value that is there, and that may be changed until the next Freeze.
+func (q *Queue[T]) At(before int) *T { return q.ring.at(q.cell(before)) }
+
 // Pop removes the oldest value, and returns it.
 func (q *Queue[T]) Pop() T {
 	first, s := *q.Peek(0), q.span.at(0)

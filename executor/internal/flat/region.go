@@ -7,6 +7,8 @@ import (
 	"io"
 	"math/bits"
 	"reflect"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -14,6 +16,9 @@ import (
 
 // chunkBytes is about how much is copied aside before a frozen cell changes.
 const chunkBytes = 4 << 10
+
+// writeBytes fit in the processor's cache, for a writer that reads them twice.
+const writeBytes = 256 << 10
 
 // Store is the set of regions that make up one state. The zero Store is empty.
 type Store struct {
@@ -55,7 +60,7 @@ type Region struct {
 	copying  sync.Mutex
 }
 
-// Freeze fixes the contents that Frozen will give. What it gave before must be out of use.
+// Freeze fixes the contents that WriteFrozen will write. The last call of that must have returned.
 func (r *Region) Freeze() Shape {
 	r.frozen = r.Cells * r.CellBytes
 	r.copied = make([]atomic.Bool, r.Cells>>r.chunkShift+1)
@@ -84,18 +89,25 @@ func (r *Region) Thaw() {
 	r.freezing.Store(false)
 }
 
-// Frozen returns the contents as they were at Freeze. Call it after Thaw.
-func (r *Region) Frozen() []byte {
+// WriteFrozen writes the contents as they were at Freeze. Call it after Thaw.
+func (r *Region) WriteFrozen(to io.Writer) error {
+	defer runtime.KeepAlive(r) // a slice of its memory does not keep that mapped
 	for cell := 0; cell < r.frozen && len(r.padding) > 0; cell += r.CellBytes {
 		for _, offset := range r.padding { // Go leaves any bytes there
 			r.aside[cell+offset] = 0
 		}
 	}
-	return r.aside[:r.frozen]
+	for part := range slices.Chunk(r.aside[:r.frozen], writeBytes) {
+		if _, err := to.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Load reads contents of a shape into an unused region.
 func (r *Region) Load(saved Shape, from io.Reader) error {
+	defer runtime.KeepAlive(r)
 	switch {
 	case saved.Layout != r.Layout:
 		return fmt.Errorf("the table %q holds %s, and the program has %s: keep the old type, and fill a table of another name in Upgrade", r.Name, saved.Layout, r.Layout)

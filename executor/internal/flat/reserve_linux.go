@@ -1,6 +1,7 @@
 package flat
 
 import (
+	"fmt"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -11,7 +12,8 @@ import (
 func reserve[T any](owner *T, size int) ([]byte, error) {
 	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reserving %d MiB of addresses, which take no memory until they are used: %w: "+
+			"lift the limit on addresses (ulimit -v), and do not set vm.overcommit_memory to 2", size>>20, err)
 	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // it only saves time
 	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
