@@ -13,7 +13,7 @@ A start keeps all that it holds up to the tips of the blocks in its log.
 
 **What was not enough.** Counting the 8 s back from the final head, and not from the clock, passed the same test in one line. But liars can hide finality for longer than that, and then reveal it.
 
-**Tests.** `TestVotersThatJoinAfterABlackoutKeepWhatTheyVotedFor`, and two in `internal/core/lane/kept_test.go`.
+**Tests.** `TestVotersThatReturnAfterABlackoutKeepWhatTheyVotedFor`, and two in `internal/core/lane/kept_test.go`.
 
 **Cost.** A joiner holds what it voted for until it picks a later checkpoint. No format or agreed rule changed.
 

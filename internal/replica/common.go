@@ -24,7 +24,7 @@ type common struct {
 	seat  seat
 	state State
 	head  protocol.Result // the highest that is known to be final
-	// parked says that the work in the log waits until it is known whether a join will pass over it: see unpark.
+	// parked says that the relays in the log wait until it is known whether a join will pass over them: see unpark.
 	parked bool
 
 	pool     *pool.Pool

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/join"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/budget"
@@ -142,7 +143,9 @@ func BenchmarkLate(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			d := newBurst(b, c.late, c.trailing)
-			d.execution.joining.restoring = c.trailing
+			if c.trailing {
+				d.joinUpTo(join.Restoring)
+			}
 			d.forecast.behind.Store(c.trailing)
 			d.measure(b, c.behind)
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/join"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
@@ -195,7 +196,7 @@ func TestAPeerIsNotChargedForASegmentThatCameTwice(t *testing.T) {
 // A liar could otherwise keep the node too busy ever to reach the head.
 func TestANodeThatTrailsStillChargesForFalseSegments(t *testing.T) {
 	b := newBench(t)
-	b.execution.joining.restoring = true
+	b.joinUpTo(join.Restoring)
 	b.noteState()
 	b.deliver(1, b.sealed(1, pool.Short, singles(1000)...))
 	w, futile := b.exchange.inbox.queueOf(1, 1).waiting[0], &b.exchange.inbox.senders[1].futile

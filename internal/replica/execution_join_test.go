@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/join"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
@@ -13,18 +14,29 @@ import (
 	"tidewater/protocol"
 )
 
-// Its vote may be in the certificate, and nobody else may have the bodies.
-func TestAJoinArchivesWhatTheNodeHadSealed(t *testing.T) {
+// joinUpTo takes the join's machine to a phase.
+func (b *bench) joinUpTo(phase join.Phase) {
+	facts := join.Facts{Behind: true, Offer: join.Offer{Height: 1, Vouched: true, Whole: phase >= join.Settling, Proved: phase == join.Restoring}}
+	for b.execution.joining.Phase() != phase {
+		b.execution.joining.Step(facts)
+	}
+}
+
+// Its vote may be in the certificate, and nobody else may have the bodies. A kill between the two must not keep only the checkpoint.
+func TestAJoinArchivesWhatTheNodeHadSealedBeforeItStoresTheCheckpoint(t *testing.T) {
 	b := newBench(t)
+	b.Start()
 	item := signedItem(t, b.Genesis, 2)
 	sealed := firstSealed(t, b.Genesis, b.frame, item)
 	b.recorder.Bodies(sealed.Txs)
 	s := &step{block: sealed.Block, hash: sealed.Block.Hash(), work: work{ordered: new(ledger.Ordered), sealed: sealed}}
 	b.execution.chain.steps, b.execution.chain.ordering, b.execution.chain.ordered, b.execution.chain.sealing, b.execution.chain.sealed = []*step{s}, 1, 1, 1, 1
 
-	state, err := b.execution.rebuild(sealed.Checkpoint, func(from, to uint64) ([]protocol.Entry, error) { return sealed.Entries[from:to], nil })
-	must(t, err)
-	b.execution.jump(state, &protocol.Certificate{Commit: protocol.Commit{Block: s.hash, Result: sealed.Result}})
+	b.execution.pledged = sealed.Block.Height
+
+	certificate := &protocol.Certificate{Commit: protocol.Commit{Block: protocol.Hash{1}, Result: sealed.Result}}
+	proof := &protocol.Proven{Certificate: certificate, Entries: sealed.Entries, Proof: sealed.Span.ProveRange(0, 1)}
+	b.execution.restoreJoined(&catchup.Joined{Certificate: certificate, Checkpoint: ledger.GenesisCheckpoint(b.Genesis), Proofs: []*protocol.Proven{proof}})
 	for _, release := range b.sent.unsynced {
 		release()
 	}
@@ -38,7 +50,8 @@ func TestAJoinArchivesWhatTheNodeHadSealed(t *testing.T) {
 
 func TestAJoinerFetchesNoOldDataWhileNothingBecomesFinal(t *testing.T) {
 	ex := &newBench(t).execution
-	ex.now.Since, ex.joining.joinedAt = startYield, startYield
+	ex.now.Since = startYield
+	ex.joining.Landed(startYield, false)
 	ex.now.Clock = ex.lanes.Watermark() + maxLag
 	if ex.pause() == catchup.PauseAll {
 		t.Error("small holes wait, though the network goes on")
@@ -59,8 +72,8 @@ func TestANodeJoinsRatherThanHoldTooMuchThatLacksACertificate(t *testing.T) {
 			ex.chain.steps = append(ex.chain.steps, &step{final: true, work: work{ordered: &ledger.Ordered{Calls: 1000}}})
 		}
 		ex.chain.ordering, ex.chain.ordered, ex.chain.steps[2].certificate = 3, 3, certificate
-		if ex.tickJoining(); ex.joining.searching != (certificate == nil) {
-			t.Errorf("with the certificate %v, searching is %v", certificate, ex.joining.searching)
+		if ex.tickJoining(); ex.stuck() != (certificate == nil) {
+			t.Errorf("with the certificate %v, searching is %v", certificate, ex.stuck())
 		}
 	}
 }
@@ -92,21 +105,27 @@ func TestARestartedLaneKeepsTimeInAJoinOnceTheCutsHavePassedItsOldChain(t *testi
 	}
 }
 
-func TestAStartLeavesTheWorkInItsLogToAJoinIfTheNetworkHasGoneOn(t *testing.T) {
+func TestAStartLeavesTheRelaysInItsLogToAJoinIfTheNetworkHasGoneOn(t *testing.T) {
 	for head, parked := range map[protocol.Result]bool{{}: false, {Time: 3 * protocol.Second, Size: 450_000}: true} {
 		b := newBench(t)
 		b.parked, b.head = true, head
-		b.execution.certified(&consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash(), Cut: make([]consensus.Tip, b.Genesis.N())})
-		step := func() (ordering bool) {
-			b.unpark()
-			b.execution.execute()
-			return b.execution.chain.ordering > 0
+		if b.unpark(); !b.parked {
+			t.Error("it relays before it has heard from its peers")
 		}
-		if step() {
-			t.Error("it orders before it has heard from its peers")
-		}
-		if b.ready(); step() == parked {
+		if b.ready().unpark(); b.parked != parked {
 			t.Errorf("with the head at %+v, parked is %t", head, b.parked)
+		}
+	}
+}
+
+func TestAJoinHoldsUpOnlyTheBlocksThatTheNodeCannotHaveCommittedTo(t *testing.T) {
+	for pledged := range uint64(2) {
+		b := newBench(t)
+		b.execution.pledged = pledged
+		b.execution.certified(&consensus.Block{Height: 1, Parent: b.execution.chain.base.Block.Hash(), Cut: make([]consensus.Tip, b.Genesis.N())})
+		b.joinUpTo(join.Fetching)
+		if b.execution.execute(); uint64(b.execution.chain.ordering) != pledged {
+			t.Errorf("with %d blocks pledged, it orders %d", pledged, b.execution.chain.ordering)
 		}
 	}
 }

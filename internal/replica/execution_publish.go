@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,12 +38,15 @@ type retained struct {
 	logEnd     wal.Loc // when it became final
 }
 
-// committed notes this operator's commit. The sync that lets it out is all that the block's page needs.
-func (ex *execution) committed(block protocol.Hash) {
-	for _, s := range ex.chain.steps[ex.chain.published:] {
-		if s.hash == block {
-			s.committed = ex.Log.End()
+// publishFinal publishes all the steps that are sealed and proved.
+func (ex *execution) publishFinal() {
+	for steps := ex.chain.toPublish(); steps != nil; steps = ex.chain.toPublish() {
+		if s := steps[len(steps)-1]; s.certificate.Result != s.sealed.Result {
+			ex.Env.Fail(fmt.Errorf("this operator's result for block %d differs from the quorum's", s.block.Height))
+			return
 		}
+		ex.publish(steps)
+		ex.guardCheckpoint()
 	}
 }
 

@@ -25,9 +25,9 @@ func (ex *execution) restore(last *history.Checkpoint, state ledgerState) error 
 	if state.orderer == nil || state.checkpoint.Block.Height != checkpoint.Block.Height {
 		state, err = ex.rebuildHeld(checkpoint)
 	}
-	if protocol.CodeOf(err) != 0 {
-		// The node had joined, and stopped before it had the feed's recent past.
-		// Starting from nothing, it finds itself behind and joins again.
+	if protocol.CodeOf(err) != 0 && last != nil {
+		// The node had joined, and stopped before it had the feed's recent past. It starts from nothing, and fetches that.
+		ex.joining.hollow = &storedCheckpoint{checkpoint, last.Certificate}
 		state, err = ex.rebuild(ledger.GenesisCheckpoint(ex.Genesis), nil)
 	}
 	if err != nil {
@@ -44,7 +44,21 @@ func (ex *execution) restore(last *history.Checkpoint, state ledgerState) error 
 	ex.retain(state.checkpoint, false, state.pending)
 	// Nothing that was read may be forgotten before a newer checkpoint is final.
 	ex.chain.retained[0].logEnd = max(ex.Log.Mark(wal.OwnerReplica), ex.Log.First())
-	ex.chain.retained[0].window = checkpoint.Window
+	if ex.joining.hollow != nil {
+		return ex.keepFor(checkpoint)
+	}
+	return nil
+}
+
+// keepFor has the first retained checkpoint keep the window of a stored one, and what was pending at it.
+func (ex *execution) keepFor(checkpoint *ledger.Checkpoint) error {
+	pending, err := ledger.PendingAt(ledger.Config{Genesis: ex.Genesis}, checkpoint, detached)
+	if err != nil {
+		return fmt.Errorf("cannot read the checkpoint of block %d: %w", checkpoint.Block.Height, err)
+	}
+	kept := &ex.chain.retained[0]
+	ex.pin(&kept.pins, pending)
+	kept.window, kept.pending = checkpoint.Window, append(kept.pending, pending...)
 	return nil
 }
 
@@ -55,14 +69,9 @@ func (ex *execution) resumeRetention(last, offered *history.Checkpoint) error {
 		if err != nil {
 			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
 		}
-		// Whoever joins from it needs what was pending then.
-		pending, err := ledger.PendingAt(ledger.Config{Genesis: ex.Genesis}, older, detached)
-		if err != nil {
-			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
+		if err := ex.keepFor(older); err != nil {
+			return err
 		}
-		kept := &ex.chain.retained[0]
-		ex.pin(&kept.pins, pending)
-		kept.window, kept.pending = older.Window, append(kept.pending, pending...)
 	}
 	// Retention may have to free a full disk before anything can be written.
 	ex.Archive.SetFloor(ex.chain.retained[0].logEnd, ex.chain.retained[0].window)
@@ -71,14 +80,15 @@ func (ex *execution) resumeRetention(last, offered *history.Checkpoint) error {
 
 // start returns the block of the checkpoint that was restored.
 func (ex *execution) start() *consensus.Block {
-	ex.chain.moved = ex.now.Since
+	// The log does not say which blocks had a commit, but each had a certificate first.
+	ex.chain.moved, ex.pledged = ex.now.Since, ex.machine.Status().Certified.Height
 	if base := ex.chain.base.Block; base.Height > 0 {
 		ex.noteFinalRules(base)
 	}
 	return ex.chain.base.Block
 }
 
-// restored returns that block too, and what is kept as pending with it.
+// restored returns the block of the last final checkpoint, and what is kept as pending with it.
 func (ex *execution) restored() (*consensus.Block, []*pool.Tx) {
-	return ex.chain.base.Block, ex.chain.retained[0].pending
+	return ex.chain.base.Block, ex.chain.retained[len(ex.chain.retained)-1].pending
 }

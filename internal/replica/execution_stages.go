@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
@@ -44,25 +42,18 @@ func (ex *execution) takeFinal(b *consensus.Block) {
 
 // execute moves every step as far as it can go.
 func (ex *execution) execute() {
-	if ex.tellDue(); ex.state == Joining || ex.parked || ex.edition.outdated {
+	if ex.tellDue(); ex.edition.outdated {
 		return
 	}
 	ex.foresee()
 	c := &ex.chain
-	for s, parent := c.toOrder(); s != nil && ex.order(s, parent); s, parent = c.toOrder() {
+	for s, parent := c.toOrder(); s != nil && ex.mayBegin(s) && ex.order(s, parent); s, parent = c.toOrder() {
 		c.ordering++
 	}
-	for s := c.toSeal(); s != nil && ex.seal(s); s = c.toSeal() {
+	for s := c.toSeal(); s != nil && ex.mayBegin(s) && ex.seal(s); s = c.toSeal() {
 		c.sealing++
 	}
-	for steps := c.toPublish(); steps != nil; steps = c.toPublish() {
-		if s := steps[len(steps)-1]; s.certificate.Result != s.sealed.Result {
-			ex.Env.Fail(fmt.Errorf("this operator's result for block %d differs from the quorum's", s.block.Height))
-			return
-		}
-		ex.publish(steps)
-		ex.guardCheckpoint()
-	}
+	ex.publishFinal()
 	c.notePace(ex.now.Since)
 }
 

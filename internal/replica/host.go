@@ -119,10 +119,6 @@ func (h host) Final(blocks []*consensus.Block, c *protocol.Certificate) {
 	h.execution.finalized(blocks, c)
 }
 
-func (h host) Behind(*protocol.Certificate) {
-	h.execution.startJoining("the peers no longer hold the blocks")
-}
-
 func (h host) Latest(operator int) []byte {
 	if header := h.lanes.Latest(operator); header != nil {
 		return header.Append(nil)

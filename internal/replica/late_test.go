@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/join"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/fetch"
@@ -124,7 +125,7 @@ func TestASpentPassLeavesAloneWhatTheFindStageHas(t *testing.T) {
 func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *testing.T) {
 	b, writer := newBench(t), 1
 	b.writers[writer] = lane.NewWriter(b.Genesis, writer, keyOf(writer))
-	b.execution.joining.fetching = true
+	b.joinUpTo(join.Fetching)
 	for nth := range 3 {
 		b.writers[writer].List(madeUp(nth), protocol.Stamp(nth)*protocol.Second)
 		b.hear(writer, pool.Short)
@@ -132,7 +133,7 @@ func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *tes
 	if b.pass(2 * fetch.Patience); b.counts.Wanted > 0 {
 		t.Errorf("%d runs were wanted beside the checkpoint", b.counts.Wanted)
 	}
-	b.execution.joining.fetching = false
+	b.joinUpTo(join.Restoring)
 	certificate := new(protocol.Certificate)
 	certificate.Result.Time = 2 * protocol.Second
 	b.Start()

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"tidewater/internal/core/join"
 	"tidewater/internal/core/lane"
 	"tidewater/protocol"
 )
@@ -29,7 +30,7 @@ func TestAJoiningLaneSignsOnlyIfItsDiskAndKeyAreSound(t *testing.T) {
 			return writer.Height()
 		}
 		before := seal()
-		b.execution.joining.fetching = true
+		b.joinUpTo(join.Fetching)
 		b.noteState()
 		c.befall(&b.listing.signer)
 		if signed := seal() > before; signed != c.signs || b.listing.own.mayList() {

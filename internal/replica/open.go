@@ -59,7 +59,7 @@ func (r *Replica) Start() {
 	}
 }
 
-// unpark takes up the blocks and relays that the log had under way, unless a join passes over them.
+// unpark takes up the relays that the log had under way, unless a join passes over them.
 // They are seconds of work under load, so they wait until the peers have said where the network is, or had the time to.
 func (r *Replica) unpark() {
 	switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/join"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
@@ -87,7 +88,9 @@ func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStandsOrItIsStuck(
 		}
 		seal()
 		b.listing.requireRestart()
-		b.head.Time, b.execution.joining.searching = c.head, c.stuck
+		if b.head.Time = c.head; c.stuck {
+			b.joinUpTo(join.Searching)
+		}
 		if seal(); (b.counts.LaneRestarts == 0) != c.waits {
 			t.Errorf("%+v: its lane restarted %d times", c, b.counts.LaneRestarts)
 		}
@@ -127,7 +130,7 @@ func TestOnlyABusyNetworkThatGoesOnPastACheckpointIsJoinedAtOnce(t *testing.T) {
 		{Time: 13 * protocol.Second, Size: 4000}:    false,
 		{}:                                          false,
 	} {
-		if newBench(t).execution.busySpan(own, head, ledger.CheckpointInterval) != want {
+		if newBench(t).execution.joining.Busy(own, head, ledger.CheckpointInterval) != want {
 			t.Errorf("with the head at %v and %d positions, it says %t", head.Time.Duration(), head.Size, !want)
 		}
 	}
@@ -162,37 +165,6 @@ func TestNothingIsRelayedThatAFinalBlockIsAboutToShowAsOrdered(t *testing.T) {
 	for own, want := range map[protocol.Stamp]bool{3 * protocol.Second: false, 4 * protocol.Second: true} {
 		if b.execution.chain.result.Time = own; b.listing.relays(false, 3*protocol.Second) != want || !b.listing.relays(false, b.head.Time) {
 			t.Errorf("with its ledger at %v, it relays the older run: %t", own.Duration(), !want)
-		}
-	}
-}
-
-func TestAJoinerAwaitsTheNextCheckpointOnlyWhileTheNetworkGoesOn(t *testing.T) {
-	ex := &newBench(t).execution
-	ex.now.Since, ex.now.Clock, ex.joining.beganAt = time.Second, 11500*protocol.Millisecond, 11500*protocol.Millisecond
-	ex.head = protocol.Result{Time: 11 * protocol.Second, Size: 1_000_000}
-	ex.joining.landed = true // so that no search begins
-	ex.state = Trailing
-	if ex.tickJoining(); !ex.prefersNext(10*protocol.Second) || ex.prefersNext(11*protocol.Second) {
-		t.Error("it should wait unless the checkpoint is fresh")
-	}
-	if !ex.prefersNext(10900 * protocol.Millisecond) {
-		t.Error("it takes a checkpoint that was final before it began")
-	}
-	ex.now.Since += nearHead
-	if ex.tickJoining(); ex.prefersNext(10 * protocol.Second) {
-		t.Error("it waits though nothing becomes final")
-	}
-}
-
-// One that landed 4 s behind a burst found its peers letting go of the way to the head.
-func TestAJoinerOutwaitsOneCheckpointThatHasNoCertificate(t *testing.T) {
-	const offered = 10 * protocol.Second
-	for clock, want := range map[protocol.Stamp]bool{11500: true, 13400: true, 14100: true, 15900: true, 16100: false} {
-		ex := &newBench(t).execution
-		ex.now.Clock, ex.joining.beganAt = clock*protocol.Millisecond, 11500*protocol.Millisecond
-		ex.head = protocol.Result{Time: ex.now.Clock - 600*protocol.Millisecond, Size: 1_000_000}
-		if ex.prefersNext(offered) != want {
-			t.Errorf("at %v, it waits: %t", ex.now.Clock.Duration(), !want)
 		}
 	}
 }

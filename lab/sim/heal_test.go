@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -138,21 +137,15 @@ func TestAnOperatorThatHasJustMissedWhatItsPeersKeepJoinsAtOnce(t *testing.T) {
 	})
 }
 
-// holdJoin lets an operator find a checkpoint, and loses its requests for it until release.
-func (w *world) holdJoin(laggard *machine) (fetching func() bool, release func()) {
-	const tagCatchup, kindAsk = 10, 1
-	fetching = func() bool {
-		return laggard.process != nil && w.status(laggard.index).Behind == "fetching a checkpoint"
-	}
+// holdJoin lets an operator fetch a checkpoint, and keeps it from restoring that until a time.
+func (w *world) holdJoin(laggard *machine, until time.Duration) (joining func() bool) {
 	w.network.loses = func(from, _ int, message []byte) bool {
-		return from == laggard.index && message[0] == tagCatchup && (message[2] != kindAsk || fetching())
-	}
-	return fetching, func() {
-		w.network.loses = nil
-		for _, p := range w.pairsOf(laggard.index) {
-			w.drop(p, peer.Bulk)
+		if from == laggard.index && message[0] == tagCatchup && message[2] == kindGetChunk {
+			laggard.process.stageDue[replica.Order] = max(laggard.process.stageDue[replica.Order], until)
 		}
+		return false
 	}
+	return func() bool { return laggard.process != nil && w.status(laggard.index).State == replica.Joining }
 }
 
 // Among 13 the quorum can do without its vote, but the watermark needs its lane.
@@ -164,17 +157,16 @@ func TestOrderingGoesOnWithFDeadWhileAnotherOperatorIsJoining(t *testing.T) {
 		laggard := w.machines[w.genesis.Leaders[9]]
 		w.runUntil(2 * second)
 		laggard.process.pause(7 * second)
-		fetching, release := w.holdJoin(laggard)
+		joining := w.holdJoin(laggard, 14*second+ms)
 		w.runUntil(11 * second)
 		for _, dead := range w.genesis.Leaders[10:] {
 			w.machines[dead].lose()
 		}
 		w.runUntil(12 * second)
 		size := w.judge.head.Result.Size
-		if w.runUntil(14 * second); !fetching() || w.judge.head.Result.Size == size {
+		if w.runUntil(14 * second); !joining() || w.judge.head.Result.Size == size {
 			t.Errorf("%d were ordered, and the laggard is %q", w.judge.head.Result.Size-size, w.status(laggard.index).Behind)
 		}
-		release()
 	})
 }
 
@@ -186,14 +178,13 @@ func TestADeadLeaderIsReplacedWhileAnOperatorThatTheQuorumNeedsIsJoining(t *test
 		leader, laggard := w.machines[w.genesis.Leaders[0]], w.machines[w.genesis.Leaders[4]]
 		w.runUntil(2 * second)
 		laggard.end(Kill, 10*second)
-		fetching, release := w.holdJoin(laggard)
+		joining := w.holdJoin(laggard, 16*second+ms)
 		w.runUntil(14 * second)
 		leader.lose()
 		w.runUntil(16 * second)
-		if next := w.status(w.genesis.Leaders[1]).Consensus.Leader; !fetching() || next == leader.index {
+		if next := w.status(w.genesis.Leaders[1]).Consensus.Leader; !joining() || next == leader.index {
 			t.Errorf("operator %d leads, and the laggard is %q", next, w.status(laggard.index).Behind)
 		}
-		release()
 	})
 }
 

@@ -50,6 +50,8 @@ type chain struct {
 	awaited []Name
 	pending []*protocol.Certificate
 	latest  *protocol.Certificate // the highest known, or nil
+	// earlier has certified blocks that the host may have been given before a start or a jump, and signed commits for.
+	earlier []Name
 
 	// The last keep final blocks are kept, and all from the host's checkpoint on.
 	keep       int
@@ -282,6 +284,9 @@ func (m *Machine) prune() {
 // is held above it waits to be handed over.
 func (m *Machine) rebase(base *Block) {
 	c := &m.chain
+	if len(c.ordered) > 0 {
+		c.earlier = append(c.earlier, c.tip().name())
+	}
 	for _, e := range c.finals {
 		c.open[e.hash] = e
 		if e.certificate != nil {
@@ -304,8 +309,22 @@ func (m *Machine) rebase(base *Block) {
 		c.settle(e)
 	}
 	c.executed, c.checkpoint = base.Height, base.Height
-	c.awaited = []Name{m.high.Name}
+	c.awaited = append(c.lastWhole(m.high.Rank), m.high.Name)
 	m.prune()
 	m.repair.restart(m.now)
 	m.changed = true
+}
+
+// lastWhole returns the highest of the earlier blocks below a rank whose chain is held, if there is one. A
+// later certificate may lie beyond a gap, and the host must not lose sight of what it has voted for.
+func (c *chain) lastWhole(below Rank) (last []Name) {
+	c.earlier = slices.DeleteFunc(c.earlier, func(name Name) bool { return name.Height <= c.final().Height })
+	for _, name := range slices.Backward(c.earlier) {
+		if below.Above(name.Rank) && (last == nil || name.Above(last[0].Rank)) {
+			if _, _, whole := c.trace(name.Block, name.Height); whole {
+				last = []Name{name}
+			}
+		}
+	}
+	return last
 }

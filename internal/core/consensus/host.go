@@ -70,9 +70,6 @@ type Host interface {
 	// The certificate may hold this operator's own vote, so like a message it
 	// leaves the node only once the records stored before it are durable.
 	Final(blocks []*Block, c *protocol.Certificate)
-	// Behind reports a valid certificate whose chain cannot be fetched. The host
-	// gets a checkpoint and calls Machine.Jump. It is repeated about once a second.
-	Behind(c *protocol.Certificate)
 
 	// Latest returns the newest signed lane header held from an operator, of at
 	// most MaxEvidence bytes, or nil.
@@ -118,7 +115,7 @@ type Status struct {
 	WasStale bool
 	// Voting means that the node may prepare and commit in View.
 	Voting bool
-	// Behind means that a certificate is known whose chain cannot be fetched.
+	// Behind means that a certificate is known whose chain cannot be fetched. The host should get a checkpoint, and Jump.
 	Behind bool
 	// KeyNotNew holds while an empty disk waits to be shown a history, since its key may not begin one.
 	KeyNotNew bool

@@ -50,14 +50,15 @@ type node struct {
 	// cheat, if set, changes each cut that this node proposes.
 	cheat func(parent *Block, cut []Tip)
 
-	unsynced  [][]byte
-	outbox    []func()
-	syncing   bool
-	reporting bool
-	heardAt   []time.Duration
-	acked     [protocol.MaxOperators]protocol.Stamp // the watermark that each peer says it holds
-	busyUntil time.Duration
-	fetching  bool
+	unsynced   [][]byte
+	outbox     []func()
+	syncing    bool
+	reporting  bool
+	heardAt    []time.Duration
+	acked      [protocol.MaxOperators]protocol.Stamp // the watermark that each peer says it holds
+	busyUntil  time.Duration
+	joinsAgain time.Duration
+	fetching   bool
 
 	// given has the blocks handed over, from the last final one.
 	given     []*Block
@@ -144,6 +145,10 @@ func (n *node) onTick() {
 	n.machine.Tick(n.now)
 	if err := n.machine.Status().Err; err != nil {
 		n.t.Fatalf("operator %d: %v", n.operator, err)
+	}
+	if n.machine.Status().Behind && n.now >= n.joinsAgain {
+		n.joinsAgain = n.now + time.Second
+		n.join(n.machine.chain.latest)
 	}
 	n.after(n.tick, n.onTick)
 }
@@ -330,7 +335,7 @@ func (n *node) checkpoint(b *Block) {
 	n.disk.base, n.disk.records, n.unsynced = b, n.machine.Records(b.Height), nil
 }
 
-func (n *node) Behind(c *protocol.Certificate) {
+func (n *node) join(c *protocol.Certificate) {
 	n.after(200*ms+n.joinTime, func() {
 		best := n.given[0]
 		for _, peer := range n.nodes {

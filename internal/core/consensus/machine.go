@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -161,6 +163,22 @@ func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
 		m.adoptFinal(c)
 	}
 	m.rebase(b)
+	m.advance()
+}
+
+// Prove takes a commit certificate that the host has verified, if its block is held and not final yet.
+// Unlike a message, it counts even if a higher one is known, whose chain may be lacking.
+func (m *Machine) Prove(now time.Duration, certificate *protocol.Certificate) {
+	c := &m.chain
+	if c.open[certificate.Block] == nil || m.err != nil {
+		return
+	}
+	m.now = now
+	m.adoptFinal(certificate)
+	byHeight := func(c *protocol.Certificate, height uint64) int { return cmp.Compare(c.Result.Height, height) }
+	if i, known := slices.BinarySearchFunc(c.pending, certificate.Result.Height, byHeight); !known {
+		c.pending, m.changed = slices.Insert(c.pending, i, certificate), true
+	}
 	m.advance()
 }
 

@@ -79,6 +79,7 @@ func (m *Machine) Restore(record []byte) error {
 	case *Prepared:
 		if value.Above(m.high.Rank) {
 			m.setHigh(value)
+			m.chain.earlier = append(m.chain.earlier, value.Name)
 		}
 	case *Opening:
 		if m.opening == nil || value.View > m.opening.View {

@@ -12,8 +12,7 @@ const (
 	fetchInterval = 150 * time.Millisecond
 	fetchSources  = 2
 	// A final block that stays missing for giveUpTime is taken to be pruned.
-	giveUpTime     = 1500 * time.Millisecond
-	behindInterval = time.Second
+	giveUpTime = 1500 * time.Millisecond
 
 	// Each peer may have serviceBurst of requests outstanding, at these prices.
 	serviceBurst = 200 * time.Millisecond
@@ -30,8 +29,7 @@ type repair struct {
 	wanted map[protocol.Hash]bool
 	source int
 
-	behind   bool
-	behindAt time.Duration
+	behind bool
 
 	finalAt, resentAt time.Duration
 }
@@ -84,12 +82,7 @@ func (m *Machine) fetchGaps() {
 		m.fetch(m.view.missing, false)
 	}
 
-	wasBehind := r.behind
 	r.behind = len(c.pending) > 0 && (!c.reaches(oldest.height) || m.now-r.oldest.since > giveUpTime+m.pace.slack)
-	if r.behind && (!wasBehind || m.now-r.behindAt >= behindInterval) {
-		r.behindAt = m.now
-		m.host.Behind(c.latest)
-	}
 }
 
 // fetch asks the next few peers in turn, passing over silent ones unless all are.

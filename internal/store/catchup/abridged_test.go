@@ -58,7 +58,7 @@ func TestAJoinThatAwaitsACheckpointFetchesItsWindowMeanwhile(t *testing.T) {
 	joiner := w.nodes[0]
 	joiner.Join(w.now, 1)
 	for range checkpointSteps - 2 {
-		joiner.Expect(Outlook{Size: w.current.archive.Size(), AwaitNext: true})
+		joiner.Expect(w.now, Outlook{Size: w.current.archive.Size(), AwaitNext: true})
 		w.pass(step)
 	}
 	if lacking := count(joiner.join.window.lacking(span{To: w.current.archive.Size()})); lacking > uint64(w.perStep*checkpointSteps/2) {

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	joining "tidewater/internal/core/join"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
@@ -57,12 +58,6 @@ type Config struct {
 // Status is a Service's progress, for logs and metrics.
 type Status struct {
 	Joining bool
-	// These are of the checkpoint being fetched, or 0 if none is chosen.
-	Height uint64
-	Time   protocol.Stamp
-	// Vouched says that f+1 peers offer it. Otherwise it is certified, but only
-	// liars may hold it.
-	Vouched bool
 	// Wanted counts the entries that the join still lacks, and Missing those
 	// that backfill does.
 	Wanted, Missing uint64
@@ -70,6 +65,13 @@ type Status struct {
 	FetchedBytes, ServedBytes, BadAnswers uint64
 	// Witnessed counts the positions whose signatures needed no check.
 	Witnessed uint64
+}
+
+// Target is the checkpoint that a join is fetching. It is zero if none is chosen.
+type Target struct {
+	joining.Offer
+	// Certificate is of its own block, and has been verified. It is nil for the node's own.
+	Certificate *protocol.Certificate
 }
 
 // Service is one node's catch-up. Times are monotonic, from any origin.
@@ -103,22 +105,47 @@ func New(config Config) *Service {
 	return &Service{config: config, pace: p, server: newServer(config, p), scheduler: newScheduler(config), backfill: newBackfill(config, p)}
 }
 
-// Offer makes a checkpoint available to peers. The certificate must be of the
-// checkpoint's own block. The newest few are kept, and their bytes must not change.
+// Offer makes a checkpoint available to peers, whenever the archive holds all of its window. The certificate
+// must be of the checkpoint's own block. The newest few are kept, and their bytes must not change.
 func (s *Service) Offer(now time.Duration, certificate *protocol.Certificate, checkpoint []byte) {
 	s.server.offer(now, certificate, checkpoint)
 }
 
-// Join starts to look for a checkpoint at or above a height, and pauses
-// backfill meanwhile. If a join is under way, it only raises that height.
+// Awaited reports whether a peer has long been asking for a checkpoint, and the newest here lacks some of its window.
+func (s *Service) Awaited(now time.Duration) bool { return s.server.awaited(now) }
+
+// Join starts to look for a checkpoint at or above a height. Backfill pauses while
+// one is fetched. If a join is under way, it only raises that height.
 func (s *Service) Join(now time.Duration, lowest uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.join == nil {
-		s.join = newJoin(s.config, now)
+	if s.join != nil {
+		s.join.lowest = max(s.join.lowest, lowest)
+		return
 	}
-	s.join.lowest = max(s.join.lowest, lowest)
+	s.join = newJoin(s.config, now)
+	s.join.lowest = lowest
 	s.advance(now)
+}
+
+// Recover starts a join that fetches only what the archive lacks of the window of the node's own
+// checkpoint. If the peers cannot supply that, it goes on as Join does.
+func (s *Service) Recover(now time.Duration, own *ledger.Checkpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.join = newJoin(s.config, now)
+	s.join.own = own
+	s.join.window.fit(now, own)
+}
+
+// Target describes what the join is fetching.
+func (s *Service) Target(now time.Duration) Target {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.join == nil {
+		return Target{}
+	}
+	return s.join.target(now, s.scheduler)
 }
 
 // Outlook is what a joining node knows from agreement.
@@ -127,14 +154,17 @@ type Outlook struct {
 	Size uint64
 	// AwaitNext has a join that has its checkpoint wait for a newer one, if it has a round left.
 	AwaitNext bool
+	// Unproven has the positions to fetch proofs of, sorted: see proofs.
+	Unproven []uint64
 }
 
 // Expect gives a join the latest outlook.
-func (s *Service) Expect(outlook Outlook) {
+func (s *Service) Expect(now time.Duration, outlook Outlook) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.join != nil {
 		s.join.outlook = outlook
+		s.join.proofs.want(now, outlook.Unproven)
 	}
 }
 
@@ -210,21 +240,19 @@ func (s *Service) Status() Status {
 	status.ServedBytes, status.Missing = s.server.served.Load(), count(s.config.Archive.Missing())
 	if j := s.join; j != nil {
 		status.Joining, status.Wanted = true, count(j.window.wanted())
-		if j.checkpoint != nil {
-			status.Height, status.Vouched = j.checkpoint.height(), j.checkpoint.makers() > s.config.Genesis.F()
-			status.Time = j.checkpoint.certificate.Result.Time
-		}
 	}
 	return status
 }
 
 func (s *Service) advance(now time.Duration) {
-	switch {
-	case s.join != nil:
-		s.scheduler.run(now, s.join.advance(now, s.scheduler)...)
-	case !s.yielding.Load():
-		s.scheduler.run(now, s.backfill)
+	var jobs []job
+	if s.join != nil {
+		jobs = s.join.advance(now, s.scheduler)
 	}
+	if jobs == nil && !s.yielding.Load() {
+		jobs = []job{s.backfill}
+	}
+	s.scheduler.run(now, jobs...)
 }
 
 // Handle takes a message from a peer, and keeps the bytes. It may read the

@@ -35,9 +35,11 @@ const (
 
 // Joined is all that ledger.Restore needs.
 type Joined struct {
-	// Certificate is of the checkpoint's own block.
+	// Certificate is of the checkpoint's own block. It is nil for the one that was given to Recover.
 	Certificate *protocol.Certificate
 	Checkpoint  *ledger.Checkpoint
+	// Proofs has an entry for each of Outlook.Unproven that a peer has proved, in order.
+	Proofs []*protocol.Proven
 
 	runs    []run
 	archive *archive.Archive
@@ -70,6 +72,9 @@ type join struct {
 	peers  []joinPeer
 	asked  time.Duration
 	window *window
+	proofs *proofs
+	// own is the node's last checkpoint, while only its window is being fetched. No round begins meanwhile.
+	own *ledger.Checkpoint
 
 	outlook Outlook
 	// stored is a size of the feed that peers have had the time to store, and seen the one that they will have next.
@@ -93,8 +98,9 @@ type joinPeer struct {
 }
 
 func newJoin(config Config, now time.Duration) *join {
+	w := newWindow(config)
 	return &join{
-		config: config, peers: make([]joinPeer, config.Genesis.N()), asked: now - askEvery, window: newWindow(config), started: now,
+		config: config, peers: make([]joinPeer, config.Genesis.N()), asked: now - askEvery, window: w, proofs: newProofs(w), started: now,
 		verified: map[protocol.Result]*protocol.Certificate{},
 	}
 }
@@ -136,20 +142,50 @@ func (j *join) verifyOffers(m *offers) error {
 	return nil
 }
 
-func (j *join) done() bool { return j.finished && j.checkpoint.height() >= j.lowest }
+// target describes the checkpoint that is being fetched.
+func (j *join) target(now time.Duration, s *scheduler) (t Target) {
+	switch c := j.checkpoint; {
+	case j.own != nil:
+		t.Height, t.Time, t.Own = j.own.Block.Height, j.own.Time, true
+	case c != nil:
+		t.Certificate, t.Height, t.Time = c.certificate, c.height(), c.certificate.Result.Time
+		t.Vouched, t.Progress = c.makers() > j.config.Genesis.F(), c.progress
+	default:
+		return t
+	}
+	if t.Progress = max(t.Progress, j.window.progress); j.decoded != nil && j.window.whole() {
+		t.Progress = now // it awaits the next by choice
+	}
+	t.Whole, t.Proved = j.done(), j.proofs.over(now, s)
+	return t
+}
+
+func (j *join) done() bool {
+	if j.own != nil {
+		return j.finished && j.own.Block.Height >= j.lowest
+	}
+	return j.finished && j.checkpoint.height() >= j.lowest
+}
 
 func (j *join) result() *Joined {
-	return &Joined{j.checkpoint.certificate, j.decoded, slices.Clone(j.window.runs), j.config.Archive}
+	joined := &Joined{Checkpoint: j.own, Proofs: j.proofs.list(), runs: slices.Clone(j.window.runs), archive: j.config.Archive}
+	if j.own == nil {
+		joined.Certificate, joined.Checkpoint = j.checkpoint.certificate, j.decoded
+	}
+	return joined
 }
 
 // advance moves the join on, and returns the jobs to run.
 func (j *join) advance(now time.Duration, s *scheduler) []job {
 	if j.done() {
-		return nil
+		return []job{j.proofs}
 	}
 	j.ask(now, s)
 	best, support := j.best(now, s)
 	trusted := support > j.config.Genesis.F()
+	if j.own != nil && j.reviewOwn(now, best, trusted) {
+		return []job{j.window}
+	}
 	if j.checkpoint != nil {
 		j.review(now, s, best, trusted)
 	}
@@ -161,7 +197,7 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 			j.window.bounds = lastPart(span{From: min(j.window.bounds.To, size), To: size}, maxEarlyEntries)
 		}
 	}
-	if j.checkpoint == nil || j.finished {
+	if j.checkpoint == nil {
 		return nil
 	}
 	for peer, p := range j.peers {
@@ -173,7 +209,18 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 	if j.window.ahead = 0; j.outlook.AwaitNext && j.decoded != nil {
 		j.window.ahead = j.stored
 	}
-	return []job{j.checkpoint, j.window}
+	return []job{j.checkpoint, j.proofs, j.window}
+}
+
+// reviewOwn reports whether to go on with the node's own checkpoint. To leave it for a later one gives up
+// the blocks in its log, so an honest peer must have had the chance to supply the window.
+func (j *join) reviewOwn(now time.Duration, best *offer, trusted bool) bool {
+	height := j.own.Block.Height
+	later := best != nil && best.height() > height && (trusted || j.window.heard.Len() >= j.config.Genesis.Quorum()-1)
+	if j.finished = j.window.whole(); height < j.lowest || !j.finished && later && now-j.window.progress >= patience {
+		j.own, j.finished = nil, false
+	}
+	return j.own != nil
 }
 
 func (j *join) ask(now time.Duration, s *scheduler) {
@@ -239,7 +286,7 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 		j.endRound()
 	case j.decoded == nil:
 		j.reviewChunks(now, best, trusted)
-	case len(j.window.lacking(j.window.bounds)) > 0:
+	case !j.window.whole():
 		// Peers may have pruned this window, and hold a later one's.
 		idle := now - j.window.progress
 		if newer && idle >= patience || idle >= stallAfter && best != nil && best.height() > c.height() {
@@ -292,7 +339,6 @@ func (j *join) assemble(now time.Duration) bool {
 		return false
 	}
 	j.decoded = decoded
-	j.window.bounds, j.window.progress = span{From: decoded.Window, To: decoded.Size}, now
-	j.window.dropBelow(decoded.Window)
+	j.window.fit(now, decoded)
 	return true
 }

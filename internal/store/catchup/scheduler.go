@@ -162,12 +162,7 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 			if len(p.open) >= min(depth, p.window) {
 				continue
 			}
-			held := free
-			for _, l := range p.lacks {
-				if l.job == j && now < l.until {
-					held = subtract(held, l.span)
-				}
-			}
+			held := p.mayHave(now, j, free)
 			if len(held) == 0 {
 				continue
 			}
@@ -269,6 +264,16 @@ func (s *scheduler) reconnect(peer int) {
 		p.open = nil
 		p.measure(0)
 	}
+}
+
+// mayHave returns a job's units less those that the peer has lately said that it lacks.
+func (p *source) mayHave(now time.Duration, j job, units []span) []span {
+	for _, l := range p.lacks {
+		if l.job == j && now < l.until {
+			units = subtract(units, l.span)
+		}
+	}
+	return units
 }
 
 func (p *source) close(r *request) {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
@@ -30,10 +31,13 @@ type server struct {
 	served  atomic.Uint64
 	pace    *pace
 	current func(peer int) bool
+	decode  func([]byte) (*ledger.Checkpoint, error)
 
 	mu      sync.Mutex
 	clients []client
 	kept    []*kept // Oldest first.
+	// The newest was withheld from each peer that asked from withheldSince to withheldAt, which were never long apart.
+	withheldSince, withheldAt time.Duration
 }
 
 type client struct {
@@ -46,11 +50,12 @@ type kept struct {
 	height    uint64
 	data      []byte
 	offer     func() *offer // Hashes the chunks when a peer first asks.
+	window    func() (span, error)
 	keepUntil time.Duration
 }
 
 func newServer(config Config, p *pace) *server {
-	return &server{pace: p, current: config.Current, archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
+	return &server{pace: p, current: config.Current, decode: config.decode, archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
 }
 
 func (s *server) offer(now time.Duration, certificate *protocol.Certificate, data []byte) {
@@ -66,6 +71,12 @@ func (s *server) offer(now time.Duration, certificate *protocol.Certificate, dat
 			o.chunks = append(o.chunks, sha256.Sum256(part))
 		}
 		return o
+	}), window: sync.OnceValues(func() (span, error) {
+		c, err := s.decode(data)
+		if err != nil {
+			return span{}, err
+		}
+		return span{From: c.Window, To: c.Size}, nil
 	})})
 	for i := len(s.kept) - maxOffers - 1; i >= 0; i-- {
 		if s.kept[i].keepUntil <= now {
@@ -91,7 +102,7 @@ func (s *server) answer(now time.Duration, from int, request message) []byte {
 		if !admitted {
 			return nil
 		}
-		answer = s.offers()
+		answer = s.offers(now)
 	case *getChunk:
 		if !admitted {
 			return encode(&refusal{id: m.id, code: protocol.CodeBusy})
@@ -131,15 +142,35 @@ func (s *server) admit(now time.Duration, from int) bool {
 	return s.pace.allows(now, &s.clients[from].bucket, s.rate/max(active, 2))
 }
 
-func (s *server) offers() message {
+// offers names only what a peer could join from with this node's help alone.
+func (s *server) offers(now time.Duration) message {
 	s.mu.Lock()
 	newest := slices.Clone(s.kept[max(0, len(s.kept)-maxOffers):])
 	s.mu.Unlock()
 	m := &offers{}
-	for _, k := range newest {
-		m.list = append(m.list, k.offer())
+	for i, k := range newest {
+		if window, err := k.window(); err == nil && len(s.archive.Holes(window)) == 0 {
+			m.list = append(m.list, k.offer())
+		} else if i == len(newest)-1 {
+			s.withhold(now)
+		}
 	}
 	return m
+}
+
+func (s *server) withhold(now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withheldAt == 0 || now-s.withheldAt > activeFor {
+		s.withheldSince = now
+	}
+	s.withheldAt = now
+}
+
+func (s *server) awaited(now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now-s.withheldAt <= activeFor && s.withheldAt-s.withheldSince >= activeFor
 }
 
 func (s *server) chunk(now time.Duration, m *getChunk) message {

@@ -70,10 +70,10 @@ func TestAJoinAwaitsTheNextCheckpointOnlyWhileItIsToldToAndHasRoundsLeft(t *test
 		joiner, tried := w.nodes[0], map[uint64]bool{}
 		joiner.Join(w.now, 1)
 		w.run(time.Minute, func() bool {
-			if height := joiner.Status().Height; height > 0 {
+			if height := joiner.Target(w.now).Height; height > 0 {
 				tried[height] = true
 			}
-			joiner.Expect(Outlook{AwaitNext: len(tried) <= rounds})
+			joiner.Expect(w.now, Outlook{AwaitNext: len(tried) <= rounds})
 			return joiner.Joined() != nil
 		})
 		if want := min(rounds+1, maxRounds); len(tried) != want {

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/set"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
@@ -36,6 +37,14 @@ func newWindow(config Config) *window {
 	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, fail: config.Fail,
 		unfetched: []span{{To: 1 << 63}}}
 }
+
+// fit makes it a checkpoint's.
+func (w *window) fit(now time.Duration, c *ledger.Checkpoint) {
+	w.bounds, w.progress = span{From: c.Window, To: c.Size}, now
+	w.dropBelow(c.Window)
+}
+
+func (w *window) whole() bool { return len(w.lacking(w.bounds)) == 0 }
 
 func (w *window) wanted() []span {
 	return w.lacking(span{From: w.bounds.From, To: max(w.bounds.To, w.ahead)})

@@ -1,0 +1,83 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+func TestACheckpointIsOfferedOnlyWithItsWindow(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	w.pass(3 * time.Second)
+	joiner, newest := w.nodes[0], w.nodes[1].server.kept[0]
+	joiner.Yield(PauseAll)
+	check(t, joiner.archive.Append(archive.Page{Certificate: newest.offer().certificate}))
+	joiner.Offer(w.now, newest.offer().certificate, newest.data)
+	offered := func() int { return len(joiner.server.offers(w.now).(*offers).list) }
+	for began := w.now; !joiner.Awaited(w.now); w.pass(askEvery) {
+		if offered() > 0 || w.now-began > 2*activeFor {
+			t.Fatalf("without the window it offers %d, and after %v it does not know that it is awaited", offered(), w.now-began)
+		}
+	}
+	joiner.Yield(PauseNothing)
+	if w.backfill(10 * time.Second); offered() != 1 {
+		t.Error("it does not offer the checkpoint once it has the window")
+	}
+}
+
+// All may be searching, and each lack a part of the window that another has.
+func TestBackfillGoesOnWhileNothingIsOnOffer(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	w.pass(time.Second)
+	check(t, w.nodes[0].archive.Append(archive.Page{Certificate: w.current.archive.Head()}))
+	w.nodes[0].Join(w.now, 1<<20)
+	w.backfill(10 * time.Second)
+}
+
+func TestTheOwnCheckpointIsLeftOnlyOnceHonestPeersHaveNotSuppliedItsWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		up            int
+		withhold, own bool
+	}{"all supply it": {4, false, true}, "all withhold it": {4, true, false}, "only a liar is up": {1, true, true}} {
+		s := small
+		s.n, s.windowSteps = 5, 20
+		w := newNetwork(t, s, 1, archive.Options{})
+		w.pass(7 * time.Second)
+		own := &ledger.Checkpoint{Block: &consensus.Block{Height: 10}, Size: w.sizes[9]}
+		joiner := w.nodes[0]
+		joiner.tamper = func(to int, m message) (message, time.Duration) {
+			if get, ok := m.(*getEntries); to > c.up || ok && c.withhold && get.From < own.Size {
+				return nil, 0
+			}
+			return m, 0
+		}
+		joiner.Recover(w.now, own)
+		w.pass(2 * patience)
+		if target := joiner.Target(w.now); target.Own != c.own || target.Height == 0 || c.own && target.Whole == c.withhold {
+			t.Errorf("%s: its target is %+v", name, target.Offer)
+		}
+	}
+}
+
+func TestAJoinBringsTheProofsThatPeersHaveAndWaitsLittleForTheRest(t *testing.T) {
+	for name, l := range map[string]lie{"honest": nil, "only offers": lies["only offers"], "bad entries": lies["bad entries"]} {
+		w := newNetwork(t, small, 1, archive.Options{})
+		if l != nil {
+			corrupt(w, l)
+		}
+		w.pass(15 * time.Second)
+		joiner := w.nodes[0]
+		joiner.Join(w.now, 1)
+		joiner.Expect(w.now, Outlook{Unproven: []uint64{7, 8, 300, 1 << 40}})
+		w.run(3*patience, func() bool { return joiner.Target(w.now).Whole && joiner.Target(w.now).Proved })
+		proved := joiner.Joined().Proofs
+		if !slices.EqualFunc(proved, []uint64{7, 8, 300}, func(p *protocol.Proven, at uint64) bool { return p.Start() == at && p.Verify(w.feed.Genesis) == nil }) {
+			t.Errorf("%s: it has %d proofs", name, len(proved))
+		}
+	}
+}
