@@ -16,38 +16,54 @@ const (
 	SectorBytes = 4096
 	// LeastDirectBytes is the shortest direct write. Below that, the copy that it saves costs less than its trip to the disk.
 	LeastDirectBytes = 64 << 10
-	directBytes      = 256<<10 + SectorBytes
+	// largestSector is the most that Linux lets a disk have.
+	largestSector = 64 << 10
+	directBytes   = 256<<10 + largestSector
 )
 
 // Aligned returns the part of room that can be written directly at an offset. It is less than a sector shorter.
-func Aligned(room []byte, offset int64) []byte {
-	return room[(uintptr(offset)-uintptr(unsafe.Pointer(unsafe.SliceData(room))))%SectorBytes:]
+func Aligned(room []byte, offset int64) []byte { return alignedTo(SectorBytes, room, offset) }
+
+func alignedTo(sector uintptr, room []byte, offset int64) []byte {
+	return room[(uintptr(offset)-uintptr(unsafe.Pointer(unsafe.SliceData(room))))%sector:]
 }
 
-var directBuffers = sync.Pool{New: func() any { return new([directBytes + SectorBytes]byte) }}
+var directBuffers = sync.Pool{New: func() any { return new([directBytes + largestSector]byte) }}
 
 // ReadUncached implements FS.
-func (OS) ReadUncached(name string, p []byte, offset int64) (n int, err error) {
+func (OS) ReadUncached(name string, p []byte, offset int64) (int, error) {
 	file, err := os.Open(name)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
 	makeDirect(file) // a file system that refuses still reads
-	room := directBuffers.Get().(*[directBytes + SectorBytes]byte)
+	// os.File.ReadAt would follow a short read with one that is not aligned.
+	n, err := readSectors(func(p []byte, offset int64) (int, error) { return unix.Pread(int(file.Fd()), p, offset) }, p, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = &fs.PathError{Op: "read", Path: name, Err: err}
+	}
+	return n, err
+}
+
+// readSectors fills p with reads of whole sectors. A disk refuses a part of one, so it finds their size by doubling.
+func readSectors(read readFunc, p []byte, offset int64) (n int, _ error) {
+	room := directBuffers.Get().(*[directBytes + largestSector]byte)
 	defer directBuffers.Put(room)
-	buffer := Aligned(room[:], 0)[:directBytes]
-	for n < len(p) {
-		skip := int((offset + int64(n)) % SectorBytes)
-		length := min((skip+len(p)-n+SectorBytes-1)&^(SectorBytes-1), directBytes)
-		// os.File.ReadAt would follow a short read with one that is not aligned.
-		got, err := unix.Pread(int(file.Fd()), buffer[:length], offset+int64(n-skip))
-		if err != nil {
-			return n, &fs.PathError{Op: "read", Path: name, Err: err}
-		} else if got <= skip {
+	buffer := alignedTo(largestSector, room[:], 0)[:directBytes]
+	for sector := SectorBytes; n < len(p); {
+		skip := int((offset + int64(n)) % int64(sector))
+		length := min((skip+len(p)-n+sector-1)&^(sector-1), directBytes)
+		switch got, err := read(buffer[:length], offset+int64(n-skip)); {
+		case errors.Is(err, unix.EINVAL) && sector < largestSector:
+			sector *= 2
+		case err != nil:
+			return n, err
+		case got <= skip:
 			return n, io.EOF
+		default:
+			n += copy(p[n:], buffer[skip:got])
 		}
-		n += copy(p[n:], buffer[skip:got])
 	}
 	return n, nil
 }

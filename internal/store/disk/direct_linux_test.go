@@ -42,3 +42,22 @@ func TestWritesThatBypassTheCacheLeaveTheSameFile(t *testing.T) {
 		t.Errorf("the file has other bytes: %v", err)
 	}
 }
+
+func TestADiskWithLargeSectorsCanBeReadPastTheCache(t *testing.T) {
+	data := make([]byte, 1<<20+77)
+	_, _ = rand.Read(data)
+	for sector := 512; sector <= largestSector; sector *= 2 {
+		read := func(p []byte, offset int64) (int, error) {
+			if len(p)%sector != 0 || offset%int64(sector) != 0 {
+				return -1, unix.EINVAL
+			}
+			return copy(p, data[min(int(offset), len(data)):]), nil
+		}
+		for _, r := range [][2]int{{0, 24}, {5000, 5001}, {70_001, 900_000}, {1 << 20, len(data)}, {len(data) - 9, len(data) + 9}} {
+			p, want := make([]byte, r[1]-r[0]), data[r[0]:min(r[1], len(data))]
+			if n, err := readSectors(read, p, int64(r[0])); !bytes.Equal(p[:n], want) || (err == nil) != (r[1] <= len(data)) {
+				t.Errorf("with sectors of %d bytes, a read of %v gives %d bytes and %v", sector, r, n, err)
+			}
+		}
+	}
+}
