@@ -25,6 +25,14 @@ groups:
           summary: "The node is not in step with the network."
           description: "/health/ready on the client port says why. Do not restart a node that is catching up."
 
+      - alert: TidewaterNotVoting
+        expr: avg_over_time(tidewater_voting[2m]) < 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "This operator does not vote, so it counts as one of the f faulty."
+          description: "After an empty or old disk it waits for its peers' leave, and tidewater status says why. Replace no other disk, and restart no other operator, until it votes."
+
       - alert: TidewaterFeedLate
         expr: tidewater_final_lag_seconds > 2
         for: 30s
@@ -162,14 +170,14 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "No peer offers the reports of some blocks, so they cannot be audited."
-          description: "The log names the blocks. Bring back any operator that is down, and keep its disk."
+          description: "The log names the blocks. Bring back any operator that is down, and keep its disk. A follower needs an upstream node that keeps them."
 
       - alert: TidewaterHistoryShort
-        expr: tidewater_pruned_by_peers_positions > 0 and tidewater_lost_positions == 0
+        expr: tidewater_pruned_by_peers_positions > 0 and tidewater_lost_positions == 0 or tidewater_reports_pruned_by_peers > 0 and tidewater_lost_reports == 0
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "This node holds less of the feed than its retain allows, as its peers pruned it first."
+          summary: "This node holds less of the feed or the reports than its retain allows, as its peers pruned it first."
           description: "Make sure that a follower has that part. It ends once this node's own retention passes it."
 
       - alert: TidewaterDiskDamaged

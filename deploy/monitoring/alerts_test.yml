@@ -35,6 +35,16 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: NotVoting
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_voting{instance="ill"}', values: '0x17 1 0x1'}
+      - {series: 'tidewater_voting{instance="well"}', values: '1x17 0x2'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterNotVoting",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
   - name: FeedLate
     interval: 30s
     input_series:
@@ -248,6 +258,18 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TidewaterHistoryShort",alertstate="firing"})
         eval_time: 12m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: HistoryShort of reports
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_reports_pruned_by_peers{instance="ill"}', values: '5x40'}
+      - {series: 'tidewater_lost_reports{instance="ill"}', values: '0x40'}
+      - {series: 'tidewater_reports_pruned_by_peers{instance="well"}', values: '0x40'}
+      - {series: 'tidewater_lost_reports{instance="well"}', values: '0x40'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterHistoryShort",alertstate="firing"})
+        eval_time: 15m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
   - name: DiskDamaged

@@ -116,7 +116,7 @@ type follower struct {
 	inquiries *inquiries
 	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
 	forgone   atomic.Pointer[forgone]
-	unoffered atomic.Pointer[catchup.Ranges] // the damaged blocks whose reports no upstream node gave
+	lack      reportsLack
 	// reconsidered is when refill last asked for the forgone holes.
 	reconsidered time.Duration
 }
@@ -218,6 +218,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	})
 	if f.reports != nil {
 		group.Go(func() error { return f.keepReports(ctx) })
+		group.Go(func() error { f.watchReports(ctx); return nil })
 	}
 	for upstream := range f.closed {
 		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
@@ -374,6 +375,11 @@ func (f *follower) approach(ctx context.Context) error {
 	return nil
 }
 
+// status counts what is lacking under the names that an operator uses.
 func (f *follower) status() any {
-	return map[string]any{"role": "follower", "next": f.next.Load(), "forwarding": f.client.Pending()}
+	missing, lost, pruned := f.lackingPositions()
+	missingReports, lostReports := f.lackingReports()
+	return map[string]any{"role": "follower", "next": f.next.Load(), "forwarding": f.client.Pending(),
+		"missing": missing.Count(), "lost": lost.Count(), "pruned_by_peers": pruned.Count(),
+		"missing_reports": missingReports.Count(), "lost_reports": lostReports.Count()}
 }

@@ -11,15 +11,12 @@ func (f *follower) collector(inner *desk.Desk) monitor.Collector {
 	return func(out monitor.Scrape) {
 		feed := monitor.Feed{InStep: inner.Unready() == "", Lag: f.lag(), Epoch: f.config.Genesis.Latest().Epoch,
 			Positions: min(f.next.Load(), f.archive.Size()), Log: f.log, Scrubber: f.scrubber}
-		holes, gone := f.sortHoles()
-		feed.Missing, feed.PrunedByPeers, feed.Lost = holes.Count(), gone.pruned.Count(), gone.withheld.Count()
-		if f.config.RetainBytes == 0 {
-			feed.Lost += feed.PrunedByPeers
-		}
+		missing, lost, pruned := f.lackingPositions()
+		feed.Missing, feed.Lost, feed.PrunedByPeers = missing.Count(), lost.Count(), pruned.Count()
 		out.Feed(feed)
-		if fetching, lost := f.damagedReports(); f.reports != nil {
-			out.Gauge("missing_reports", "Blocks whose damaged reports are being fetched again.", float64(fetching))
-			out.Gauge("lost_reports", "Blocks whose damaged reports no upstream node offers.", float64(lost))
+		if fetching, lost := f.lackingReports(); f.reports != nil {
+			out.Gauge("missing_reports", "Blocks over 30 s old whose reports are still being fetched.", float64(fetching.Count()))
+			out.Gauge("lost_reports", "Blocks whose reports this follower ought to hold, and no upstream node gives.", float64(lost.Count()))
 		}
 		out.Bucket(f.bucket)
 	}

@@ -70,6 +70,17 @@ func (f *follower) sortHoles() (holes catchup.Ranges, gone forgone) {
 	return holes.Without(known.all()), forgone{known.pruned.Within(holes), known.withheld.Within(holes)}
 }
 
+// lackingPositions returns the holes that are being fetched, those that no upstream node gives, and those that they have pruned.
+// The last are lost too at a follower that keeps everything.
+func (f *follower) lackingPositions() (missing, lost, pruned catchup.Ranges) {
+	missing, gone := f.sortHoles()
+	if f.config.RetainBytes == 0 {
+		return missing, gone.all(), gone.pruned
+	}
+	return missing, gone.withheld, gone.pruned
+}
+
+// incomplete leaves out a gap that upstream nodes have made, and lost reports. Nothing but a new archive may ever end those.
 func (f *follower) incomplete() string {
 	if holes, gone := f.sortHoles(); len(holes) > 0 {
 		return fmt.Sprintf("fetching positions %d to %d again", holes[0].From, holes[0].To-1)
@@ -77,8 +88,8 @@ func (f *follower) incomplete() string {
 		return fmt.Sprintf("positions %d to %d are damaged, and no upstream node gives them", lost[0].From, lost[0].To-1)
 	} else if count := f.archive.Unsealed(); count > 0 {
 		return fmt.Sprintf("saving %d positions that it has fetched again", count)
-	} else if count, _ := f.damagedReports(); count > 0 {
-		return fmt.Sprintf("fetching the reports of %d blocks again", count)
+	} else if fetching, _ := f.lackingReports(); len(fetching) > 0 {
+		return fmt.Sprintf("fetching the reports of %d old blocks", fetching.Count())
 	}
 	return ""
 }

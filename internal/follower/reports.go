@@ -19,7 +19,7 @@ const (
 	// reportsLag lets the feed catch up first, because stored reports leave out
 	// what the feed already has.
 	reportsLag = time.Second
-	// sealReportsEvery bounds what a crash makes the follower fetch again.
+	// sealReportsEvery bounds what the scrub and the inventory leave out, and the summary that each bundle rewrites.
 	sealReportsEvery = 10 * time.Minute
 	// stepBlocks is to reports what stepPositions is to the feed.
 	stepBlocks = 1024
@@ -28,7 +28,6 @@ const (
 // reportKeeper fetches the reports of the blocks whose feed the follower has.
 type reportKeeper struct {
 	*follower
-	first  uint64         // the block of config.From, once that is known
 	absent catchup.Ranges // what no upstream node gave, lately
 	// heard is when reports last came, or their lack was last logged.
 	heard time.Duration
@@ -36,8 +35,7 @@ type reportKeeper struct {
 
 func (f *follower) openReports() {
 	if f.config.Reports {
-		f.unoffered.Store(new(catchup.Ranges))
-		f.bucket.StartAt(math.MaxUint64) // until findFirst knows
+		f.bucket.StartAt(math.MaxUint64) // until firstBlock knows
 		f.reports = catchup.OpenFollowed(f.log, f.archive, f.config.Genesis, func(from, to uint64) {
 			f.config.Logger.Error("stored reports are damaged; fetching them again", "first_block", from, "last_block", to)
 		})
@@ -51,7 +49,9 @@ func (f *follower) keepReports(ctx context.Context) error {
 		head := f.archive.Head()
 		if !wait.Sleep(ctx, reportsLag) {
 			return nil
-		} else if head == nil || !k.findFirst() {
+		}
+		first := f.firstBlock()
+		if head == nil || first == 0 {
 			continue
 		}
 		if err := cmp.Or(f.reports.SurveyAll(), f.reports.Recheck()); err != nil {
@@ -61,7 +61,7 @@ func (f *follower) keepReports(ctx context.Context) error {
 			k.absent, asked = nil, f.now()
 		}
 		mending := f.reports.Mending().Count()
-		done := k.round(ctx, archive.Range{From: k.first, To: head.Result.Height + 1})
+		done := k.round(ctx, archive.Range{From: first, To: head.Result.Height + 1})
 		if f.now()-sealed > sealReportsEvery || f.reports.Mending().Count() < mending || f.reports.Overdue() {
 			sealed = f.now()
 			if err := f.archive.Seal(); err != nil {
@@ -74,16 +74,25 @@ func (f *follower) keepReports(ctx context.Context) error {
 	}
 }
 
-func (k *reportKeeper) findFirst() bool {
-	if k.config.From == 0 {
-		k.first = 1
-	} else if k.first == 0 {
-		if page, err := k.archive.ReadAsStored(archive.Range{From: k.firstHeld(), To: k.archive.Size()}, 0); err == nil {
-			k.first = page.Certificate.Result.Height
+// firstBlock returns that of config.From, or 0 until that is known.
+func (f *follower) firstBlock() uint64 {
+	f.lack.mu.Lock()
+	first := f.lack.due.From
+	f.lack.mu.Unlock()
+	if first != 0 {
+		return first
+	} else if first = 1; f.config.From > 0 {
+		page, err := f.archive.ReadAsStored(archive.Range{From: f.firstHeld(), To: f.archive.Size()}, 0)
+		if err != nil {
+			return 0
 		}
+		first = page.Certificate.Result.Height
 	}
-	k.bucket.StartAt(cmp.Or(k.first, math.MaxUint64))
-	return k.first != 0
+	f.bucket.StartAt(first)
+	f.lack.mu.Lock()
+	defer f.lack.mu.Unlock()
+	f.lack.due = archive.Range{From: first, To: max(first, f.lack.due.To)}
+	return first
 }
 
 // round fills holes, the newest first, and reports whether none is left to ask for. It ends in time for the next blocks.
@@ -100,11 +109,10 @@ func (k *reportKeeper) round(ctx context.Context, blocks archive.Range) (done bo
 			asked.From = hole.To - min(hole.To-hole.From, stepBlocks)
 		}
 		stored, err := k.ask(ctx, asked)
-		if stored || ctx.Err() != nil {
+		if k.noteAsked(hole, stored || ctx.Err() != nil); stored || ctx.Err() != nil {
 			k.heard = k.now()
 			continue
 		}
-		k.unoffered.Store(new(k.unoffered.Load().With(hole).Within(k.reports.Mending())))
 		if hole.To != blocks.To {
 			k.absent = k.absent.With(hole)
 		} else if early = early.With(hole); k.now()-k.heard < holePatience {
@@ -122,16 +130,6 @@ func (k *reportKeeper) ask(ctx context.Context, blocks archive.Range) (stored bo
 		last += catchup.ProvingBlocks
 	}
 	return k.upstream.Reports(ctx, blocks.From, last, func(source io.Reader, strict bool) (bool, error) { return k.reports.Import(source, blocks, strict) })
-}
-
-// damagedReports counts the blocks whose reports the follower has lost: those that it is fetching, and those that no upstream node gave.
-func (f *follower) damagedReports() (fetching, lost uint64) {
-	if f.reports == nil {
-		return 0, 0
-	}
-	damaged := f.reports.Mending()
-	lost = damaged.Within(*f.unoffered.Load()).Count()
-	return damaged.Count() - lost, lost
 }
 
 // recheckReports makes holes of the reports in damage that the scrubber found before this start.

@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"tidewater/internal/door/doortest"
 )
@@ -40,4 +41,22 @@ func TestTheNewestReportsAreAskedForAgainInTheNextRound(t *testing.T) {
 	if second := <-asked; second != first {
 		t.Errorf("it lacks block %s, and asks only from block %s", first, second)
 	}
+}
+
+func TestAFollowerThatGetsNoReportsSaysSo(t *testing.T) {
+	t.Parallel()
+	network := doortest.Start(t, nil)
+	seal(network, 2)
+	network.KeepSealing()
+	upstream := start(t, Config{Genesis: network.Genesis})
+	f, admin := startWatched(t, Config{Genesis: network.Genesis, Upstreams: []string{upstream.url}, Reports: true, stallPatience: time.Second})
+	doortest.Eventually(t, "its metrics and its status count the reports as lost", func() bool {
+		var status struct {
+			Node struct {
+				Lost uint64 `json:"lost_reports"`
+			}
+		}
+		f.ask(t, http.MethodGet, "/v1/status", "", &status)
+		return status.Node.Lost > 0 && admin.metric(t, "tidewater_lost_reports") > 0
+	})
 }

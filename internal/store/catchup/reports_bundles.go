@@ -103,18 +103,18 @@ func condense(bundle []byte, blocks []history.Block, g *protocol.Genesis, stubs 
 
 // storer returns what stores verified bundles, so that they need no position below one. It returns once their blocks are held.
 func (r *Reports) storer(position uint64) func(bundle []byte) error {
-	store := r.decodedStorer(position)
+	store := r.decodedStorer(position, r.feed.StoreBundle)
 	return func(bundle []byte) error { return store(bundle, nil) }
 }
 
-// decodedStorer is storer for a caller that may have a bundle's blocks.
-func (r *Reports) decodedStorer(position uint64) func(bundle []byte, blocks []history.Block) error {
+// decodedStorer is storer for a caller that may have a bundle's blocks. put writes to the draft.
+func (r *Reports) decodedStorer(position uint64, put func(archive.Bundle, []byte) (archive.Bundle, error)) func(bundle []byte, blocks []history.Block) error {
 	stubs := stubsOf(r.feed, position)
 	return func(bundle []byte, blocks []history.Block) error {
 		stubs.From = max(stubs.From, r.feed.Floor().Position)
 		b, data, err := condense(bundle, blocks, r.genesis, stubs)
 		if err == nil {
-			b, err = r.feed.StoreBundle(b, data)
+			b, err = put(b, data)
 		}
 		if err == nil {
 			r.noteStored(placeOf(b))

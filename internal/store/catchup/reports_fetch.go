@@ -150,7 +150,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	defer in.stint.Pause()
 	var storeErr error
 	var importer history.Importer
-	store := x.Reports.decodedStorer(0)
+	store := x.Reports.decodedStorer(0, x.Reports.feed.StoreBundle)
 	importer = history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)

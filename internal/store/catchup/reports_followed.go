@@ -14,6 +14,7 @@ import (
 const maxGaps = 4
 
 // Followed is a follower's Reports. All of them are in volumes, so it neither reads the log nor writes to it.
+// It may have the only copy once the operators have pruned, so each bundle is durable before it is held.
 type Followed struct {
 	*Reports
 	store func(bundle []byte, blocks []history.Block) error
@@ -26,7 +27,7 @@ func OpenFollowed(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLo
 	r.loadVolumes(nil)
 	r.top = max(hull(r.held).To, hull(r.damaged).To, 1) - 1
 	feed.SetReports(r)
-	return &Followed{r, r.decodedStorer(0)}
+	return &Followed{r, r.decodedStorer(0, feed.SecureBundle)}
 }
 
 // Want says that the follower has the feed of some blocks, and returns the holes that are worth filling.
@@ -44,8 +45,8 @@ func (f *Followed) Last() uint64 {
 	return max(hull(f.held).To, 1) - 1
 }
 
-// Overdue reports whether the draft has blocks in the older half of the window. A crash
-// takes the draft, and a start fetches again only what is in the window.
+// Overdue reports whether the draft has blocks in the older half of the window.
+// It must be sealed before retention passes those, since that deletes only sealed volumes.
 func (f *Followed) Overdue() bool {
 	if f.retain == 0 || f.undurable() == 0 {
 		return false

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,7 +32,8 @@ type Draft struct {
 	log  *Log
 	file disk.File
 	// Paced says that its writers call Pace, which Append otherwise does.
-	Paced bool
+	Paced  bool
+	listed bool // Its name is durable.
 
 	syncing sync.Mutex
 	synced  atomic.Int64 // or being synced
@@ -44,12 +44,15 @@ type Draft struct {
 func NewDraft(out io.Writer) *Draft { return (&Draft{base: FirstVolume, out: out}).begin() }
 
 // NewDraft begins a volume in the log's folder, which may have one draft at a time. Its records can
-// be read at once, and are durable after Seal. A crash before that leaves no trace of them.
+// be read at once, and are durable after Secure or Seal. A crash before that leaves no trace of them.
 func (l *Log) NewDraft() *Draft {
 	l.mu.Lock()
 	d := &Draft{log: l, base: l.nextVolume, err: l.failure}
 	l.nextVolume += volumeSpacing
 	l.mu.Unlock()
+	if d.err == nil {
+		d.err = l.recordVolume(d.base)
+	}
 	if d.err == nil {
 		d.file, d.err = l.fsys.Create(l.path(d.base) + draftSuffix)
 	}
@@ -134,19 +137,31 @@ func (d *Draft) sync(size int64) {
 	}
 }
 
+// Secure makes a draft in a log's folder durable, and leaves it open. After a crash it is a volume with this summary.
+func (d *Draft) Secure(summary []byte) error {
+	if d.end(summary); d.Err() == nil && !d.listed {
+		d.listed, d.err = true, d.log.fsys.SyncDir(d.log.dir)
+	}
+	return d.Err()
+}
+
 // Seal ends the volume with its summary.
 func (d *Draft) Seal(summary []byte) error {
+	if d.end(summary); d.Err() == nil && d.log != nil {
+		d.err = d.shelve()
+	}
+	return d.Err()
+}
+
+// end writes the two records that make a volume of all before them, and syncs.
+func (d *Draft) end(summary []byte) {
 	loc := d.Append(KindSummary, summary)
 	d.Append(kindTrailer, binary.BigEndian.AppendUint64(nil, uint64(loc)))
 	if d.Err() == nil && d.log != nil {
 		d.syncing.Lock()
-		d.sync(math.MaxInt64)
-		d.syncing.Unlock()
+		defer d.syncing.Unlock()
+		d.sync(d.size.Load())
 	}
-	if d.Err() == nil && d.log != nil {
-		d.err = d.shelve()
-	}
-	return d.Err()
 }
 
 // shelve gives the file its lasting name. All of it must be durable.
@@ -174,7 +189,7 @@ func (d *Draft) shelve() error {
 	return d.file.Close()
 }
 
-// dropDraft closes the draft's file. The next Open deletes it.
+// dropDraft closes the draft's file. The next Open keeps what was secured of it.
 func (l *Log) dropDraft(err error) error {
 	if d := l.draft.Swap(nil); d != nil {
 		return errors.Join(err, d.file.Close())

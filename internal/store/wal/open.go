@@ -46,7 +46,7 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(l.findVolumes(names), l.loadFloor()); err != nil {
+	if err := cmp.Or(l.loadFloor(), l.findVolumes(names)); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -206,22 +206,26 @@ func (l *Log) survey(base Loc) (survey, error) {
 	return s, nil
 }
 
-// settle cuts the newest file at end and makes it durable. It writes the bytes
-// after synced again: when a sync fails, Linux keeps them readable but forgets
-// that they are not on disk.
+// settle cuts the newest file at end and makes it durable.
 func (l *Log) settle(base, synced, end Loc) error {
 	file, err := l.fsys.Open(l.path(base))
 	if err != nil {
 		return err
 	}
 	l.tail = tail{file: file, base: base, size: int64(end - base), listed: true}
-	if err := file.Truncate(int64(end - base)); err != nil {
-		return err
-	}
-	offset := int64(synced - base)
-	if _, err := io.Copy(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, int64(end-synced))); err != nil {
+	if err := cutAndRewrite(file, int64(synced-base), int64(end-base)); err != nil {
 		return err
 	}
 	file.BypassCache()
 	return file.Sync()
+}
+
+// cutAndRewrite cuts a file at end, and writes the bytes after synced again:
+// when a sync fails, Linux keeps them readable but forgets that they are not on disk.
+func cutAndRewrite(file disk.File, synced, end int64) error {
+	if err := file.Truncate(end); err != nil {
+		return err
+	}
+	_, err := io.Copy(io.NewOffsetWriter(file, synced), io.NewSectionReader(file, synced, end-synced))
+	return err
 }

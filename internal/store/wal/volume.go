@@ -1,12 +1,12 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"sort"
 	"strings"
@@ -23,6 +23,10 @@ const (
 	volumeSpacing = 1 << 30
 	// A volume's addresses stay below maxVolume.
 	maxVolume = 1 << 59
+	// Releases that kept no record of their volumes' addresses never reached unrecordedVolumes.
+	unrecordedVolumes Loc = 1 << 57
+	// The sync marker has two slots for the newest volume's address, which are written in turn.
+	volumeSlots = 3 * floorSlotBytes
 
 	volumeSuffix = ".volume"
 	draftSuffix  = ".draft"
@@ -32,20 +36,23 @@ const (
 // Span is the bytes from one address up to another.
 type Span struct{ From, To Loc }
 
-// findVolumes lists the volumes among a folder's names, and deletes any draft that a crash has left.
+// findVolumes lists the volumes among a folder's names, and salvages any draft that a crash has left.
 func (l *Log) findVolumes(names []string) error {
-	l.nextVolume = FirstVolume
+	if err := l.loadNextVolume(); err != nil {
+		return err
+	}
 	for _, name := range names {
 		sealed, isDraft := strings.CutSuffix(name, draftSuffix)
 		base, ok := parseFileName(sealed)
 		if !ok || base < FirstVolume {
 			continue
 		}
-		if l.nextVolume = base + volumeSpacing; isDraft {
-			if err := l.fsys.Remove(filepath.Join(l.dir, name)); err != nil {
+		if l.nextVolume = max(l.nextVolume, base+volumeSpacing); isDraft {
+			if kept, err := l.salvage(base); err != nil {
 				return err
+			} else if !kept {
+				continue
 			}
-			continue
 		}
 		size, err := l.fileSize(base)
 		if err != nil {
@@ -55,6 +62,27 @@ func (l *Log) findVolumes(names []string) error {
 		l.volumes, l.volumeBytes = append(l.volumes, Span{base, base + Loc(size)}), l.volumeBytes+size
 	}
 	return nil
+}
+
+// recordVolume comes before a volume is made, so that no other gets its address once it is deleted. Saved addresses outlive their volumes.
+func (l *Log) recordVolume(base Loc) error {
+	_, err := l.syncMarker.WriteAt(encodeSyncMarker(base), volumeSlots+cutSlotBytes*int64(base/volumeSpacing%2))
+	return errors.Join(err, l.syncMarker.Sync())
+}
+
+// loadNextVolume comes after loadFloor.
+func (l *Log) loadNextVolume() error {
+	first, firstErr := l.readSyncMarker(volumeSlots)
+	second, secondErr := l.readSyncMarker(volumeSlots + cutSlotBytes)
+	switch newest := max(first, second); {
+	case newest != 0:
+		l.nextVolume = newest + volumeSpacing
+	case l.floor.Turn > 0:
+		l.nextVolume = unrecordedVolumes
+	default:
+		l.nextVolume = FirstVolume
+	}
+	return cmp.Or(firstErr, secondErr)
 }
 
 // openFile opens a file of the log, or a volume. A draft may be renamed at any moment, so that name is tried first.
