@@ -65,3 +65,17 @@ func TestALeaverThatAloneKeepsSomeReportsIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestForceGivesUpNoHistory(t *testing.T) {
+	stayer := operatorStatus{State: "ready", Status: new(operatorAnswer)}
+	stayer.Status.First = 900
+	for _, leaver := range []operatorStatus{{Name: "echo", State: "down"}, {Name: "echo", State: "ready", Status: new(operatorAnswer)}} {
+		f := forecast{absent: make([]error, 2), spare: 1, leavers: []operatorStatus{leaver}, stayers: []operatorStatus{stayer}}
+		if f.check(true, nil) == nil || f.check(true, []string{"alpha"}) == nil {
+			t.Errorf("a leaver that is %s takes the only copy of 900 positions", leaver.State)
+		}
+		if err := f.check(true, []string{"echo"}); err != nil {
+			t.Errorf("a leaver that is %s can never be replaced: %v", leaver.State, err)
+		}
+	}
+}

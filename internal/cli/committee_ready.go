@@ -56,12 +56,21 @@ func forecastChange(ctx context.Context, g *protocol.Genesis, next *protocol.Com
 	return forecast{absent: absent, spare: g.F(), leavers: leavers, stayers: stayers}
 }
 
-// check fails if the operators that could go on at once are too few to order, or if history would be lost.
-func (f forecast) check() error {
-	if len(f.absent) > f.spare {
+// check fails if the operators that could go on at once are too few to order, unless it is forced.
+// It fails too if history would be lost, other than that of the abandoned leavers.
+func (f forecast) check(force bool, abandoned []string) error {
+	if len(f.absent) > f.spare && !force {
 		return fmt.Errorf("nothing was submitted: %d seats would be empty, and ordering can spare %d\n%w", len(f.absent), f.spare, errors.Join(f.absent...))
 	}
-	return checkHistory(f.leavers, f.stayers)
+	leavers := slices.Clone(f.leavers)
+	for _, name := range abandoned {
+		i := slices.IndexFunc(leavers, func(leaver operatorStatus) bool { return leaver.Name == name })
+		if i < 0 {
+			return fmt.Errorf("--abandon: the proposal has no leaver named %q", name)
+		}
+		leavers = slices.Delete(leavers, i, i+1)
+	}
+	return checkHistory(leavers, f.stayers)
 }
 
 func (f forecast) warn(out *console) {
@@ -104,7 +113,7 @@ func checkHistory(leavers, stayers []operatorStatus) error {
 		}
 		remedy := "wait until one is ready with all of it, which may take over twice the leaver's retain or a copy of its bucket, or until the leaver has pruned it"
 		if leaver.Status == nil {
-			remedy = "start it, or pass --force if its data is gone"
+			remedy = fmt.Sprintf("start it, or pass --abandon %q if its data is gone", leaver.Name)
 		}
 		return fmt.Errorf("nothing was submitted: %s may hold history that those who stay lack; %s", leaver.Name, remedy)
 	}

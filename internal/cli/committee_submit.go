@@ -23,7 +23,8 @@ type enactCommand struct {
 	Approvals []string      `arg:"" optional:"" name:"approval" help:"The approvals of at least a quorum."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect, once it is handed in."`
 	Check     bool          `help:"Only say which seats the change would leave empty, and fail if it would be refused. It takes no approvals."`
-	Force     bool          `help:"Go on although a check fails. Ordering may then stop until enough operators have their new keys and addresses, and history that only a leaver holds is lost."`
+	Force     bool          `help:"Go on although too many seats would be empty. Ordering may then stop until enough operators have their new keys and addresses."`
+	Abandon   []string      `placeholder:"NAME" sep:"none" help:"Do without any history that only this leaver holds, because its data is gone or it cannot be believed."`
 }
 
 func (*enactCommand) Help() string {
@@ -44,7 +45,7 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	if c.Check {
-		return rehearse(ctx, out, g, next)
+		return c.rehearse(ctx, out, g, next)
 	}
 	change := &protocol.Change{Committee: *next}
 	if err := gather(g, change, c.Proposal, c.Approvals); err != nil {
@@ -58,7 +59,7 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 	defer session.Close()
 	if g.Latest().Epoch < next.Epoch {
 		forecast := forecastChange(ctx, g, next, statusTimeout)
-		if err := forecast.check(); err != nil && !c.Force {
+		if err := forecast.check(c.Force, c.Abandon); err != nil {
 			return err
 		}
 		forecast.warn(out)
@@ -76,7 +77,7 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 }
 
 // rehearse says what submitting a proposal would do now.
-func rehearse(ctx context.Context, out *console, g *protocol.Genesis, next *protocol.Committee) error {
+func (c *enactCommand) rehearse(ctx context.Context, out *console, g *protocol.Genesis, next *protocol.Committee) error {
 	session, err := dialLatest(ctx, g)
 	if err != nil {
 		return err
@@ -86,7 +87,7 @@ func rehearse(ctx context.Context, out *console, g *protocol.Genesis, next *prot
 		return fmt.Errorf("epoch %d has begun already; run tidewater committee fetch", next.Epoch)
 	}
 	forecast := forecastChange(ctx, g, next, statusTimeout)
-	if err := forecast.check(); err != nil {
+	if err := forecast.check(false, c.Abandon); err != nil {
 		return err
 	}
 	forecast.warn(out)

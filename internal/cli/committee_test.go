@@ -76,7 +76,7 @@ func TestAChangeIsCheckedForSeatsThatMoveAndHistoryThatLeaves(t *testing.T) {
 			g := writeGenesis(t, *draft)
 			next := g.Successor()
 			test.edit(next.Operators, g)
-			if err := forecastChange(t.Context(), g, &next, time.Minute).check(); (err == nil) != (test.want == "") || !strings.Contains(fmt.Sprint(err), test.want) {
+			if err := forecastChange(t.Context(), g, &next, time.Minute).check(false, nil); (err == nil) != (test.want == "") || !strings.Contains(fmt.Sprint(err), test.want) {
 				t.Errorf("got %v, want %q", err, test.want)
 			}
 		})

@@ -48,7 +48,7 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	settings := func() ([]byte, error) {
 		return fmt.Appendf(nil, "genesis = %q\ndata_dir = %q\nlisten = %q\nretain = %q\nbucket = %q\n", c.Genesis, c.DataDir, c.Listen, c.Retain, c.Bucket), nil
 	}
-	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate}, func(ctx context.Context) error {
+	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate, bucket: place}, func(ctx context.Context) error {
 		memory := config.FollowerMemory()
 		tune.Limit(memory)
 		return c.serve(ctx, follower.Config{

@@ -73,6 +73,7 @@ type Bucket struct {
 	reports    *catchup.Reports // Nil at a follower that keeps none.
 	firstBlock atomic.Uint64
 	secret     secret
+	writers    *writers
 	index      *index
 	chunks     *chunks
 
@@ -124,7 +125,7 @@ func (b *Bucket) Attach(ctx context.Context, feed *archive.Archive, reports *cat
 	if b.secret, err = loadSecret(b.FS, b.Dir); err != nil {
 		b.Logger.Warn("the bucket's seal cannot be read or saved, so some volumes will be uploaded twice", "error", err)
 	}
-	b.feed, b.reports = feed, reports
+	b.writers, b.feed, b.reports = loadWriters(b.FS, b.Dir, b.secret), feed, reports
 	_ = b.loadEntrusted() // Each save tries again, and says why it cannot.
 	b.pledge()
 	feed.SetRelease(func(floor wal.Floor) bool { return b.release(ctx, floor) })

@@ -139,8 +139,17 @@ func TestWhatThePlaceLosesBeforeItIsPrunedIsUploadedAgain(t *testing.T) {
 	n.place.Store(names[5], n.place.Get(names[6])) // whose seal is true, but for another name
 	n.start(retain)
 	n.check(n.prune())
-	if n.hasAll(); n.Status().Falsehoods != 2 || n.Status().SentBytes > 4*fileBytes || !slices.Equal(n.place.Names(), names) {
+	if n.hasAll(); n.Status().Falsehoods != 2 || n.Status().SentBytes > 6*fileBytes || len(n.place.Names()) != len(names)+2 {
 		t.Errorf("after a restart it has %+v", n.Status())
+	}
+	// Each of the two false volumes has a new copy, and is replaced as well.
+	n.start(retain)
+	for range n.place.Names() {
+		_, err := n.Scrub(n.Context())
+		n.check(err)
+	}
+	if n.Status().Falsehoods > 0 {
+		t.Errorf("after another it has %+v", n.Status())
 	}
 }
 

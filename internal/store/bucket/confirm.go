@@ -121,7 +121,7 @@ func (b *Bucket) secureOldest(ctx context.Context, hurry bool) (volume, error) {
 		// Skip a volume that leaves out something older, or every volume would be
 		// read back before any could be pruned.
 		inTurn := empty(below(positions.Range, v.positions.From)) && empty(below(blocks.Range, v.blocks.From))
-		if v.writer == b.secret.writer() && inTurn && b.readBack(ctx, v) == nil {
+		if b.writers.owns(v) && inTurn && b.readBack(ctx, v) == nil {
 			return v, nil
 		}
 	}

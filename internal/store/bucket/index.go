@@ -100,19 +100,9 @@ func (x *index) acquit(v volume) {
 
 // lists asks the place itself whether it has a volume, at its size.
 func (x *index) lists(ctx context.Context, v volume) (bool, error) {
-	there, ok, err := x.namesake(ctx, v)
-	return ok && there == v, err
-}
-
-// namesake asks the place itself what it has under a volume's name.
-func (x *index) namesake(ctx context.Context, v volume) (there volume, ok bool, err error) {
 	name := x.nameOf(v)
 	objects, err := x.place.List(ctx, x.prefix, name[:len(name)-1], 1)
-	if err != nil || len(objects) == 0 || objects[0].Name != name {
-		return volume{}, false, err
-	}
-	there, ok = x.parse(objects[0])
-	return there, ok, nil
+	return err == nil && len(objects) > 0 && objects[0] == Object{name, v.bytes}, err
 }
 
 func (x *index) parse(o Object) (v volume, ok bool) {

@@ -151,7 +151,7 @@ func (b *Bucket) plan(positions, blocks run, hurry bool) (volume, error) {
 
 // volumeOf returns this node's volume of some positions and blocks, as far as a final block reaches.
 func (b *Bucket) volumeOf(last *protocol.Result, positions, blocks archive.Range) volume {
-	return volume{height: last.Height, size: last.Size, time: last.Time, writer: b.secret.writer(),
+	return volume{height: last.Height, size: last.Size, time: last.Time, writer: b.writers.next(),
 		positions: below(positions, last.Size), blocks: below(blocks, last.Height+1)}
 }
 

@@ -112,7 +112,7 @@ func (b *Bucket) scrubInTime(ctx context.Context) (more bool, err error) {
 
 // verify checks this node's volume by its seal, and another's by its certificates.
 func (b *Bucket) verify(ctx context.Context, v volume) error {
-	if v.writer == b.secret.writer() {
+	if b.writers.owns(v) {
 		return b.readBack(ctx, v)
 	}
 	b.chunks.forget(b.index.nameOf(v))

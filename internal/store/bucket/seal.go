@@ -40,5 +40,5 @@ func (s secret) sealer(name string) hash.Hash {
 	return sealer
 }
 
-// writer keeps apart the names of different folders' volumes, so that none replaces another's.
-func (s secret) writer() uint32 { return binary.BigEndian.Uint32(s.sealer("").Sum(nil)) }
+// writer returns the last field of some volumes' names. Releases up to 0.7.0 used the empty nonce.
+func (s secret) writer(nonce string) uint32 { return binary.BigEndian.Uint32(s.sealer(nonce).Sum(nil)) }

@@ -69,22 +69,25 @@ func (b *Bucket) upload(ctx context.Context, positions, blocks run, hurry bool) 
 	return b.put(ctx, v, func(w io.Writer) error { return catchup.WriteVolume(w, b.feed, v.positions, b.reports, v.blocks) })
 }
 
-// put stores a volume, unless the place has it sound already: a copy of this folder has the
-// same seal and names, and may have pruned what it stored. The caller holds uploading.
+// put stores a volume under a name that no other upload may be writing to. The caller holds uploading.
 func (b *Bucket) put(ctx context.Context, v volume, write func(io.Writer) error) (volume, error) {
-	there, ok, err := b.index.namesake(ctx, v)
+	stored, err := b.send(ctx, v, write)
 	if err != nil {
-		return v, fmt.Errorf("list volumes: %w", err)
+		return stored, err
 	}
-	if ok && b.readBack(ctx, there) == nil {
-		v = there
-		b.changed(v)
-	} else if v, err = b.send(ctx, v, write); err != nil {
-		return v, err
+	b.index.acquit(stored)
+	b.found(stored)
+	// A false volume of an earlier writer would raise the alarm again after each start. Nothing depends on its replacement.
+	for _, v.writer = range b.writers.all() {
+		if !b.index.isSpoilt(v) {
+			continue
+		} else if _, err := b.send(ctx, v, write); err != nil {
+			b.failed(ctx, "replace a false volume", err)
+		} else {
+			b.index.acquit(v)
+		}
 	}
-	b.index.acquit(v)
-	b.found(v)
-	return v, nil
+	return stored, nil
 }
 
 // changed forgets what is cached of a volume.
@@ -107,7 +110,12 @@ func (b *Bucket) send(ctx context.Context, v volume, write func(io.Writer) error
 	})
 	b.sent.Add(uint64(v.bytes))
 	b.changed(v)
-	if err == nil {
+	if err != nil {
+		b.writers.failed()
+	} else {
+		if err := b.writers.succeeded(); err != nil {
+			b.Logger.Warn("cannot record which volumes are this node's, so some may be uploaded twice", "error", err)
+		}
 		err = b.checkSeal(ctx, v, sealer.Sum(nil))
 	}
 	if err != nil {
