@@ -46,7 +46,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	settings.PeerListen, settings.ClientListen, settings.Memory = o.PeerListen, cmp.Or(o.ClientListen, config.Off), config.FormatSize(o.Memory)
-	setup := setup{settings: settings.TOML, logger: o.Logger, clientURL: o.Self.ClientURL, certificate: o.TLS, bucket: o.Bucket, warnings: []string{config.OddName(o.Genesis), o.Leaving()}}
+	setup := setup{settings: settings.TOML, logger: o.Logger, clientURL: o.Self.ClientURL, certificate: o.TLS, bucket: o.Bucket, warnings: []string{config.OddName(o.Genesis), o.Leaving(), o.Issuers.Warning()}}
 	if err := settings.CheckNotes(); err != nil {
 		return err
 	}

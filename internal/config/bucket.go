@@ -38,7 +38,7 @@ func (s BucketSettings) Place() (bucket.Place, error) {
 }
 
 func (s BucketSettings) readKey() (s3.Key, error) {
-	text, err := readSecret(s.BucketKey)
+	text, err := readSecret(s.BucketKey, allAccounts)
 	if errors.Is(err, os.ErrNotExist) { // Its value may be the secret itself.
 		return s3.Key{}, errors.New("bucket_key: it must be the name of a file, and there is no such file")
 	} else if err != nil {

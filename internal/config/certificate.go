@@ -47,7 +47,7 @@ func (c *Certificate) read() (*tls.Certificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tls_cert: %w", err)
 	}
-	key, err := readSecret(c.keyPath)
+	key, err := readSecret(c.keyPath, people)
 	if err != nil {
 		return nil, fmt.Errorf("tls_key: %w", err)
 	}

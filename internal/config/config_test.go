@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
+	"testing/fstest"
 
 	"tidewater/protocol"
 )
@@ -115,9 +115,29 @@ func TestImpossibleSettingsAreRefusedByName(t *testing.T) {
 
 const foreignGroup = 54321
 
-type foreignFile struct{ os.FileInfo }
-
-func (foreignFile) Sys() any { return &syscall.Stat_t{Gid: foreignGroup} }
+func TestAGroupThatOtherUsersShareKeepsNoSecret(t *testing.T) {
+	etc := fstest.MapFS{
+		"passwd": {Data: []byte("root:x:0:0::/:\ntidewater:x:900:900::/:\npostgres:x:901:901::/:\nann:x:1000:100::/:\nbob:x:1001:100::/:\n")},
+		"group":  {Data: []byte("root:x:0:\nstaff:x:20:root\nusers:x:100:\nssl-cert:x:110:postgres,tidewater\nops:x:120:bob,tidewater\ntidewater:x:900:\n")},
+	}
+	for name, c := range map[string]struct {
+		group, owner, reader, keptFrom int
+		shared                         bool
+	}{
+		"everyone's first group":         {100, 1000, 1000, people, true},
+		"a group with another member":    {120, 0, 900, people, true},
+		"a group that a directory fills": {20, 501, 501, people, true},
+		"a group shared with a service":  {110, 0, 900, allAccounts, true},
+		"the same, for a TLS key":        {110, 0, 900, people, false},
+		"the user's own group":           {900, 900, 900, allAccounts, false},
+		"the same, on root's file":       {900, 0, 900, allAccounts, false},
+		"a secret of Kubernetes":         {2000, 0, 65532, allAccounts, false},
+	} {
+		if isShared(etc, c.group, c.owner, c.reader, c.keptFrom) != c.shared {
+			t.Errorf("%s is misjudged", name)
+		}
+	}
+}
 
 func TestKeyFileIsPrivate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
@@ -133,13 +153,10 @@ func TestKeyFileIsPrivate(t *testing.T) {
 		_, err = ReadKey(path)
 		wantError(t, err, "chmod 600")
 	}
-	must(t, os.Chmod(path, 0o440))
-	_, err = ReadKey(path)
-	must(t, err)
-	if info, _ := os.Stat(path); !ownGroup(info) || ownGroup(foreignFile{info}) {
-		t.Error("a group is misjudged")
-	}
-	if os.Chown(path, -1, foreignGroup) == nil { // only root can
+	if must(t, os.Chmod(path, 0o440)); os.Geteuid() == 0 { // For another user it depends on the machine's groups.
+		_, err = ReadKey(path)
+		must(t, err)
+		must(t, os.Chown(path, -1, foreignGroup))
 		_, err = ReadKey(path)
 		wantError(t, err, "chmod 600")
 	}

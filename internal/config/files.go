@@ -13,10 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -133,10 +131,10 @@ func WriteKey(path string, key *protocol.PrivateKey) error {
 	return writeMarker(marker, key.Public())
 }
 
-// ReadKey reads what WriteKey wrote. It refuses a file that any but its owner and this process's groups can read,
+// ReadKey reads what WriteKey wrote. It refuses a file that other users can read,
 // and its errors never quote the file's content.
 func ReadKey(path string) (*protocol.PrivateKey, error) {
-	text, err := readSecret(path)
+	text, err := readSecret(path, allAccounts)
 	if err != nil {
 		return nil, err
 	}
@@ -145,22 +143,4 @@ func ReadKey(path string) (*protocol.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is %w", path, err)
 	}
 	return key, nil
-}
-
-// ownGroup reports whether a file's group is one of this process's, as when Kubernetes mounts a secret.
-func ownGroup(info fs.FileInfo) bool {
-	stat, ok := info.Sys().(*syscall.Stat_t)
-	groups, _ := os.Getgroups()
-	return ok && slices.Contains(append(groups, os.Getegid()), int(stat.Gid))
-}
-
-func readSecret(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if mode := info.Mode().Perm(); mode&0o037 != 0 || mode&0o040 != 0 && !ownGroup(info) {
-		return nil, fmt.Errorf("the private key %s is open to other users (mode %04o); run: chmod 600 %s", path, mode, path)
-	}
-	return ReadText(path)
 }

@@ -1,40 +1,81 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
+	"time"
 
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
 
-// usualFreeCalls is a little over a hundredth of a large venue's usual load.
-const usualFreeCalls = 2000
+const (
+	// usualFreeCalls is a little over a hundredth of a large venue's usual load.
+	usualFreeCalls = 2000
+	// settleTime is how long a changed file must have been left alone. One that is half written may parse.
+	settleTime = time.Second
+)
 
 // IssuersFile is an operator's list of issuers, which may change while it runs. It is for one goroutine at a time.
 type IssuersFile struct {
-	path   string
-	needed bool // it was named, or has been there
+	path  string
+	named bool // by a setting, so it must exist
+	// note has the text of the last list, which so stands through a restart.
+	note        note
+	last, noted []byte
 }
 
-// Read returns the list. A file that has gone or is empty, as while it is being replaced, is an error, and does not open the network.
+// Read returns the list. If the file has gone or is wrong, it returns an error and also the last list, if there was one.
 func (f *IssuersFile) Read() (*protocol.Issuers, error) {
+	issuers, err := f.read()
+	if f.note.path != "" && !bytes.Equal(f.last, f.noted) {
+		if noteErr := f.note.write(f.last); noteErr != nil {
+			return issuers, errors.Join(err, noteErr)
+		}
+		f.noted = f.last
+	}
+	return issuers, err
+}
+
+func (f *IssuersFile) read() (*protocol.Issuers, error) {
+	last, _ := parseIssuers(f.last)
 	text, err := ReadText(f.path)
-	if errors.Is(err, fs.ErrNotExist) && !f.needed {
+	if errors.Is(err, fs.ErrNotExist) && !f.named && (last == nil || len(last.List) == 0) {
 		return new(protocol.Issuers), nil
+	} else if err != nil {
+		return last, fmt.Errorf("issuers: %w", err)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("issuers: %w", err)
-	}
-	f.needed = true
 	issuers, err := parseIssuers(text)
 	if err != nil {
-		return nil, fmt.Errorf("issuers: %s: %w", f.path, err)
+		return last, fmt.Errorf("issuers: %s: %w", f.path, err)
 	}
+	if info, err := os.Stat(f.path); last != nil && (err != nil || time.Since(info.ModTime()).Abs() < settleTime) {
+		return last, nil
+	}
+	f.last = text
 	return issuers, nil
+}
+
+// recall takes the last list from a note, if there is one.
+func (f *IssuersFile) recall(n note) error {
+	text, _, err := n.read()
+	if f.note = n; text != nil {
+		f.last, f.noted = text, text
+	}
+	return err
+}
+
+// Warning says if the file has gone since an earlier start.
+func (f *IssuersFile) Warning() string {
+	if _, err := f.read(); err != nil {
+		return fmt.Sprintf("%v; the last list stands, and to take all calls without passes the file must say: issuer = []", err)
+	}
+	return ""
 }
 
 type issuersText struct {
@@ -77,7 +118,10 @@ func parseIssuers(text []byte) (*protocol.Issuers, error) {
 		issuers.Free = QuotaOf(*cmp.Or(file.FreeCalls, new(uint32(usualFreeCalls))), file.FreeBytes)
 	}
 	issuers.Sort()
-	return issuers, issuers.Validate()
+	if err := issuers.Validate(); err != nil {
+		return nil, err
+	}
+	return issuers, nil
 }
 
 // QuotaOf returns a quota whose bytes, if they are nil, follow from its calls.

@@ -5,16 +5,53 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/protocol"
 )
 
 var sampleIssuer = "[[issuer]]\nkey = \"" + testKey(1).Public().String() + "\"\ncalls = 1000\n"
 
+func writeSettled(t *testing.T, path, text string) {
+	must(t, os.WriteFile(path, []byte(text), 0o600))
+	must(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
+}
+
+func TestTheLastIssuersStandThroughARestartAndAHalfWrittenFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	second := strings.ReplaceAll(sampleIssuer, testKey(1).Public().String(), testKey(2).Public().String())
+	wantAfterAStart := func(issuers int, warns bool) {
+		t.Helper()
+		file := &IssuersFile{path: "issuers.toml"}
+		must(t, file.recall(note{"note", "note"}))
+		if got, err := file.Read(); len(got.List) != issuers || (err != nil) != warns || (file.Warning() != "") != warns {
+			t.Fatalf("it gives %v: %v", got, err)
+		}
+	}
+	writeSettled(t, "issuers.toml", sampleIssuer+second)
+	wantAfterAStart(2, false)
+	must(t, os.Remove("issuers.toml"))
+	wantAfterAStart(2, true)
+
+	synctest.Test(t, func(t *testing.T) { // in which no time passes
+		must(t, os.WriteFile("issuers.toml", []byte(sampleIssuer), 0o600))
+		must(t, os.Chtimes("issuers.toml", time.Time{}, time.Now()))
+		wantAfterAStart(2, false)
+		time.Sleep(settleTime)
+		wantAfterAStart(1, false)
+	})
+
+	writeSettled(t, "issuers.toml", "issuer = []")
+	wantAfterAStart(0, false)
+	must(t, os.Remove("issuers.toml"))
+	wantAfterAStart(0, false)
+}
+
 func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
 	file := &IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml")}
 	read := func(text string) (*protocol.Issuers, error) {
-		must(t, os.WriteFile(file.path, []byte(text), 0o600))
+		writeSettled(t, file.path, text)
 		return file.Read()
 	}
 	if none, err := file.Read(); err != nil || len(none.List) > 0 {
@@ -41,13 +78,13 @@ func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
 		_, err := read(text)
 		wantError(t, err, cause)
 	}
-	if none, err := read("issuer = []"); err != nil || !none.Equal(new(protocol.Issuers)) {
-		t.Errorf("with no issuer it gives %v: %v", none, err)
-	}
 	must(t, os.Remove(file.path))
 	_, err = file.Read()
 	wantError(t, err, "no such file")
-	_, err = (&IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml"), needed: true}).Read()
+	if none, err := read("issuer = []"); err != nil || !none.Equal(new(protocol.Issuers)) {
+		t.Errorf("with no issuer it gives %v: %v", none, err)
+	}
+	_, err = (&IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml"), named: true}).Read()
 	wantError(t, err, "no such file")
 }
 

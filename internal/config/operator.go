@@ -62,8 +62,8 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o.TLS, tlsErr = ReadCertificate(s.TLSCert, s.TLSKey)
 	o.TrustedProxies, proxiesErr = ParseProxies(s.TrustedProxies)
 	o.ReservedRates, ratesErr = readRates(s.ReservedRates)
-	o.Issuers = &IssuersFile{path: cmp.Or(s.Issuers, s.usualIssuers), needed: s.Issuers != ""}
-	_, issuersErr := o.Issuers.Read()
+	o.Issuers = &IssuersFile{path: cmp.Or(s.Issuers, s.usualIssuers), named: s.Issuers != ""}
+	_, issuersErr := o.Issuers.read()
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
 	o.Bucket, bucketErr = s.Place()
 	o.Logger, logErr = NewLogger(logs, s.LogLevel, s.LogFormat)
@@ -78,6 +78,9 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 
 	if err := s.seat(o); err != nil {
 		return nil, err
+	}
+	if err := o.Issuers.recall(s.note(o.Owner(), ".issuers")); err != nil {
+		return nil, fmt.Errorf("notes_dir: %w", err)
 	}
 	if o.PeerListen == "" {
 		o.PeerListen = listenFor(o.Self.PeerAddress)

@@ -50,10 +50,13 @@ func (p *passes) read() {
 	}
 	own, err := p.node.Issuers()
 	if err != nil {
-		p.failures.Do(func() { p.node.Logger.Error("the issuers cannot be read, so the last list stands", "error", err) })
-		return
+		p.failures.Do(func() {
+			p.node.Logger.Error("the issuers cannot be read or noted, so the last list stands", "error", err)
+		})
 	}
-	p.note(p.node.self, own)
+	if own != nil {
+		p.note(p.node.self, own)
+	}
 }
 
 func (p *passes) ownList() []byte { return p.poll.Own().Append([]byte{replica.TagIssuers}) }

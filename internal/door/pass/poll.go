@@ -48,8 +48,14 @@ func (p *Poll) Apply(book *Book) bool {
 	p.applying.Lock()
 	defer p.applying.Unlock()
 	giveNotice := p.informed
-	_, p.informed = p.spoken()
-	return book.setIssuers(p.Agreed(), giveNotice)
+	var lists []*protocol.Issuers
+	lists, p.informed = p.spoken()
+	agreed := p.Agreed()
+	// Most may want passes and agree on no issuer, as midway through a change. That opens nothing.
+	if closed := slices.DeleteFunc(lists, func(list *protocol.Issuers) bool { return len(list.List) == 0 }); len(agreed.List) == 0 && len(closed) > len(p.lists)/2 {
+		return false
+	}
+	return book.setIssuers(agreed, giveNotice)
 }
 
 // Agreed returns the list to apply.
