@@ -34,8 +34,8 @@ func TestAnOperatorFillsARealBucketAndAFollowerServesFromIt(t *testing.T) {
 	oldest, stream := submitted(t, n, "the oldest"), openStream(t, dial(t, n.Genesis))
 	n.awaitLog(t, 0, "WARN", "SignatureDoesNotMatch")
 	failWith(t, "SignatureDoesNotMatch", n.Dir(0), "start", "--check")
+	failWith(t, "SignatureDoesNotMatch", n.dir, "follow", "--check", "--bucket", url, "--bucket-key", key)
 	must(t, os.WriteFile(key, []byte(buckettest.KeyFile), 0o600))
-	failWith(t, "NoSuchBucket", n.dir, "follow", "--check", "--bucket", strings.Replace(url, "/history", "/mistyped", 1), "--bucket-key", key, "--bucket-region", "us-east-1")
 	eventually(t, "a volume is full", func() bool {
 		outcomes, err := stream.Submit(within(t), slices.Repeat([]client.Call{{Key: protocol.GenerateKey(), Payload: make([]byte, 4096)}}, 60)...)
 		return err == nil && outcomes[0].Entry.Position > 32<<20/4096
