@@ -158,7 +158,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if f.config.Genesis, err = committees.Open(fsys, config.DataDir, config.Genesis, config.Logger, stop); err != nil {
 		return err
 	}
-	f.bucket = bucket.New(bucket.Config{Place: config.Bucket, Genesis: f.config.Genesis, Log: f.log, FS: fsys, Dir: config.DataDir, Logger: config.Logger})
+	f.bucket = bucket.New(bucket.Config{Place: config.Bucket, Genesis: f.config.Genesis, Log: f.log, FS: fsys, Dir: config.DataDir, Logger: config.Logger, Memory: config.Memory})
 	if err = f.openArchive(ctx, fsys); err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func (f *follower) openReports() {
 		f.reports = catchup.OpenFollowed(f.log, f.archive, f.config.Genesis, func(from, to uint64) {
 			f.config.Logger.Error("stored reports are damaged; fetching them again", "first_block", from, "last_block", to)
 		})
+		f.reports.Memory = f.config.Memory
 	}
 }
 

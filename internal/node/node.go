@@ -239,7 +239,7 @@ func (n *node) run(ctx context.Context) error {
 func (n *node) open(ctx context.Context) (err error) {
 	elapsed := func() time.Duration { return time.Since(n.began).Round(time.Millisecond) }
 	logOpen := elapsed()
-	n.bucket = bucket.New(bucket.Config{Place: n.Bucket, Genesis: n.Genesis, Log: n.log, FS: n.FS, Dir: n.DataDir, Logger: n.Logger, AsksOnlyDisks: true})
+	n.bucket = bucket.New(bucket.Config{Place: n.Bucket, Genesis: n.Genesis, Log: n.log, FS: n.FS, Dir: n.DataDir, Logger: n.Logger, Memory: n.Memory, AsksOnlyDisks: true})
 	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, Keep: n.bucket.Keep, RecentBytes: n.recentBytes(), Reserve: true, Logger: n.Logger,
 		OnDamage: func(err error) {
 			n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)

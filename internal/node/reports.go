@@ -19,6 +19,9 @@ func (n *node) openReports() (err error) {
 	n.reports, err = catchup.OpenReports(n.log, n.archive, n.Genesis, func(from, to uint64) {
 		n.Logger.Error("stored reports are damaged, and will be fetched from peers", "first_block", from, "last_block", to)
 	})
+	if err == nil {
+		n.reports.Memory = n.Memory
+	}
 	return err
 }
 
@@ -33,6 +36,7 @@ func (n *node) recheckReports() error {
 }
 
 func (n *node) openExchange() {
+	n.replica.Catchup().LimitMemory(n.Memory)
 	n.exchange = catchup.NewExchange(catchup.ExchangeConfig{Self: n.self, Reports: n.reports, OnFault: n.complain,
 		Send: func(to int, message []byte) {
 			n.mesh.Send(to, peer.Bulk, append([]byte{replica.TagReports}, message...))

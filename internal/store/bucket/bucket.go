@@ -52,6 +52,8 @@ type Config struct {
 	FS     disk.FS
 	Dir    string
 	Logger *slog.Logger
+	// Memory is the node's setting. Zero stands for 4 GiB.
+	Memory int64
 	// AsksOnlyDisks says that the node fills its holes from its peers' disks. So their buckets may have what it gives up.
 	AsksOnlyDisks bool
 }
@@ -111,7 +113,7 @@ func New(config Config) *Bucket {
 		return nil
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Bucket{Config: config, index: newIndex(config.Place, config.Genesis.Network()), chunks: newChunks(config.Place),
+	return &Bucket{Config: config, index: newIndex(config.Place, config.Genesis.Network()), chunks: newChunks(config.Place, config.Memory),
 		entrusted: entrusted{}, caughtUpAt: time.Now(), complaints: rate.Sometimes{Interval: time.Second}}
 }
 

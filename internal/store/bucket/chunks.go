@@ -9,14 +9,16 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"tidewater/internal/tune"
 )
 
 const (
 	// A lookup reads a few scattered bytes of several volumes. All else reads on in one.
 	smallChunk = 32 << 10
 	largeChunk = 1 << 20
-	// cachedChunks bounds the cache to 64 MiB.
-	cachedChunks = 64
+	// The cache has up to 64 MiB. With little memory it still has a chunk for each reader.
+	cachedChunks, leastCachedChunks = 64, 16
 )
 
 // chunk is a part of an object.
@@ -32,8 +34,8 @@ type chunks struct {
 	received atomic.Uint64
 }
 
-func newChunks(place Place) *chunks {
-	cache, _ := lru.New[chunk, []byte](cachedChunks) // The size is positive.
+func newChunks(place Place, memory int64) *chunks {
+	cache, _ := lru.New[chunk, []byte](max(tune.TableSize(cachedChunks, memory), leastCachedChunks)) // The size is positive.
 	return &chunks{place: place, cache: cache}
 }
 

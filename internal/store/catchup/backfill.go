@@ -30,6 +30,8 @@ type backfill struct {
 	unchecked  int // Answers that have come, and wait for a turn or are in one.
 	hearings   []*hearing
 	witnesses  []witness // By peer.
+	// crowded, if set, reports whether its answers fill their memory.
+	crowded func(now time.Duration) bool
 	verdicts
 }
 
@@ -48,7 +50,7 @@ func (b *backfill) wanted() []span {
 func (b *backfill) offeredBy(int) bool { return true }
 
 func (b *backfill) request(now time.Duration, id uint64, free span) (message, span) {
-	if b.archive.Backlog() > maxBacklog || b.unchecked >= maxUnchecked || len(b.hearings) >= maxHearings-maxUnchecked || !b.pace.allows(now, &b.budget, b.leastRate) {
+	if b.crowded != nil && b.crowded(now) || b.archive.Backlog() > maxBacklog || b.unchecked >= maxUnchecked || len(b.hearings) >= maxHearings-maxUnchecked || !b.pace.allows(now, &b.budget, b.leastRate) {
 		return nil, span{}
 	}
 	// Asking for less than fits keeps an answer from leaving a sliver behind.

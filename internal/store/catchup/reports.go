@@ -42,6 +42,9 @@ type place struct {
 // Like the archive it is a function of a prefix of the log and of whole volumes. It is
 // safe for concurrent use.
 type Reports struct {
+	// Memory is the node's setting, of which copies take a share. Set it before any is made or read.
+	Memory int64
+
 	log     *wal.Log
 	feed    *archive.Archive
 	genesis *protocol.Genesis

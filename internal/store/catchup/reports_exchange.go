@@ -11,7 +11,6 @@ import (
 
 	"tidewater/internal/spare"
 	"tidewater/internal/store/history"
-	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -27,7 +26,7 @@ const (
 
 const (
 	// A copy travels in pieces of up to chunkBytes. Its sender begins with room for firstCopyWindow
-	// of them ahead of its reader, who widens that to copyWindow.
+	// of them ahead of its reader, who widens that to at most copyWindow.
 	firstCopyWindow, copyWindow = 8, 32
 	// Either end gives up after copyPatience of silence, and after copyLimit in any case.
 	copyPatience, copyLimit = 5 * time.Second, time.Minute
@@ -59,6 +58,8 @@ type Exchange struct {
 	began    time.Time
 	copying  chan struct{} // Slots. A channel hands them out in turn.
 	fetching chan struct{}
+	enlarged chan struct{} // The one slot for a copy that needs the largest room.
+	memory   copyMemory
 	limiter  *rate.Limiter // Of what is sent.
 	// copyBytes is the most that is read of one copy.
 	copyBytes int64
@@ -87,8 +88,9 @@ type partner struct {
 
 // NewExchange returns an Exchange, which works while Run does.
 func NewExchange(config ExchangeConfig) *Exchange {
+	memory := config.Reports.copyMemory()
 	x := &Exchange{ExchangeConfig: config, began: time.Now(), partners: make([]partner, config.Reports.genesis.N()),
-		copying: make(chan struct{}, maxCopies), fetching: make(chan struct{}, max(tune.Cores(), 2)),
+		copying: make(chan struct{}, maxCopies), fetching: make(chan struct{}, memory.atOnce), enlarged: make(chan struct{}, 1), memory: memory,
 		limiter: rate.NewLimiter(0, firstCopyWindow*chunkBytes), copyBytes: history.MaxCopyBytes}
 	x.lastID = uint64(x.began.UnixNano()) // A peer may still be answering a request from before a restart.
 	for peer := range x.partners {

@@ -135,7 +135,7 @@ func (x *Exchange) claim(peer int) *download {
 		d.silence = giveUpAfter / 2
 	}
 	x.lastID++
-	d.id, d.pieces, d.alive = x.lastID, make(chan piece, copyWindow+1), make(chan struct{}, 1)
+	d.id, d.pieces, d.alive = x.lastID, make(chan piece, x.memory.window+1), make(chan struct{}, 1)
 	p.download = d
 	return d
 }
@@ -147,11 +147,12 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	x.Send(peer, copyMessage(kindGetCopy, d.id, d.blocks.From, d.blocks.To))
 	defer x.Send(peer, copyMessage(kindCopyStop, d.id))
 	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d, stint: spare.Stint{Turns: x.Turns, Party: uint32(peer)}, window: firstCopyWindow}
-	defer in.stint.Pause()
+	defer in.close()
 	var storeErr error
 	var importer history.Importer
 	store := x.Reports.decodedStorer(0, x.Reports.feed.StoreBundle)
 	importer = history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
+		Room: x.memory.room, Enlarge: in.enlarge,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
 			if d.mends.sparse {
@@ -172,9 +173,13 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 		for in.err == nil && importer.From < d.blocks.To {
 			in.next()
 		}
+		if in.last && in.code == 0 && importer.From == d.blocks.From {
+			// It holds the blocks, but cannot prove or read them. That is no better than lacking them.
+			in.piece = piece{last: true, code: protocol.CodeNotHeld, blocks: span{From: d.blocks.From, To: max(importer.Unproven(), d.blocks.From) + 1}}
+		}
 	case errors.Is(err, history.ErrSparse):
 		d.poor = true
-	case limited.N == 0 && importer.From > d.blocks.From && errors.Is(err, io.ErrUnexpectedEOF):
+	case importer.From > d.blocks.From && (limited.N == 0 && errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, history.ErrNoRoom)):
 		in.piece = piece{last: true} // A busy network's blocks fill every copy, which is not the peer's fault.
 	case in.err == nil && storeErr == nil:
 		x.OnFault(peer, err)
@@ -238,7 +243,26 @@ type receiver struct {
 	window   int    // Pieces.
 	received uint64 // Bytes.
 	yielded  time.Duration
+	large    bool // It has the slot for the largest room.
 	err      error
+}
+
+// enlarge waits for the largest room. Its sender may give up meanwhile, and is then asked again.
+func (r *receiver) enlarge() int {
+	r.stint.Pause()
+	began := time.Now()
+	if r.large = take(r.ctx, r.enlarged); !r.large {
+		r.err = r.ctx.Err()
+		return 0
+	}
+	r.d.due = r.d.due.Add(time.Since(began))
+	return r.memory.largest
+}
+
+func (r *receiver) close() {
+	if r.stint.Pause(); r.large {
+		<-r.enlarged
+	}
 }
 
 func (r *receiver) Read(b []byte) (int, error) {
@@ -270,7 +294,7 @@ func (r *receiver) next() {
 		default:
 			r.received += uint64(len(r.data))
 			r.Send(r.peer, copyMessage(kindCopyMore, r.d.id))
-			if r.window < copyWindow {
+			if r.window < r.memory.window {
 				r.window++
 				r.Send(r.peer, copyMessage(kindCopyMore, r.d.id))
 			}

@@ -62,6 +62,7 @@ func (f *Followed) Overdue() bool {
 func (f *Followed) Import(source io.Reader, blocks archive.Range, strict bool) (stored bool, err error) {
 	var importer history.Importer
 	importer = history.Importer{Genesis: f.genesis, From: blocks.From, To: blocks.To - 1, Final: f.precedesHeld, Strict: strict, Gaps: maxGaps,
+		Room: f.copyMemory().largest,
 		Store: func(bundle []byte) error {
 			err := f.store(bundle, importer.Decoded())
 			stored = stored || err == nil

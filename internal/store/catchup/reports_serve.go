@@ -109,6 +109,7 @@ func (x *Exchange) copy(peer int, u *upload) error {
 		newCopier = history.NewNumberingCopier
 	}
 	out, next, began := newCopier(to), u.blocks.From, time.Time{}
+	out.Room = min(x.memory.room, history.FullRoom)
 	inTurns := reading{yield: func() error { return to.stint.Yield(u.ctx) }}
 	err := x.Reports.walk(span{From: next, To: math.MaxUint64}, inTurns, func(b history.Block) error {
 		if b.Block.Height != next {
@@ -124,7 +125,8 @@ func (x *Exchange) copy(peer int, u *upload) error {
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, errEnough) {
+	// Stored reports cannot be read while the feed lacks their positions, and that may be for good.
+	if err != nil && !errors.Is(err, errEnough) && protocol.CodeOf(err) != protocol.CodeNotHeld {
 		return err
 	}
 	return out.Close()

@@ -106,6 +106,8 @@ type holder struct {
 	// tamper may change or drop what the holder sends.
 	tamper func([]byte) []byte
 	faults atomic.Int64
+	// tune may change the exchange before it runs.
+	tune func(*Exchange)
 	// surveysFrom is when the holder of an exchange begins to survey.
 	surveysFrom time.Time
 }
@@ -187,6 +189,9 @@ func exchangeAmong(t *testing.T, holders ...*holder) {
 					h.faults.Add(1)
 				}
 			}})
+		if h.tune != nil {
+			h.tune(h.exchange)
+		}
 	}
 	for _, h := range holders {
 		group.Go(func() { h.exchange.Run(ctx) })

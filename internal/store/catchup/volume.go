@@ -59,7 +59,7 @@ func OpenVolume(source io.ReaderAt, size int64, g *protocol.Genesis) (*Volume, e
 
 // Walk visits, in order, the blocks in [from, to] that the volume has, and that one of its certificates proves.
 func (v *Volume) Walk(from, to uint64, visit func(history.Block) error) error {
-	return v.prove([]span{{From: from, To: min(to, math.MaxUint64-1) + 1}}, func(*consensus.Block) bool { return false },
+	return v.prove([]span{{From: from, To: min(to, math.MaxUint64-1) + 1}}, leastRoom, func(*consensus.Block) bool { return false },
 		func(bundle []byte) error { return history.ReadBundle(bundle, v.genesis, nil, visit) })
 }
 
@@ -70,11 +70,11 @@ func (r *Reports) Fill(ctx context.Context, v *Volume, turns *spare.Turns) error
 	if err := stint.Work(ctx); err != nil {
 		return err
 	}
-	return errors.Join(v.prove(r.missing(), r.precedesHeld, func(bundle []byte) error { return cmp.Or(store(bundle), stint.Work(ctx)) }), r.sealIfWhole())
+	return errors.Join(v.prove(r.missing(), r.copyMemory().room, r.precedesHeld, func(bundle []byte) error { return cmp.Or(store(bundle), stint.Work(ctx)) }), r.sealIfWhole())
 }
 
 // prove checks what the volume has of some blocks as if it were a peer's copy.
-func (v *Volume) prove(wanted []span, final func(*consensus.Block) bool, store func(bundle []byte) error) error {
+func (v *Volume) prove(wanted []span, room int, final func(*consensus.Block) bool, store func(bundle []byte) error) error {
 	var claimed []span
 	for _, b := range v.Bundles() {
 		claimed = append(claimed, b.Blocks)
@@ -88,7 +88,7 @@ func (v *Volume) prove(wanted []span, final func(*consensus.Block) bool, store f
 		return p, err
 	}}
 	for _, s := range intersect(common([][]span{claimed}, 1), wanted) {
-		importer := history.Importer{Genesis: v.genesis, From: s.From, To: s.To - 1, Final: final, Store: func(bundle []byte) error {
+		importer := history.Importer{Genesis: v.genesis, From: s.From, To: s.To - 1, Final: final, Room: room, Store: func(bundle []byte) error {
 			err := store(bundle)
 			blameless = cmp.Or(err, blameless)
 			return err

@@ -20,13 +20,34 @@ import (
 const (
 	// An answer with fewer signatures is quicker to check than to ask about.
 	leastWitnessed = 64
-	// maxHearings answers may wait for their witnesses. Each takes about 2 MiB.
+	// maxHearings answers may wait for their witnesses.
 	maxHearings = 96
+	// answerMemory is about what an answer takes once it is unpacked.
+	answerMemory = 2 * answerBytes
 	// maxWitnessedBytes bounds the bodies that a witness reads for one digest.
 	maxWitnessedBytes = 2 * answerBytes
 	// A peer may have a witness read at witnessFactor times the rate of serving. The nearest are asked about all that the rest serve.
 	witnessFactor = 4
 )
+
+// LimitMemory keeps backfill's answers to their share of a node's memory. It counts those that
+// wait for witnesses or a turn, and those that are asked for and not late.
+func (s *Service) LimitMemory(memory int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b, most := s.backfill, int(cmp.Or(memory, usualMemory)/refillParts/answerMemory)
+	b.crowded = func(now time.Duration) bool {
+		answers, late := len(b.hearings), s.scheduler.late()
+		for _, peer := range s.scheduler.sources {
+			for _, r := range peer.open {
+				if r.job == job(b) && (r.arrived || now-r.sent < late) {
+					answers++
+				}
+			}
+		}
+		return answers >= most
+	}
+}
 
 // getDigest asks for the digest of the signatures in a run of positions.
 type getDigest struct {

@@ -21,12 +21,8 @@ const (
 	bundleHeaderBytes = 1 + 8 + 8
 	// bundleBytes is the size at which a bundle ends, at the next certificate.
 	bundleBytes = 1 << 20
-	// An Importer's bundles are stored condensed, in about a twelfth. Each must name again the runs that straddle its start.
-	importedBytes = 8 * bundleBytes
 	// MaxCopyBytes bounds what is read of one copy, and so any one block.
 	MaxCopyBytes = 192 << 20
-	// An Importer keeps the blocks of at most decodedBytes of a copy, which take several times that.
-	decodedBytes = 16 << 20
 	// maxUncertified is how many checkpoints in a row a strict Importer takes without their certificates.
 	maxUncertified = 2
 	// maxForks bounds the evidence against one lane that is kept of a copy. A liar can make any amount against itself.
@@ -53,7 +49,7 @@ func ReadBundle(bundle []byte, g *protocol.Genesis, stubs *Stubs, visit func(Blo
 	if _, _, err := BundleRange(bundle); err != nil {
 		return err
 	}
-	return readOne(bytes.NewReader(bundle[bundleHeaderBytes:]), g, stubs, visit)
+	return readOne(bytes.NewReader(bundle[bundleHeaderBytes:]), g, stubs, nil, visit)
 }
 
 // newBundle takes a copy that has not been closed.
@@ -114,11 +110,16 @@ type Importer struct {
 	Strict bool
 	// Gaps is how many times the copy may pass over blocks.
 	Gaps int
+	// Room, unless it is zero, is the memory that it may hold. Past that, Import stops with ErrNoRoom.
+	Room int
+	// Enlarge, if set, gives more room to a copy that has filled Room before it has proved a block.
+	Enlarge func() int
 
-	last    *consensus.Block
-	buffer  bytes.Buffer
-	writer  *Writer
-	decoded []Block // the first of those in the buffer
+	enlarged int
+	last     *consensus.Block
+	buffer   bytes.Buffer
+	writer   *Writer
+	decoded  []Block // the first of those in the buffer
 	// The blocks up to proven, which fill provenBytes of the buffer, are known to be final.
 	proven      uint64
 	provenBytes int
@@ -129,7 +130,7 @@ type Importer struct {
 // Import stores all that the copy proves, even if the rest is false or cut short.
 func (m *Importer) Import(source io.Reader) error {
 	return m.ImportBlocks(func(take func(Block) error) error {
-		return readAll(io.LimitReader(source, MaxCopyBytes), m.Genesis, noFeed(), take)
+		return readAll(io.LimitReader(source, MaxCopyBytes), m.Genesis, noFeed(), m.admit, take)
 	})
 }
 
@@ -183,7 +184,7 @@ func (m *Importer) take(b Block) error {
 		}
 		if _ = m.writer.Write(b); m.buffer.Len() > MaxCopyBytes { // writes to memory do not fail
 			return fmt.Errorf("%d bytes of reports have no certificate", m.buffer.Len())
-		} else if m.buffer.Len() <= decodedBytes {
+		} else if m.buffer.Len() <= 2*m.bundleRoom() {
 			m.decoded = append(m.decoded, b)
 		}
 	}
@@ -192,7 +193,7 @@ func (m *Importer) take(b Block) error {
 	}
 	if m.prove(); m.proven == m.To {
 		return errDone
-	} else if m.provenBytes >= importedBytes {
+	} else if m.provenBytes >= m.bundleRoom() {
 		return m.store()
 	}
 	return nil
@@ -201,6 +202,14 @@ func (m *Importer) take(b Block) error {
 // Decoded returns, for Store, the blocks of its bundle, or none if they were too large to keep.
 func (m *Importer) Decoded() []Block {
 	return m.decoded[:slices.IndexFunc(m.decoded, func(b Block) bool { return b.Block.Height == m.proven })+1]
+}
+
+// Unproven returns the last block that was read, if it is not known to be final, or else 0.
+func (m *Importer) Unproven() uint64 {
+	if m.last == nil || m.last.Height <= m.proven {
+		return 0
+	}
+	return m.last.Height
 }
 
 func (m *Importer) prove() {

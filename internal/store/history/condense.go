@@ -150,6 +150,7 @@ func (d *reader) condensedRuns(r *protocol.Reader) {
 			r.Fail(errCondensed)
 		} else if r.Err() == nil {
 			d.numbered = append(d.numbered, pool.Draft(items...))
+			d.load.runs += weighRuns(1, len(items))
 		}
 	}
 }
@@ -186,7 +187,7 @@ func (d *reader) condensedSegment(r *protocol.Reader) {
 	}
 	s, err := lane.Assemble(h, entries)
 	if r.Fail(err); r.Err() == nil {
-		d.next.Segments[s.Lane] = append(d.next.Segments[s.Lane], s)
+		d.add(s)
 	}
 }
 

@@ -19,7 +19,7 @@ func (s *story) numberingCopy(run, sent *pool.Run, prepare func(*Writer)) []byte
 		header := lane.Header{ByID: true, Height: height + 1, Frontier: 9, Acks: make([]uint64, 5)}
 		segment := lane.Sign(s.g, key(0), header, []lane.Entry{{Stamp: 1, Run: run}})
 		if segment.Entries = lane.EntriesOf([]lane.Entry{{Stamp: 1, Run: sent}}); height == 2 {
-			out.sentTxs += maxRememberedTxs
+			out.sentTxs += FullRoom / txWeight
 		}
 		s.must(out.Write(Block{Parent: s.last, Block: s.next(segment), Segments: [][]*lane.Segment{{segment}}}))
 	}
@@ -28,7 +28,7 @@ func (s *story) numberingCopy(run, sent *pool.Run, prepare func(*Writer)) []byte
 }
 
 func (s *story) readNumbering(data []byte) (blocks int, err error) {
-	err = readAll(bytes.NewReader(data), s.g, noFeed(), func(Block) error { blocks++; return nil })
+	err = readAll(bytes.NewReader(data), s.g, noFeed(), nil, func(Block) error { blocks++; return nil })
 	return blocks, err
 }
 
@@ -69,7 +69,7 @@ func FuzzNumberingCopy(f *testing.F) {
 	run := pool.Draft(s.items(2)...)
 	f.Add(s.numberingCopy(run, run, func(*Writer) {}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = readAll(bytes.NewReader(data), s.g, noFeed(), func(b Block) error {
+		_ = readAll(bytes.NewReader(data), s.g, noFeed(), nil, func(b Block) error {
 			for _, segment := range slices.Concat(b.Segments...) {
 				if _, err := lane.Assemble(segment.Header, segment.Entries.List()); err != nil {
 					t.Errorf("a false segment was passed on: %v", err)

@@ -29,16 +29,15 @@ const (
 	// These two are only in a condensed bundle or a numbering copy, in place of frameSegment.
 	frameRuns      = 8
 	frameCondensed = 9
-
-	// These bound the runs that both ends remember, and their transactions.
-	maxRememberedRuns = 1 << 18
-	maxRememberedTxs  = 1 << 20
 )
 
 var errDone = errors.New("the export is complete")
 
 // Writer encodes blocks as an export.
 type Writer struct {
+	// Room is the memory that it, and so its reader, may use. It is FullRoom at first.
+	Room int
+
 	w         *bufio.Writer
 	copy      bool
 	condenser *condenser
@@ -55,7 +54,7 @@ type Writer struct {
 // NewWriter returns a Writer for auditors. Of the checkpoints it includes those
 // up to the first with a certificate, at the start and after each hole.
 func NewWriter(w io.Writer) *Writer {
-	e := &Writer{w: bufio.NewWriterSize(w, 1<<18), forks: map[[2]uint64]bool{}, sent: map[*pool.Run]pool.Form{}}
+	e := &Writer{Room: FullRoom, w: bufio.NewWriterSize(w, 1<<18), forks: map[[2]uint64]bool{}, sent: map[*pool.Run]pool.Form{}}
 	_, _ = e.w.Write(append([]byte(magic), Version)) // a bufio.Writer's error is sticky
 	return e
 }
@@ -112,7 +111,7 @@ func (e *Writer) forgetIfFull() {
 	if c != nil {
 		runs = len(c.numbers)
 	}
-	if c != nil && c.stubs != nil || e.sentTxs <= maxRememberedTxs && runs <= maxRememberedRuns {
+	if c != nil && c.stubs != nil || weighRuns(runs, e.sentTxs) <= e.Room/2 {
 		return
 	}
 	if c != nil {

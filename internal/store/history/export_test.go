@@ -17,7 +17,7 @@ func TestARunIsSpelledAgainOnceBothEndsHaveForgottenIt(t *testing.T) {
 		header := lane.Header{ByID: true, Height: height + 1, Frontier: 9, Acks: make([]uint64, 5)}
 		segment := lane.Sign(s.g, key(0), header, []lane.Entry{{Stamp: 1, Run: run}})
 		if height == 2 {
-			out.sentTxs += maxRememberedTxs
+			out.sentTxs += FullRoom / txWeight
 		}
 		s.must(out.Write(Block{Block: s.next(segment), Segments: [][]*lane.Segment{{segment}}}))
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -37,6 +38,7 @@ type reader struct {
 	g    *protocol.Genesis
 	runs *pool.Index
 	next Block
+	load load
 	// A segment keeps no part of these, so each uses the same room.
 	packed       lane.Packed
 	segmentFrame bytes.Buffer
@@ -53,13 +55,13 @@ type reader struct {
 // checks that entries match their headers. Signatures, and that segments and
 // blocks chain, are for the caller to check.
 func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error {
-	return readAll(source, g, nil, visit)
+	return readAll(source, g, nil, nil, visit)
 }
 
-func readAll(source io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) error) error {
+func readAll(source io.Reader, g *protocol.Genesis, stubs *Stubs, admit func(bytes int) error, visit func(Block) error) error {
 	in := bufio.NewReaderSize(source, 1<<16)
 	for {
-		if err := readOne(in, g, stubs, visit); err != nil {
+		if err := readOne(in, g, stubs, admit, visit); err != nil {
 			return err
 		}
 		if _, err := in.Peek(1); err != nil {
@@ -68,12 +70,12 @@ func readAll(source io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Blo
 	}
 }
 
-func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) error) error {
+func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, admit func(bytes int) error, visit func(Block) error) error {
 	start := make([]byte, len(magic)+1)
 	if _, err := io.ReadFull(in, start); err != nil || string(start) != magic+string(rune(Version)) {
 		return errors.Join(fmt.Errorf("not an export of reports of version %d", Version), err)
 	}
-	d := &reader{g: g, stubs: stubs, runs: pool.NewIndex(), next: Block{Segments: make([][]*lane.Segment, g.N())}}
+	d := &reader{g: g, stubs: stubs, load: load{admit: admit}, runs: pool.NewIndex(), next: Block{Segments: make([][]*lane.Segment, g.N())}}
 	for {
 		kind, data, err := d.readFrame(in)
 		if err != nil {
@@ -92,7 +94,7 @@ func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) 
 			if err := visit(d.next); err != nil {
 				return err
 			}
-			d.next = Block{Parent: d.next.Block, Segments: make([][]*lane.Segment, g.N())}
+			d.next, d.load.block = Block{Parent: d.next.Block, Segments: make([][]*lane.Segment, g.N())}, 0
 			if stubs != nil && stubs.streams {
 				d.expanded = 0
 			}
@@ -106,6 +108,8 @@ func (d *reader) readFrame(in io.Reader) (kind byte, data []byte, err error) {
 		size := int64(binary.BigEndian.Uint32(head[1:]))
 		if size > maxFrameBytes {
 			return 0, nil, fmt.Errorf("a frame of the reports has %d bytes, over the limit of %d", size, maxFrameBytes)
+		} else if err := d.load.expect(head[0], int(size)); err != nil {
+			return 0, nil, err
 		}
 		buffer := &d.segmentFrame
 		if buffer.Reset(); head[0] != frameSegment {
@@ -146,7 +150,10 @@ func (d *reader) frame(kind byte, r *protocol.Reader) {
 	case frameFork:
 		d.next.Forks = append(d.next.Forks, lane.ReadFork(r, d.g))
 	case frameForget:
-		d.runs, d.numbered = pool.NewIndex(), nil
+		if slices.ContainsFunc(d.next.Segments, func(s []*lane.Segment) bool { return len(s) > 0 }) {
+			d.load.block += d.load.runs // Those segments may keep any of them.
+		}
+		d.runs, d.numbered, d.load.runs = pool.NewIndex(), nil, 0
 	default:
 		r.Fail(fmt.Errorf("unknown frame %d", kind))
 	}
@@ -159,6 +166,7 @@ func (d *reader) segment(r *protocol.Reader) {
 	}
 	for draft := range packed.Drafts() {
 		d.runs.Add(detach(draft))
+		d.load.runs += weighRuns(1, draft.Len())
 	}
 	if !packed.LookupIn(d.runs) {
 		r.Fail(errors.New("a segment names a run that was not sent"))
@@ -166,6 +174,11 @@ func (d *reader) segment(r *protocol.Reader) {
 	}
 	s, err := packed.Unpack(func(draft *pool.Run) *pool.Run { return d.runs.Find(draft.Name()) })
 	if r.Fail(err); err == nil {
-		d.next.Segments[s.Lane] = append(d.next.Segments[s.Lane], s)
+		d.add(s)
 	}
+}
+
+func (d *reader) add(s *lane.Segment) {
+	d.next.Segments[s.Lane] = append(d.next.Segments[s.Lane], s)
+	d.load.block += weighRuns(1, 1) + s.Entries.Len()*entryWeight
 }
