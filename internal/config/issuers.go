@@ -54,7 +54,9 @@ func (f *IssuersFile) read() (*protocol.Issuers, error) {
 	if err != nil {
 		return last, fmt.Errorf("issuers: %s: %w", f.path, err)
 	}
-	if info, err := os.Stat(f.path); last != nil && (err != nil || time.Since(info.ModTime()).Abs() < settleTime) {
+	if info, err := os.Stat(f.path); err != nil {
+		return last, fmt.Errorf("issuers: %w", err)
+	} else if last != nil && time.Since(info.ModTime()).Abs() < settleTime {
 		return last, nil
 	}
 	f.last = text
