@@ -94,6 +94,8 @@ type state struct {
 	NewRules bool          `json:"new_rules,omitzero"`
 	// Split says that a key's counters have got a window of their own.
 	Split bool `json:"split,omitzero"`
+	// OldKeys is the last of the keys that came under the rules of release 0.7.0, once the venue has left those.
+	OldKeys flat.Ref `json:"old_keys,omitzero"`
 	// Forgotten is later than the nonces of all guests that came before Keys rose.
 	Forgotten protocol.Stamp `json:"forgotten,omitzero"`
 	Tables    []flat.Shape   `json:"tables"`

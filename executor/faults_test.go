@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
@@ -249,5 +250,14 @@ func TestEveryCopySavesAtTheSamePositions(t *testing.T) {
 	})
 	if must(0, s.Close()); !slices.ContainsFunc(s.saved, func(s Snapshot) bool { return s.Position == mustSaveEvery }) {
 		t.Errorf("it saved %v", s.saved)
+	}
+}
+
+func TestOneSlowSnapshotPutsOffNoOther(t *testing.T) {
+	var s saver
+	for i, took := range []time.Duration{time.Second, time.Hour, time.Hour} {
+		if s.rest(took); time.Until(s.rested) > time.Hour != (i == 2) {
+			t.Errorf("after snapshot %d it rests until %v", i, s.rested)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/executor/internal/flat"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -167,4 +168,10 @@ func TestOrdersHaveLimits(t *testing.T) {
 	if orders.Len() > 0 || orders.accounts.Len() > 0 {
 		t.Errorf("%d orders and %d accounts are left", orders.Len(), orders.accounts.Len())
 	}
+}
+
+func TestALaterKeysOldNonceIsRefusedOnceItIsOvertaken(t *testing.T) {
+	x := withKeys(2*firstKeys, firstKeys)
+	must(0, spendFor(x, desk, nonceAt(today)))
+	knownbug.Always(t, spendFor(x, desk, nonceAt(today-2*freshTime)))
 }

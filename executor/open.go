@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -122,18 +123,21 @@ func (x *Executor) openFiles() error {
 			return err
 		}
 	}
-	return x.start(changed, !found || x.oldRules != kept.OldRules)
+	if x.oldRules != nil && x.oldRules.Until == 0 {
+		slog.Warn("this folder is of release 0.7.0, and will stop where the rules first differ: give every copy the same "+nameNewRulesFrom, "folder", x.config.Dir)
+	}
+	return x.start(changed || cutsTail && kept.Logged > 0, !found || x.oldRules != kept.OldRules)
 }
 
 // start begins to publish. New rules get a snapshot before their first event, so a log without one means damage.
-func (x *Executor) start(changed, unsaved bool) error {
+func (x *Executor) start(newHistory, unsaved bool) error {
 	if len(x.batch) > 0 {
 		return errors.New("a venue can emit no event in Begin or Upgrade")
 	}
-	if x.publisher, x.saver.at = x.newPublisher(), x.progress(); changed {
+	if x.publisher, x.saver.at = x.newPublisher(), x.progress(); newHistory {
 		x.beginHistory()
 	}
-	if changed || unsaved {
+	if newHistory || unsaved {
 		x.save()
 		x.saver.waitUntilTold()
 	}

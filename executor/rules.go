@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/executor/internal/flat"
 	"tidewater/protocol"
 )
 
@@ -56,9 +57,16 @@ func (x *Executor) NewRules() bool {
 			"It can be that position, unless a copy of 0.7.0 has run past it", x.state.Next, nameNewRulesFrom))
 		return false
 	}
-	x.state.NewRules = true
+	if x.state.NewRules = true; old != nil {
+		x.state.OldKeys = x.nonces.signers.Highest()
+	}
 	x.beginHistory()
 	return true
+}
+
+// isOldKey reports whether the rules of release 0.7.0 may have applied to a key.
+func (x *Executor) isOldKey(key flat.Ref) bool {
+	return key <= x.state.OldKeys || x.oldRules != nil && !x.state.NewRules
 }
 
 // chooseOldRules applies Config.NewRulesFrom, which a folder remembers. A stored folder that is running may have told more than its snapshot has.

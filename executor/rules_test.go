@@ -111,3 +111,22 @@ func TestAForgottenGuestsNonceStaysSpentWhenKeysRise(t *testing.T) {
 		t.Error("it was spent twice")
 	}
 }
+
+func TestACounterThatTheOldRulesPushedOutStaysSpent(t *testing.T) {
+	t.Parallel()
+	x := withKeys(firstKeys, 0)
+	x.oldRules = &oldRules{Until: 1}
+	fill := func(key protocol.PublicKey) error {
+		for i := range uint64(nonceWindow) {
+			must(0, spendFor(x, key, nonceAt(today)+i))
+		}
+		return spendFor(x, key, 1)
+	}
+	must(0, spendFor(x, desk, 1))
+	if fill(desk) == nil {
+		t.Fatal("the old rules take it twice")
+	}
+	if x.state.Next = 1; spendFor(x, desk, 1) == nil || !x.NewRules() || spendFor(x, desk, 1) == nil || fill(keyOf(1)) != nil {
+		t.Error("only a key that came under the new rules may count after a window of default nonces")
+	}
+}

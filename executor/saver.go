@@ -73,6 +73,11 @@ func (s *saver) isFree() bool {
 	return s.done == nil
 }
 
+// rest follows a snapshot. One that was slow says little of the next.
+func (s *saver) rest(took time.Duration) {
+	s.took, s.rested = took, time.Now().Add(restFactor*min(took, s.took))
+}
+
 func (s *saver) isRested() bool { return s.isFree() && time.Now().After(s.rested) }
 
 func (x *Executor) progress() Snapshot {
@@ -138,12 +143,10 @@ func (x *Executor) save() {
 }
 
 func (x *Executor) writeOrFail(frozen *state, began time.Time) bool {
-	s := &x.saver
-	if err := x.write(frozen, &s.kept); err != nil {
+	if err := x.write(frozen, &x.saver.kept); err != nil {
 		x.fail(fmt.Errorf("saving to %s: %w", x.config.Dir, err))
 		return false
 	}
-	took := time.Since(began)
-	s.took, s.rested = took, time.Now().Add(restFactor*min(took, s.took)) // one slow snapshot says little of the next
+	x.saver.rest(time.Since(began))
 	return true
 }

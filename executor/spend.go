@@ -35,7 +35,7 @@ func (x *Executor) spend(call *Call, nonce uint64) error {
 		}
 	}
 	window := x.windowOf(&call.Key, call.signer, nonce)
-	if n.isCrowded(window, nonce) && n.hasLastingPlace() && x.NewRules() {
+	if x.isCrowded(window, nonce) && n.hasLastingPlace() && x.NewRules() {
 		x.splitWindow(call)
 		window = x.windowOf(&call.Key, call.signer, nonce)
 	}
@@ -64,13 +64,16 @@ func (x *Executor) windowOf(key *protocol.PublicKey, signer flat.Ref, nonce uint
 }
 
 // isCrowded reports whether counters and default nonces would compete for a full window. The counters would always lose.
-func (n *nonces) isCrowded(key flat.Ref, nonce uint64) bool {
-	s := n.signers.Value(key)
+func (x *Executor) isCrowded(key flat.Ref, nonce uint64) bool {
+	s := x.nonces.signers.Value(key)
 	if !s.Filled || s.Guest {
 		return false
 	}
-	lowest, highest := n.ends(s)
-	return !isDefault(min(lowest, nonce)) && isDefault(max(highest, nonce))
+	lowest, highest := x.nonces.ends(s)
+	if isDefault(lowest) { // the old rules may have pushed its counters out, so that any may be spent
+		return !isDefault(nonce) && !x.isOldKey(key)
+	}
+	return isDefault(max(highest, nonce))
 }
 
 // splitWindow gives the counters of a call's key a window of their own.

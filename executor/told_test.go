@@ -109,7 +109,11 @@ func TestAVenueWithAPastKeepsItsLogWhenItsSnapshotIsLost(t *testing.T) {
 			s = newSums(dir, nil, func(config *Config) { config.Begin = func() error { return s.Import(c.past) } })
 			return s.open()
 		}
-		must(0, errors.Join(open(), s.feed(20, usualCall), s.Close()))
+		must(0, errors.Join(open(), s.feed(20, usualCall), s.Sync()))
+		if refused := outcome(t, s, "from=5") == StatusOtherHistory; refused != (c.past.Logged > 0) {
+			t.Errorf("with the past %+v, refusing a replay's cursor is %v", c.past, refused)
+		}
+		must(0, s.Close())
 		log := must(os.ReadFile(path))
 		for _, name := range c.lost {
 			must(0, os.Remove(filepath.Join(dir, name)))

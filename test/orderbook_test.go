@@ -8,12 +8,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+	"golang.org/x/text/encoding/unicode"
 
 	"tidewater/client"
 	"tidewater/executor"
@@ -129,5 +131,43 @@ func TestTheDemoPrintsFills(t *testing.T) {
 	output, err := exec.Command("go", "run", "-buildvcs=false", "tidewater/examples/orderbook/demo", "-fills", "2").CombinedOutput()
 	if err != nil || strings.Count(string(output), "\nfill: ") != 2 {
 		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func TestTheBookReadsAGenesisInUTF16AndNamesRefusedAddresses(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only there does it reserve addresses")
+	}
+	n := startNetwork(t)
+	text, err := os.ReadFile(localnet.GenesisPath(n.dir))
+	must(t, err)
+	text, err = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(text)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(n.dir, "wide.json"), text, 0o644))
+	book := exec.CommandContext(within(t), "sh", "-c", `ulimit -v 8000000 && exec "$0" -genesis wide.json`, filepath.Join(binDir, "orderbook"))
+	book.Dir = n.dir
+	if output, err := book.CombinedOutput(); err == nil || !strings.Contains(string(output), "MiB of addresses") {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func TestCopiesOfTheBookStopAtOnePosition(t *testing.T) {
+	n := startNetwork(t)
+	c := dial(t, n.Genesis)
+	program := filepath.Join(binDir, "orderbook")
+	live := startBackground(t, n.dir, program, "-dir", "live", "-stop-at", "3")
+	for nonce, payload := range []string{"sell 1 at 9", "buy 2 at 9", "sell 1 at 9", "buy 1 at 1", "buy 1 at 2"} {
+		_, err := c.Submit(within(t), sign(t, c, uint64(nonce), payload))
+		must(t, err)
+	}
+	var saved []string
+	for _, book := range []*background{live, startBackground(t, n.dir, program, "-dir", "replay", "-stop-at", "3")} {
+		eventually(t, "the book has stopped", func() bool { return strings.Contains(book.output(), "Stopped at position 3") })
+		must(t, book.Wait())
+		all := regexp.MustCompile(`Saved: .*`).FindAllString(book.output(), -1)
+		saved = append(saved, all[len(all)-1])
+	}
+	if saved[0] != saved[1] || !strings.Contains(saved[0], "position 3 ") {
+		t.Errorf("they end with %q", saved)
 	}
 }

@@ -1,11 +1,13 @@
 package book
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"tidewater/executor"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -84,6 +86,18 @@ func TestAFloodPushesOutNoOrderFromBeforeIt(t *testing.T) {
 	if r.resting != 2*maxResting {
 		t.Errorf("%d orders rest", r.resting)
 	}
+}
+
+func TestAFloodThatStaysEvictsLaterOrders(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	quoteFrom(r, 0, maxResting, "sell 1 at 9999")
+	play(t, r, 0, step{maker, 1, "sell 1 at 999", "resting maker/1: sell 1 at 999"})
+	var seen error
+	if strings.Contains(quoteFrom(r, maxResting, maxResting, "sell 1 at 998"), "dropped maker/1") {
+		seen = errors.New("free keys took the safe places, and then pushed the maker out of a spare one")
+	}
+	knownbug.Always(t, seen)
 }
 
 func TestAFullSideGivesUpItsWorstSpareOrder(t *testing.T) {

@@ -21,6 +21,9 @@ func NewPool[T any](s *Store, name string, limit int) *Pool[T] {
 // Len returns how many values it holds.
 func (p *Pool[T]) Len() int { return p.values.Cells - p.free.Cells }
 
+// Highest returns the highest Ref that it has given out.
+func (p *Pool[T]) Highest() Ref { return Ref(p.values.Cells) }
+
 // Full reports whether Add would panic.
 func (p *Pool[T]) Full() bool { return p.Len() == p.values.limit }
 

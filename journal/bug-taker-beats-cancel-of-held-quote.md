@@ -1,0 +1,20 @@
+# A taker beat the cancel of a held quote
+
+**Found by** a model tester (`taker-beats-cancel-of-held-quote`).
+
+**How it showed.** An offer of 100 crossed a bid of 1, and so was held. Its other 99 then rested, and a later taker filled them, although the cancel had come well within that taker's delay. That happened in 30 of 30 races, and with switches too.
+
+**Cause.** The cancel of a held order went to the end of the queue, behind all takers and not just its own. There was a second way to the same fill. A bid that came during the hold rested at once, and the offer then took it, even if the cancel had come before that bid.
+
+**Fix.** What is left of a cancelled taker is cancelled as soon as it is released. In the book, it trades only with orders from before it. The cancel's place in the queue is found through an index that is not saved, so the tables' layout is unchanged.
+
+**What is left.** A bid that comes at 180 ms is taken at 200 ms, so a cancel at 240 ms is late (`TestAHeldQuoteTakesALaterOrderWhenItsOwnDelayEnds`). Of two orders that cross, one must be bound first. Two cures were argued, and both are worse:
+
+- Hold every order that crosses a held one. Any new quote that meets a waiting taker then cannot be cancelled, which is the usual case.
+- Hold the rest again until the later order's delay has ended. A taker then never trades with a maker that replaces its quote every 100 ms.
+
+A maker that never wants to take needs an order that is refused if it crosses. The book has none.
+
+**Cost.** It is one of [the new rules](changing-a-venues-rules.md). A trader can now withdraw a held order from makers that came after it. Those are protected by its delay as before.
+
+**Test.** `TestNoTakerBeatsACancel` is a seeded property over orders, four delays, lags, `cancel all`, switches and restarts. `TestTheRestOfACancelledTakerIsCancelledOnce` has the tester's case.
