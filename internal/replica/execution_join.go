@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,13 @@ type joining struct {
 	service *catchup.Service
 	now     atomic.Int64 // the replica's time, for other goroutines
 	ticked  time.Duration
+	polling atomic.Bool // the Find stage is driving the service
+
+	// target is what the service last said of this search, which is fresh until the service has heard of it.
+	target catchup.Target
+	asked  []uint64 // the positions that it had been told to prove by then
+	fresh  bool
+
 	// hollow is the last stored checkpoint, if the ledger began from nothing because the archive lacks part of its window.
 	hollow *storedCheckpoint
 }
@@ -48,7 +56,7 @@ func (ex *execution) worthParking() bool {
 
 func (ex *execution) mayJump() bool { return ex.joining.MayJump(ex.joinFacts()) }
 
-func (ex *execution) stuck() bool { return ex.joining.Phase() == join.Searching }
+func (ex *execution) stuck() bool { return ex.joining.Stuck(ex.now.Since) }
 
 func (ex *execution) fetchingCheckpoint() bool {
 	return ex.hasCheckpoint() && ex.joining.Phase() != join.Restoring
@@ -73,6 +81,7 @@ func (ex *execution) pause() catchup.Pause {
 }
 
 func (ex *execution) openJoining() {
+	ex.joining.fresh = true
 	ex.joining.Config = join.Config{RetainFor: retainFor, BusyCalls: ex.BusyCalls}
 	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Current: ex.Current, Nonce: ex.Nonce, Fail: func(err error) { ex.Env.Fail(err) },
 		Send: func(to int, message []byte) { ex.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
@@ -100,7 +109,8 @@ func (ex *execution) joinFacts() join.Facts {
 		Behind: ex.machine.Status().Behind, Overfull: ex.UnprovenCalls > 0 && c.unproven() > ex.UnprovenCalls, Hollow: ex.joining.hollow != nil}
 }
 
-// tickJoining drives catch-up and the machine, and does what the machine's phase says.
+// tickJoining steps the machine, and has the Find stage drive catch-up. The links hold catch-up's
+// lock while they hash and write, and the own lane and votes must never wait for that.
 func (ex *execution) tickJoining() {
 	j := &ex.joining
 	if ex.now.Since-j.ticked < catchupTick {
@@ -108,28 +118,66 @@ func (ex *execution) tickJoining() {
 	}
 	j.ticked = ex.now.Since
 	j.now.Store(int64(ex.now.Since))
-	j.service.Yield(ex.pause())
-	j.service.Tick(ex.now.Since)
-
-	before, offer := j.Phase(), ex.takeOffer()
-	facts := ex.joinFacts()
-	facts.Offer = offer
-	j.Step(facts)
-	switch j.Phase() {
-	case join.Restoring:
-		if before != join.Restoring {
-			ex.restoreJoined(j.service.Joined())
-		}
+	if ex.stepJoin(); j.polling.Swap(true) {
 		return
-	case join.Following:
-		j.service.Cancel()
-	default:
-		ex.search(before == join.Following)
+	}
+	now, pause, searches, fresh, hollow := ex.now.Since, ex.pause(), j.Phase().Searches(), j.fresh, j.hollow
+	lowest, outlook := ex.chain.result.Height+1, catchup.Outlook{Size: ex.head.Size, AwaitNext: j.AwaitsNext(), Unproven: ex.toProve()}
+	j.fresh = !searches
+	ex.Env.Go(Find, func() Event {
+		if fresh || !searches {
+			j.service.Cancel()
+		}
+		if searches && fresh && hollow != nil {
+			j.service.Recover(now, hollow.Checkpoint)
+		}
+		if searches {
+			j.service.Join(now, lowest)
+			j.service.Expect(now, outlook)
+		}
+		j.service.Yield(pause)
+		if j.service.Tick(now); !searches {
+			j.polling.Store(false)
+			return nil
+		}
+		target := j.service.Target(now)
+		return func() {
+			if j.polling.Store(false); j.Phase().Searches() && !j.fresh {
+				if j.target, j.asked = target, outlook.Unproven; !target.Own {
+					j.hollow = nil
+				}
+				ex.stepJoin()
+			}
+		}
+	})
+}
+
+// stepJoin gives the machine the facts, and does what its phase says.
+func (ex *execution) stepJoin() {
+	j, before := &ex.joining, ex.joining.Phase()
+	if before.Searches() {
+		ex.prove(j.target.Certificate)
+		ex.execute()
+	}
+	facts := ex.joinFacts()
+	facts.Offer = j.target.Offer
+	facts.Offer.Proved = facts.Offer.Proved && slices.Equal(j.asked, ex.toProve())
+	j.Step(facts)
+	switch phase := j.Phase(); {
+	case phase == join.Restoring && before != phase:
+		ex.restoreJoined(j.target.Joined)
+	case phase == join.Searching && before == join.Following:
+		ex.Logger.Info("looking for a checkpoint", "reason", j.Reason())
+	}
+	if !j.Phase().Searches() {
+		j.target, j.fresh = catchup.Target{}, true
+	}
+	if j.Phase() == join.Restoring {
+		return
 	}
 	needless := j.NeedlessUntil()
-	ex.exchange.skipBefore(func(int) protocol.Stamp { return needless })
-	if ex.hasCheckpoint() {
-		spared := offer.Time
+	if ex.exchange.skipBefore(func(int) protocol.Stamp { return needless }); ex.hasCheckpoint() {
+		spared := facts.Offer.Time
 		if facts.Working || j.Halted(ex.now.Since) { // it may yet order what it has voted for, and hold the last copies
 			spared = facts.Published.Time + 1
 		}
@@ -137,35 +185,12 @@ func (ex *execution) tickJoining() {
 	}
 }
 
-func (ex *execution) search(begins bool) {
-	j := &ex.joining
-	if begins {
-		ex.Logger.Info("looking for a checkpoint", "reason", j.Reason())
-		if j.hollow != nil {
-			j.service.Recover(ex.now.Since, j.hollow.Checkpoint)
+// toProve is catchup.Outlook.Unproven.
+func (ex *execution) toProve() (positions []uint64) {
+	if certificate := ex.joining.target.Certificate; certificate != nil && !ex.chain.working {
+		for _, s := range ex.unproven(certificate.Result) {
+			positions = append(positions, s.sealed.Result.Size-1)
 		}
 	}
-	j.service.Join(ex.now.Since, ex.chain.result.Height+1)
-}
-
-// takeOffer returns the checkpoint that is being fetched, once the ledger has had its certificate and catch-up knows what else to prove.
-func (ex *execution) takeOffer() join.Offer {
-	j, now := &ex.joining, ex.now.Since
-	if j.Phase() == join.Following || j.Phase() == join.Restoring {
-		return join.Offer{}
-	}
-	target := j.service.Target(now)
-	if !target.Own {
-		j.hollow = nil
-	}
-	ex.prove(target.Certificate)
-	ex.execute()
-	outlook := catchup.Outlook{Size: ex.head.Size, AwaitNext: j.AwaitsNext()}
-	if target.Certificate != nil && !ex.chain.working {
-		for _, s := range ex.unproven(target.Certificate.Result) {
-			outlook.Unproven = append(outlook.Unproven, s.sealed.Result.Size-1)
-		}
-	}
-	j.service.Expect(now, outlook)
-	return j.service.Target(now).Offer
+	return positions
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/net/peer"
 	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
@@ -72,8 +73,8 @@ func TestANodeJoinsRatherThanHoldTooMuchThatLacksACertificate(t *testing.T) {
 			ex.chain.steps = append(ex.chain.steps, &step{final: true, work: work{ordered: &ledger.Ordered{Calls: 1000}}})
 		}
 		ex.chain.ordering, ex.chain.ordered, ex.chain.steps[2].certificate = 3, 3, certificate
-		if ex.tickJoining(); ex.stuck() != (certificate == nil) {
-			t.Errorf("with the certificate %v, searching is %v", certificate, ex.stuck())
+		if ex.tickJoining(); ex.joining.Phase().Searches() != (certificate == nil) {
+			t.Errorf("with the certificate %v, it is %v", certificate, ex.joining.Phase())
 		}
 	}
 }
@@ -127,5 +128,34 @@ func TestAJoinHoldsUpOnlyTheBlocksThatTheNodeCannotHaveCommittedTo(t *testing.T)
 		if b.execution.execute(); uint64(b.execution.chain.ordering) != pledged {
 			t.Errorf("with %d blocks pledged, it orders %d", pledged, b.execution.chain.ordering)
 		}
+	}
+}
+
+// The links hold its lock while they write a window to the disk.
+func TestTheVoterNeverWaitsForCatchUp(t *testing.T) {
+	b := newBench(t).ready()
+	held, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	service := catchup.New(catchup.Config{Genesis: b.Genesis, Archive: b.Archive, Send: func(to int, _ []byte) {
+		if to == 1 {
+			close(held)
+			<-release
+		}
+	}})
+	b.execution.joining.service = service
+	go service.Join(0, 1)
+	<-held
+	b.joinUpTo(join.Fetching)
+	b.now.Since += catchupTick
+	passed := make(chan struct{})
+	go func() {
+		b.execution.tickJoining()
+		b.Connected(1, peer.Bulk)()
+		close(passed)
+	}()
+	select {
+	case <-passed:
+	case <-time.After(time.Minute):
+		t.Error("the pass waits for the lock")
 	}
 }

@@ -14,13 +14,8 @@ import (
 // restoreJoined rebuilds the ledger from a checkpoint that has been fetched, and then jumps to it.
 func (ex *execution) restoreJoined(joined *catchup.Joined) {
 	j := &ex.joining
-	if joined == nil { // a link has just moved the fetch on
-		j.Failed()
-		return
-	}
 	block, certificate, own := joined.Checkpoint.Block, joined.Certificate, joined.Certificate == nil
 	if !ex.requireRules(block) {
-		j.Failed()
 		return
 	}
 	if own {

@@ -46,7 +46,7 @@ const (
 	Store
 	Check // of signatures that came from peers
 	Serve // of answers to peers, and long requests
-	Find  // of the runs that came after their segments; its work may run in any order, and side by side
+	Find  // of the runs that came after their segments, and of what catch-up lacks; its work may run in any order, and side by side
 
 	Stages = 6 // how many there are
 )
@@ -236,7 +236,7 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 			r.sendHandover(operator, r.seat.committee.Term())
 			r.machine.Connected(operator)
 		case peer.Bulk:
-			r.Catchup().Connected(operator)
+			r.Env.Go(Find, func() Event { r.Catchup().Connected(operator); return nil })
 		case peer.Lane:
 			r.exchange.connected(operator)
 			if r.state == Resuming {

@@ -90,6 +90,7 @@ func TestARestartedLaneWaitsToLearnWhatIsFinalUnlessTheNetworkStandsOrItIsStuck(
 		b.listing.requireRestart()
 		if b.head.Time = c.head; c.stuck {
 			b.joinUpTo(join.Searching)
+			b.now.Since += time.Second
 		}
 		if seal(); (b.counts.LaneRestarts == 0) != c.waits {
 			t.Errorf("%+v: its lane restarted %d times", c, b.counts.LaneRestarts)

@@ -58,6 +58,9 @@ func (p Phase) String() string {
 	return [...]string{"following", "searching", "fetching", "settling", "restoring"}[p]
 }
 
+// Searches reports whether a checkpoint is sought or fetched.
+func (p Phase) Searches() bool { return p != Following && p != Restoring }
+
 // Waits reports whether ordering waits for a checkpoint.
 func (p Phase) Waits() bool { return p >= Fetching }
 
@@ -257,7 +260,12 @@ func (m *Machine) NeedlessUntil() protocol.Stamp { return max(m.landing-landingS
 // Halted reports whether nothing has become final of late, so that the network may be waiting for this operator.
 func (m *Machine) Halted(now time.Duration) bool { return now-m.headMoved >= headPause }
 
+// Stuck reports whether it cannot order what is final, and the peers have had the time to offer a checkpoint. It may need the network to make another.
+func (m *Machine) Stuck(now time.Duration) bool {
+	return m.phase == Searching && now-m.began >= offersWithin
+}
+
 // MayJump reports whether a checkpoint is on its way, or the peers have yet to have the time to offer one that is wanted.
 func (m *Machine) MayJump(f Facts) bool {
-	return m.phase.Waits() || m.why(f) != "" && (m.phase == Following || f.Now-m.began < offersWithin)
+	return m.phase.Waits() || m.why(f) != "" && !m.Stuck(f.Now)
 }

@@ -9,7 +9,7 @@
 // A Service is a state machine: messages and time go in, and messages come out.
 // Unless it is given turns it has no goroutine or clock, and the same calls give the same messages. It
 // is safe for concurrent use, so that Handle, which hashes and reads the disk,
-// can run on each peer's own reader goroutine. The other methods are quick.
+// can run on each peer's own reader goroutine. The other methods may wait for it.
 package catchup
 
 import (
@@ -72,6 +72,8 @@ type Target struct {
 	joining.Offer
 	// Certificate is of its own block, and has been verified. It is nil for the node's own.
 	Certificate *protocol.Certificate
+	// Joined is nil until it is whole.
+	Joined *Joined
 }
 
 // Service is one node's catch-up. Times are monotonic, from any origin.
@@ -189,23 +191,11 @@ func (s *Service) Yield(pause Pause) {
 	s.yielding.Store(pause == PauseAll || pause != PauseNothing && count(s.backfill.wanted()) > smallHoles)
 }
 
-// Cancel ends a join that is no longer needed.
+// Cancel ends the join, if there is one.
 func (s *Service) Cancel() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.join = nil
-}
-
-// Joined ends the join and returns its result, or returns nil if there is none yet.
-func (s *Service) Joined() *Joined {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.join == nil || !s.join.done() {
-		return nil
-	}
-	joined := s.join.result()
-	s.join = nil
-	return joined
 }
 
 // Tick sends what is due. Call it every 10 to 100 ms.

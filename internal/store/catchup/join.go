@@ -156,7 +156,9 @@ func (j *join) target(now time.Duration, s *scheduler) (t Target) {
 	if t.Progress = max(t.Progress, j.window.progress); j.decoded != nil && j.window.whole() {
 		t.Progress = now // it awaits the next by choice
 	}
-	t.Whole, t.Proved = j.done(), j.proofs.over(now, s)
+	if t.Whole, t.Proved = j.done(), j.proofs.over(now, s); t.Whole {
+		t.Joined = j.result()
+	}
 	return t
 }
 

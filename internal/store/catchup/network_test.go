@@ -181,6 +181,15 @@ func (w *network) pass(d time.Duration) {
 	w.run(d, func() bool { return w.now >= until })
 }
 
+// Joined ends the join and returns its result, or returns nil if there is none yet.
+func (s *Service) Joined() *Joined {
+	joined := s.Target(0).Joined
+	if joined != nil {
+		s.Cancel()
+	}
+	return joined
+}
+
 // join joins node 0, checks the result, and returns the time taken and the checkpoint's age.
 func (w *network) join(limit time.Duration) (took, age time.Duration) {
 	w.Helper()
