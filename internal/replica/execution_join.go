@@ -83,8 +83,8 @@ func (ex *execution) pause() catchup.Pause {
 func (ex *execution) openJoining() {
 	ex.joining.fresh = true
 	ex.joining.Config = join.Config{RetainFor: retainFor, BusyCalls: ex.BusyCalls}
-	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Current: ex.Current, Nonce: ex.Nonce, Fail: func(err error) { ex.Env.Fail(err) },
-		Send: func(to int, message []byte) { ex.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
+	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Current: ex.Current, Nonce: ex.Nonce, Shrink: ex.Shrink,
+		Fail: func(err error) { ex.Env.Fail(err) }, Send: func(to int, message []byte) { ex.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
 }
 
 func (ex *execution) catchup() *catchup.Service { return ex.joining.service }

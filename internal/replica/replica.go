@@ -99,6 +99,8 @@ type Config struct {
 	UnprovenCalls int
 	// BusyCalls, unless zero, replaces the rate of calls from which a join is quicker than ordering a few seconds of them.
 	BusyCalls int
+	// Shrink is catchup.Config's.
+	Shrink uint64
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
 	// Current is catchup.Config's.

@@ -59,6 +59,8 @@ type Options struct {
 	TableEntries int
 	// CachedTables is how many tables' directories are kept once read. The default is 64.
 	CachedTables int
+	// Shrink, unless zero, divides how much one read takes from the disk. It is for the simulator.
+	Shrink int
 	// Keep, if set, returns the lowest position and the lowest block that retention must not delete,
 	// such as those that wait for an upload. It must not block.
 	Keep func() (position, height uint64)

@@ -212,8 +212,9 @@ func (a *Archive) readDisk(r Range, b budget) (*protocol.Proven, error) {
 // plan chooses the parts to load, and the position at which the answer ends.
 func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) {
 	// Bodies are read even if they are not returned, and take memory.
-	reading := budget{bytes: protocol.MaxProvenBytes, bodies: true}
-	for end = r.From; end < r.To && len(parts) < maxReadPieces; {
+	shrink := max(a.options.Shrink, 1)
+	reading := budget{bytes: protocol.MaxProvenBytes / shrink, bodies: true}
+	for end = r.From; end < r.To && len(parts) < max(maxReadPieces/shrink, 1); {
 		var next part
 		next, err = a.locate(end)
 		if err != nil || len(parts) > 0 && next.piece.From != parts[len(parts)-1].To {

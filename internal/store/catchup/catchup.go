@@ -49,11 +49,17 @@ type Config struct {
 	// BackfillRate is the same for what backfill fetches. The default, 80 MiB, is about 260,000 transactions.
 	BackfillRate int
 
+	// Shrink, unless zero, divides the thresholds of size, so that a small feed reaches the code
+	// behind them. It is for the simulator, and must be the same as every peer's archive.Options.Shrink.
+	Shrink uint64
+
 	// decode stands in for ledger.DecodeCheckpoint in tests.
 	decode func([]byte) (*ledger.Checkpoint, error)
 	// fault stands in for that of UseTurns in tests.
 	fault func(peer int, err error)
 }
+
+func (c *Config) shrunk(threshold uint64) uint64 { return max(threshold/max(c.Shrink, 1), 1) }
 
 // Status is a Service's progress, for logs and metrics.
 type Status struct {
@@ -188,7 +194,7 @@ func (s *Service) Yield(pause Pause) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.copiesYield.Store(pause != PauseNothing)
-	s.yielding.Store(pause == PauseAll || pause != PauseNothing && count(s.backfill.wanted()) > smallHoles)
+	s.yielding.Store(pause == PauseAll || pause != PauseNothing && count(s.backfill.wanted()) > s.config.shrunk(smallHoles))
 }
 
 // Cancel ends the join, if there is one.

@@ -196,7 +196,7 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 		// The window's start is not known yet, but it will take in what follows an earlier one's.
 		if j.rounds > 0 {
 			size := best.certificate.Result.Size
-			j.window.bounds = lastPart(span{From: min(j.window.bounds.To, size), To: size}, maxEarlyEntries)
+			j.window.bounds = lastPart(span{From: min(j.window.bounds.To, size), To: size}, j.config.shrunk(maxEarlyEntries))
 		}
 	}
 	if j.checkpoint == nil {

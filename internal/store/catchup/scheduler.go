@@ -91,6 +91,7 @@ type reach struct {
 // cost little.
 type scheduler struct {
 	send    func(to int, message []byte)
+	shrunk  func(uint64) uint64
 	sources []source
 	order   []int // The peers.
 	lastID  uint64
@@ -99,7 +100,7 @@ type scheduler struct {
 
 func newScheduler(config Config) *scheduler {
 	n := config.Genesis.N()
-	s := &scheduler{send: config.Send, sources: make([]source, n), lastID: config.Nonce}
+	s := &scheduler{send: config.Send, shrunk: config.shrunk, sources: make([]source, n), lastID: config.Nonce}
 	// Each node starts with a different peer, so that those who return together spread out.
 	for i := 1; i < n; i++ {
 		peer := (config.Self + i) % n
@@ -208,11 +209,11 @@ func (s *scheduler) answered(now time.Duration, peer int, r *request, end uint64
 	p.measure(float64(size) / wait.Seconds())
 	units, early := end-r.From, end < r.To
 	if early {
-		p.reach = reach{r.job, max(units, scrapUnits)}
+		p.reach = reach{r.job, max(units, s.shrunk(scrapUnits))}
 	} else if p.reach.job == r.job {
 		p.reach.units = max(p.reach.units, 2*units)
 	}
-	if r.outrun || early && size < scrapBytes && units < scrapUnits {
+	if r.outrun || early && uint64(size) < s.shrunk(scrapBytes) && units < s.shrunk(scrapUnits) {
 		p.window = 1
 		p.rest.fail(now)
 	} else {

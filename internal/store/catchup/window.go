@@ -26,6 +26,7 @@ type window struct {
 	runs     []run  // Sorted and disjoint.
 	spill    spill
 	fail     func(error)
+	shrunk   func(uint64) uint64
 	inMemory int // The heads of the runs.
 	// unfetched is all positions less the runs, so it has few spans.
 	unfetched []span
@@ -34,7 +35,7 @@ type window struct {
 }
 
 func newWindow(config Config) *window {
-	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, fail: config.Fail,
+	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, fail: config.Fail, shrunk: config.shrunk,
 		unfetched: []span{{To: 1 << 63}}}
 }
 
@@ -60,7 +61,7 @@ func (w *window) lacking(within span) (spans []span) {
 func (w *window) offeredBy(peer int) bool { return w.heard.Has(peer) }
 
 func (w *window) request(_ time.Duration, id uint64, free span) (message, span) {
-	asked := lastPart(free, windowEntries)
+	asked := lastPart(free, w.shrunk(windowEntries))
 	return &getEntries{id, asked, false}, asked
 }
 
@@ -81,7 +82,7 @@ func (w *window) accept(now time.Duration, answer message) {
 	for _, s := range w.unfetched {
 		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
 			r := runOf(list[from-got.From : to-got.From])
-			if w.inMemory+len(r.heads) > maxHeadsInMemory {
+			if uint64(w.inMemory+len(r.heads)) > w.shrunk(maxHeadsInMemory) {
 				if err := w.spill.take(&r); err != nil {
 					w.fail(fmt.Errorf("cannot catch up without a scratch file in the data folder: %w", err))
 					return
