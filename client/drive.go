@@ -41,6 +41,9 @@ func (c *Client) sweep() {
 				if c.sender.Sweep(now) {
 					due = time.After(sender.SweepEvery)
 				}
+				for _, node := range c.sender.WantedDials(now) {
+					c.running.Go(c.links[node].dialAside)
+				}
 				if after, wanted := c.sender.WantsCertificate(now); wanted {
 					c.running.Go(func() { c.certify(after) })
 				}

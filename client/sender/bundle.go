@@ -40,6 +40,9 @@ type bundle struct {
 	// following bundle in the chain.
 	chained bool
 	next    *Flight
+	// One that goes alone has the open bundle that it follows, and once it has ended, the nodes at which it waited.
+	before *item
+	waited set
 
 	// Only Sign uses these until Signed has cleared signing.
 	signing bool
@@ -155,10 +158,16 @@ func (b *bundle) encode(signed protocol.Bundle, forward bool) {
 // called Sign and Signed.
 func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
 	b, c := f.bundle, f.bundle.chain
-	if !b.alone {
+	wanted := s.expiry(c, now)
+	if b.alone {
+		wanted += protocol.SpanOf(max(advice.LeastCancelLife-s.lifetime(c), 0))
+		if before := s.pending[b.after]; before != nil && before.flight.bundle != nil {
+			b.before = before
+		}
+	} else {
 		b.after = c.after
 	}
-	expiry := advice.ExpiryAfter(b.after.UnitExpiry(), s.expiry(c, now), s.Clock(now)+s.genesis.Params.MaxExpiry, b.alone)
+	expiry := advice.ExpiryAfter(b.after.UnitExpiry(), wanted, s.Clock(now)+s.genesis.Params.MaxExpiry, b.alone)
 	id, _ := b.draft.Link(min(expiry, protocol.MaxStamp), b.after) // both are in range
 	f.name(id)
 	f.begin(now, s.Clock(now))

@@ -173,10 +173,18 @@ func (s *Sender) noteGates(it *item) {
 	}
 }
 
-// gated returns the nodes at which f has waited for an earlier bundle of its chain. Their Tallies count it all the same.
+// gated returns the nodes at which f has waited for an earlier bundle. Their Tallies count it all the same.
 func (f *Flight) gated() (nodes set) {
 	if f.bundle == nil || f.bundle.after == (protocol.ID{}) {
 		return nodes
+	}
+	switch before := f.bundle.before; {
+	case before != nil && before.flight.bundle.alone:
+		return before.missers.with(before.flight.bundle.waited)
+	case before != nil:
+		return before.missers.with(before.flight.gated())
+	case f.bundle.alone:
+		return f.bundle.waited
 	}
 	c := f.bundle.chain
 	for number, last := range c.gates {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/knownbug"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 const (
@@ -386,5 +387,14 @@ func TestBundlesFitTheirLimits(t *testing.T) {
 		if _, over := protocol.PackBundle(protocol.Hash{}, calls[:Fit(calls)+1]); err != nil || over == nil || Fit(calls) != want {
 			t.Errorf("%d calls of %d bytes fit (%v), and one more gets %v", Fit(calls), payload, err, over)
 		}
+	}
+}
+
+func TestACancelOutlivesAHiccupWhateverItsStreamsLifetime(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.chain.Lifetime = time.Millisecond
+	life := func(b protocol.Bundle) time.Duration { return (b.Header().Expiry() - v.Clock(v.now)).Duration() }
+	if order, cancel := life(v.place(1)), life(v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))); order > 2*near || cancel < advice.LeastCancelLife {
+		t.Errorf("an order lives %v, and a cancel %v", order, cancel)
 	}
 }

@@ -245,6 +245,8 @@ func (s *Sender) retire(it *item, err error) {
 	if f.bundle != nil && f.bundle.chained {
 		s.noteGates(it)
 		f.bundle.chain.end(f, err)
+	} else if f.bundle != nil && f.bundle.alone {
+		f.bundle.waited, f.bundle.before = f.gated(), nil
 	}
 }
 

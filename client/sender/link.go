@@ -19,6 +19,8 @@ type link struct {
 	tallies   tallies
 	patience  time.Duration // of the last probe
 	misses    int           // connections in a row that a probe ended
+	mutes     int           // those in a row that said nothing after their greeting
+	redialled time.Time     // when WantedDials last named it
 	replaying bool          // the cursor has not reached the end since it was put back
 	weighed   bool          // modest is known for this replay
 	modest    bool          // see Sender.modest
@@ -88,6 +90,9 @@ func (s *Sender) Down(node int, cause Cause, now time.Time) {
 	}
 	if !l.up {
 		return
+	}
+	if !l.probed.IsZero() && !l.spoke.After(l.intact) {
+		l.mutes++
 	}
 	l.misses++
 	if cause != Silent || now.Sub(l.intact) > 4*l.patience {

@@ -83,10 +83,11 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 		}
 	}
 	nodes, again, upset := len(s.links), now.Sub(q.asked) >= alarmAfter, s.upset.After(q.asked)
+	sparing := s.shedding(now) && (!f.urgent() || s.config.ForStrangers)
 	switch sign := passed || len(q.statements) > 0; {
-	case now.Sub(q.asked) < 2*protocol.Heartbeat, now.Sub(q.asked) < 2*blindWait<<min(q.rounds, 1) && s.shedding(now):
+	case now.Sub(q.asked) < 2*protocol.Heartbeat, now.Sub(q.asked) < 2*blindWait<<min(q.rounds, 1) && sparing:
 		return // the answers may be on their way
-	case passed && q.asked.IsZero() && s.shedding(now):
+	case passed && q.asked.IsZero() && sparing:
 		nodes, q.patient = s.Vouchers(), true
 	case q.patient && f != s.queue.oldest && now.Sub(q.asked) < 4*blindWait:
 		return // the horizon has not come, or the honest one would have answered

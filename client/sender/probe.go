@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // A node that owes no receipt says nothing, so silence does not show a failure.
@@ -24,7 +25,7 @@ const (
 	// plus two round trips. A busy client moves to another door after only
 	// moveAfter. Others do not, because a handshake costs a door as much as
 	// dozens of calls.
-	moveAfter = 300 * time.Millisecond
+	moveAfter = advice.Hiccup
 	deadAfter = 3 * time.Second
 	// Advice holds for adviceLife after the node last spoke. Otherwise a client
 	// that missed its lifting would wait for ever as in an overload.
@@ -133,5 +134,5 @@ func (s *Sender) Spoke(node int, now time.Time) {
 	if !l.probed.IsZero() {
 		s.transport.Expect(node, time.Time{})
 	}
-	l.spoke, l.probed, l.unanswered = now, time.Time{}, 0
+	l.spoke, l.probed, l.unanswered, l.mutes = now, time.Time{}, 0, 0
 }

@@ -231,3 +231,21 @@ func TestNodesThatRefuseABundleMissThoseThatWaitBehindIt(t *testing.T) {
 		t.Errorf("the marks are %v", marks)
 	}
 }
+
+func TestNodesThatRefuseACancelMissOneThatWaitsBehindIt(t *testing.T) {
+	v := newVenue(t, 5, 20*time.Millisecond)
+	v.judge = func(node int, b protocol.Bundle) (protocol.Code, bool) {
+		if _, follows := b.Header().After(); node < 2 && !follows {
+			return protocol.CodeRateLimited, false
+		}
+		return 0, true
+	}
+	var last protocol.ID
+	for range 3 {
+		last = idOf(v.sign(v.link(Bundle{Calls: v.order(1), Alone: true, After: last})))
+	}
+	v.run(time.Second, 0)
+	if len(v.outcomes) != 3 || slices.ContainsFunc(v.outcomes, func(o timedOutcome) bool { return !o.ReachedTooFew }) {
+		t.Errorf("they ended as %+v", v.outcomes)
+	}
+}

@@ -70,8 +70,7 @@ func (r *restraint) allowsItems(items []item, burst time.Duration, now time.Time
 			}
 		}
 	}
-	f := items[0].flight
-	return r.allows(weight, f.bundle != nil && advice.Urgent(f.lastExpiry), burst, now)
+	return r.allows(weight, items[0].flight.urgent(), burst, now)
 }
 
 func (r *restraint) allows(weight float32, urgent bool, burst time.Duration, now time.Time) bool {

@@ -58,9 +58,9 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 }
 
 // mayResend reports whether the budget and the allowance permit resending f. The oldest flight needs no budget, so that the
-// client always makes progress. Nor does a flight that is on no connection, or that holds up others.
+// client always makes progress. Nor does a flight that is on no connection, that holds up others, or is a cancel.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
-	return s.restraint.allowsCopy(f, f == s.queue.oldest || f.leads() || f.isHole() || f.stranded(), now)
+	return s.restraint.allowsCopy(f, f == s.queue.oldest || f.leads() || f.isHole() || f.stranded() || f.urgent() && !s.config.ForStrangers, now)
 }
 
 // retry sends f again.

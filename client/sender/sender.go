@@ -87,6 +87,7 @@ type Sender struct {
 	upset      time.Time // when something last happened that any open flight may have to act on
 	holedAt    time.Time // when a chain last got a hole
 	answered   time.Time // when the newest flight with a receipt was made
+	pressing   bool      // the last sweep met a cancel that is held up
 	rushed     uint64    // the calls up to this are replayed with no pause
 
 	sequels      []*Flight // oldest first

@@ -30,9 +30,10 @@ type sequel struct {
 type unansweredError struct{ error }
 
 // provableAfter returns when an unanswered item of f is worth a sequel, counted from its expiry. If it was sent,
-// its receipt is probably only late, and every node that is asked would send one. But others may wait for its turn to end.
+// its receipt is probably only late, and every node that is asked would send one. But a node may have said that it has
+// expired, or others may wait for its turn to end.
 func (f *Flight) provableAfter() protocol.Stamp {
-	if f.wrote == nil || slices.ContainsFunc(f.items, func(it item) bool { return it.hasTurn() && len(it.turn.line.waiting) > 0 }) {
+	if f.wrote == nil || slices.Contains(f.refusals, protocol.CodeExpired) || slices.ContainsFunc(f.items, func(it item) bool { return it.hasTurn() && len(it.turn.line.waiting) > 0 }) {
 		return 0
 	}
 	return protocol.SpanOf(defaultPatience / 2)

@@ -139,3 +139,15 @@ func TestARefusedCallEndsAsUnknownIfAnOutageKeepsItsProofAway(t *testing.T) {
 		t.Errorf("it ended as %v", seen)
 	}
 }
+
+func TestAForwardedCallSeeksItsProofOnceItsCarrierSaysThatItHasExpired(t *testing.T) {
+	s := newStage(t, 5, Config{Forward: true})
+	call := s.calls(1, 1)[0]
+	s.start(call)
+	s.pass(stageLifetime + SweepEvery)
+	carrier := s.pending[call.IDs[0]].flight.carrier.number
+	s.Hear(carrier, s.statement(carrier, call.IDs[0]), s.now)
+	if s.pass(time.Second); s.awaited[call.IDs[0]] == nil {
+		t.Error("a second after the expiry, nobody is asked for the proof")
+	}
+}

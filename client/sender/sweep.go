@@ -69,6 +69,7 @@ func (s *Sender) visit(f *Flight, now time.Time) (work int) {
 		return 1
 	}
 	work = visitWork + len(f.items)
+	s.noteCancel(f, now)
 	if f.needsProof() {
 		s.dropFarIDs(f, now)
 		s.seekProof(f, now)

@@ -85,6 +85,7 @@ type Door struct {
 
 	session    atomic.Pointer[session]
 	lastStream atomic.Uint64
+	draining   atomic.Bool  // it has closed its listener
 	served     atomic.Bool  // by sockets, rather than by a simulation
 	open, loud atomic.Int64 // streams, and those of them that are not quiet
 
@@ -136,6 +137,7 @@ func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 	d.served.Store(true)
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() {
+		d.draining.Store(true)
 		wait.Sleep(working, d.config.Drain)
 		stop()
 	})()

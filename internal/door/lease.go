@@ -76,9 +76,9 @@ func (l *lease) pop() (unheard, []protocol.ID) {
 	return u, l.scratch
 }
 
-// hand gives the desk a batch, and tells it whether the lease has lapsed.
+// hand gives the desk a batch, and tells it whether clients are being turned away.
 func (s *session) hand(batch *deskapi.Batch) {
-	batch.Lapsed = s.lease.lapsed.Load()
+	batch.Lapsed = s.lease.lapsed.Load() || s.door.draining.Load()
 	s.desk.Hand(batch)
 }
 

@@ -16,7 +16,7 @@ import (
 func (n *node) openDoorLinks() (err error) {
 	n.doors, err = doorlink.NewCore(doorlink.CoreConfig{Genesis: n.Genesis, Key: n.Key, Keys: n.DoorKeys, Calls: n.desk.Handler(), Logger: n.Logger,
 		Attach: func(door deskapi.Door) doorlink.Line { return n.desk.Attach(door) },
-		Offer:  n.offerDoors})
+		Offer:  n.offerDoors, Home: n.home})
 	if err != nil {
 		return err
 	}
@@ -43,10 +43,14 @@ func (n *node) openDoorLinks() (err error) {
 	return nil
 }
 
+func (n *node) home() string {
+	return strings.TrimSuffix(n.Genesis.Latest().Operators[n.self].ClientURL, "/")
+}
+
 // offerDoors tells clients of the separate doors, and of the operator's own if it is open.
 func (n *node) offerDoors(urls []string) {
-	if own := strings.TrimSuffix(n.Genesis.Latest().Operators[n.self].ClientURL, "/"); n.ClientListen != "" && len(urls) > 0 {
-		urls = append([]string{own}, urls...)
+	if n.ClientListen != "" && len(urls) > 0 {
+		urls = append([]string{n.home()}, urls...)
 	}
 	n.desk.SetDoors(urls)
 }

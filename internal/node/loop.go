@@ -69,7 +69,7 @@ func (n *node) runReplica(ctx context.Context) {
 		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
 		n.door.Pulse()
 		now.Clock = n.desk.Take(n.clock.Now)
-		now.Trail, now.OpenFor = n.clock.Now()-now.Clock, n.desk.OpenFor()
+		now.Trail, now.OpenFor, now.CalmFor = n.clock.Now()-now.Clock, n.desk.OpenFor(), n.desk.CalmFor()
 		arrivals := n.intake.Arrivals
 		n.replica.Pass(now, arrivals, events)
 		if next := n.replica.NextTick(); tick || next < due {

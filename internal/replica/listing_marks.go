@@ -36,14 +36,54 @@ func (r *reopening) over(now Moment, horizon protocol.Stamp) bool {
 	return r.proven >= resent && now.Since >= r.proven+advice.ReplaceWithin
 }
 
-// noteRefusing is called in each pass, before the lane is sealed. A door that hangs holds the frontier back, and
-// shows as a break only later. So a break drops the marks that the frontier has yet to reach.
+// stillness follows the stalls in which this operator refuses nothing, but hears nothing either: it stands still, a door
+// hangs, or its network is cut. Cancels may be waiting then, so it listens for as long again before it marks.
+type stillness struct {
+	heard protocol.Stamp // how far its doors and most lanes have come
+	moved time.Duration  // when that last grew
+	// The last stall may have harmed makers from began on, and that shows by shown.
+	began, shown time.Duration
+}
+
+// note takes each pass, and reports whether the operator is in a stall or listens after one.
+func (s *stillness) note(now time.Duration, heard protocol.Stamp) bool {
+	if still := now - s.moved; still >= advice.Hiccup {
+		s.began, s.shown = s.moved-advice.Hiccup, max(s.shown, now+min(still, maxLag.Duration()))
+	}
+	if heard != s.heard {
+		s.heard, s.moved = heard, now
+	}
+	return s.listens(now)
+}
+
+func (s *stillness) listens(now time.Duration) bool { return now < s.shown }
+
+// heard returns the time up to which the doors and 2f+1 lanes have reported. No f liars can hold it back.
+func (sg *signer) heard() protocol.Stamp {
+	var space [protocol.MaxOperators]protocol.Stamp
+	frontiers := space[:sg.Genesis.N()]
+	for number := range frontiers {
+		if latest := sg.lanes.Latest(number); latest != nil {
+			frontiers[number] = latest.Frontier
+		}
+	}
+	slices.Sort(frontiers)
+	return min(sg.now.Clock, frontiers[2*sg.Genesis.F()])
+}
+
+// noteRefusing is called in each pass, before the lane is sealed. A stall counts as refusing if it has cost a client its
+// cancel or its connection. Anyone can send a late cancel, so that counts at no other time. A door that hangs holds the
+// frontier back, and shows only later. So both drop the marks that the frontier has yet to reach.
 func (sg *signer) noteRefusing() {
 	openFor, r := sg.now.OpenFor, &sg.reopening
 	if !sg.own.reporting() {
 		openFor = 0
 	}
-	if openFor < r.openFor {
+	listens := sg.stillness.note(sg.now.Since, sg.heard())
+	if listens && sg.now.Since-sg.now.CalmFor >= sg.stillness.began {
+		openFor = min(openFor, sg.now.CalmFor)
+	}
+	if listens || openFor < r.openFor {
 		sg.own.writer.Unmark()
 	}
 	r.refused, r.openFor = max(r.refused, sg.now.Since-openFor), openFor
@@ -53,9 +93,9 @@ func (sg *signer) noteRefusing() {
 func (sg *signer) notePublished(o *ledger.Ordered) {
 	marks := lane.Marks{Lost: sg.lost}
 	if sg.execution.result().Size == 0 {
-		sg.reopening.empty = sg.now.Since
+		sg.reopening.empty, sg.stillness.shown = sg.now.Since, 0
 	}
-	if back := sg.reopening.over(sg.now, o.Horizon); back {
+	if back := sg.reopening.over(sg.now, o.Horizon); back && !sg.stillness.listens(sg.now.Since) {
 		marks.Seen = o.Watermark
 	}
 	if o.Rules.Marks {

@@ -23,6 +23,7 @@ type signer struct {
 	sealed      protocol.Stamp // the sealTime of the last segment
 	lost        protocol.Stamp // its lane.Marks.Lost
 	reopening   reopening
+	stillness   stillness
 	rival       rival
 	synced      atomic.Uint64 // the height of the last that is durable, and so has been sent
 	// rekey holds until the lane has moved to the seat's key. If unbroken, this process was writing it at the seam.

@@ -35,18 +35,41 @@ func TestTrapMarksWaitUntilAnExpiredCancelCanBePlacedAgain(t *testing.T) {
 // A door that hangs holds the frontier back, while blocks still become final. The cancels that it then refuses came first.
 func TestAMarkThatWaitedForAHungDoorIsDropped(t *testing.T) {
 	const hung, early, late = 100 * protocol.Second, 98 * protocol.Second, 99 * protocol.Second
-	for openFor, want := range map[time.Duration]protocol.Stamp{time.Hour + time.Second: late, 0: early, time.Millisecond: early} {
+	const pass = advice.Hiccup / 2
+	for openFor, want := range map[time.Duration]protocol.Stamp{time.Hour + pass: late, 0: early, time.Millisecond: early} {
 		b := newBench(t).ready()
 		writer, acks := b.listing.own.writer, make([]uint64, b.Genesis.N())
-		b.now.Since, b.now.OpenFor = time.Hour, time.Hour
+		b.now.Since, b.now.OpenFor, b.listing.stillness.moved = time.Hour, time.Hour, time.Hour
 		b.listing.noteRefusing()
 		writer.Mark(lane.Marks{Seen: early}, hung)
 		writer.Mark(lane.Marks{Seen: late}, hung+protocol.Millisecond)
 		writer.Seal(hung, acks)
-		b.now.Since, b.now.OpenFor = time.Hour+time.Second, openFor
+		b.now.Since, b.now.OpenFor = time.Hour+pass, openFor
 		b.listing.noteRefusing()
 		if got := writer.Seal(hung+protocol.Second, acks).Marks.Seen; got != want {
 			t.Errorf("with the doors open for %v, the lane marks %v, not %v", openFor, got, want)
+		}
+	}
+}
+
+func TestAStallHoldsMarksForAsLongAgainAndLongerOnlyIfItDidHarm(t *testing.T) {
+	const began, stall = time.Hour, 800 * time.Millisecond
+	for harmed, counts := range map[time.Duration]bool{began - time.Second: false, began: true, began + stall*3/2: true, began + stall*5/2: false} {
+		b := newBench(t).ready()
+		sg := &b.listing.signer
+		sg.stillness.moved = began
+		for since := began + stall; since < began+3*stall; since += stall / 8 {
+			b.now.Since, b.now.OpenFor, b.now.CalmFor = since, since, since
+			if since >= harmed {
+				b.now.CalmFor = since - harmed
+			}
+			sg.noteRefusing()
+			if sg.stillness.moved = since; sg.stillness.listens(since) != (since < began+2*stall) {
+				t.Fatalf("%v after the stall, it listens: %v", since-began-stall, sg.stillness.listens(since))
+			}
+		}
+		if refused := sg.reopening.refused; refused >= began != counts {
+			t.Errorf("with harm %v after the stall began, the makers' time counts from %v", harmed-began, refused)
 		}
 	}
 }

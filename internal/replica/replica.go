@@ -137,6 +137,8 @@ type Moment struct {
 	InStep bool
 	// OpenFor is how long the doors have taken cancels without a break.
 	OpenFor time.Duration
+	// CalmFor is how long no cancel has come too late, and no client has lost its connection.
+	CalmFor time.Duration
 }
 
 func (m Moment) trueClock() protocol.Stamp { return m.Clock + m.Trail }

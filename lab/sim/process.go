@@ -126,7 +126,7 @@ func (p *process) pass() {
 	p.events, p.intake.Arrivals, p.passDue = nil, nil, false
 	p.passWait = p.now - p.passAsked
 	before := p.replica.Counts()
-	now := replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor()}
+	now := replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor(), CalmFor: p.desk.CalmFor()}
 	p.replica.Pass(now, arrivals, events)
 	p.setTimer(now)
 	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {

@@ -23,6 +23,8 @@ type streamer struct {
 	tickets  []*ticket
 	written  map[protocol.ID]bool
 	sweeping bool
+	// A dial that begins before darkUntil is never answered.
+	darkUntil time.Duration
 }
 
 // leg is a streamer's way to one operator.
@@ -33,7 +35,12 @@ type leg struct {
 	up       bool // the greeting has come
 	counts   bool // a Tally came before it
 	deadline time.Time
+	// Nothing crosses its connection before heldUntil, and a dial that hangs fails at hungUntil.
+	heldUntil, hungUntil time.Duration
 }
+
+// dialTimeout is the client's. A dial with TLS takes three round trips.
+const dialTimeout, dialLags = 5 * time.Second, 6
 
 // ticket is a unit that a streamer has signed, and what it was told of it.
 type ticket struct {
@@ -65,6 +72,9 @@ func (s *streamer) tend() {
 	s.after(100*ms, s.tend)
 	for operator := range s.legs {
 		switch l := &s.legs[operator]; {
+		case l.wire == nil && s.now < l.hungUntil:
+		case l.wire == nil && s.now < s.darkUntil:
+			l.hungUntil = s.now + dialTimeout + dialLags*l.lag
 		case l.wire == nil:
 			s.dial(operator)
 		case l.wire.dead || l.wire.closed:
@@ -82,7 +92,7 @@ func (s *streamer) dial(operator int) {
 	}
 	var opened *wire
 	opened = p.dialHearing(0, func(frame protocol.Frame) {
-		s.after(l.lag, func() {
+		s.after(l.way(s.now), func() {
 			if l.wire == opened {
 				s.hear(operator, frame)
 			}
@@ -90,6 +100,21 @@ func (s *streamer) dial(operator int) {
 	})
 	opened.stream.SetOptions(deskapi.Never)
 	l.wire, l.dialled = opened, s.clock().Add(-l.lag)
+}
+
+// way returns how long a frame takes.
+func (l *leg) way(now time.Duration) time.Duration { return max(l.heldUntil-now, 0) + l.lag }
+
+func (s *streamer) dialAside(operator int) {
+	if s.now < s.darkUntil {
+		return
+	}
+	s.after(dialLags*s.legs[operator].lag, func() {
+		if p := s.machines[operator].process; p != nil && !p.paused && s.sender.Unheard(operator, s.clock()) {
+			s.hangUp(operator, sender.Broken)
+			s.dial(operator)
+		}
+	})
 }
 
 func (s *streamer) hear(operator int, frame protocol.Frame) {
@@ -110,7 +135,7 @@ func (s *streamer) hear(operator int, frame protocol.Frame) {
 func (s *streamer) hangUp(operator int, cause sender.Cause) {
 	l := &s.legs[operator]
 	if old := l.wire; old != nil {
-		old.after(l.lag, func() { old.Close(socket.Normal, "") })
+		old.after(l.way(s.now), func() { old.Close(socket.Normal, "") })
 		*l = leg{lag: l.lag}
 		s.sender.Down(operator, cause, s.clock())
 		s.deliver()
@@ -151,7 +176,7 @@ func (s *streamer) write(operator int) {
 		if submit, ok := frame.(*protocol.SubmitBundle); ok && !s.written[submit.Bundle.Header().ID()] {
 			s.written[submit.Bundle.Header().ID()], s.clients.exposed = true, append(s.clients.exposed, submit.Bundle)
 		}
-		l.wire.after(l.lag, func() { s.put(l.wire, frame) })
+		l.wire.after(l.way(s.now), func() { s.put(l.wire, frame) })
 	}
 	if load.More {
 		s.after(load.Pause, func() { s.write(operator) })
@@ -174,6 +199,9 @@ func (s *streamer) put(w *wire, frame protocol.Frame) {
 func (s *streamer) sweep() {
 	if s.sweeping = s.sender.Sweep(s.clock()); s.sweeping {
 		s.after(sender.SweepEvery, s.sweep)
+	}
+	for _, operator := range s.sender.WantedDials(s.clock()) {
+		s.dialAside(operator)
 	}
 	s.deliver()
 }

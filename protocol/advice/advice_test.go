@@ -15,10 +15,12 @@ const (
 
 // scenarios is testdata/scenarios.json, which the other clients' tests play too, to show that the clients decide alike.
 type scenarios struct {
-	ResendWithin time.Duration    `json:"resend_within_ms"`
-	Expiries     []expiryScenario `json:"expiries"`
-	Buckets      []bucketScenario `json:"buckets"`
-	Budgets      []budgetScenario `json:"budgets"`
+	ResendWithin    time.Duration    `json:"resend_within_ms"`
+	RedialWithin    time.Duration    `json:"redial_within_ms"`
+	LeastCancelLife time.Duration    `json:"least_cancel_life_ms"`
+	Expiries        []expiryScenario `json:"expiries"`
+	Buckets         []bucketScenario `json:"buckets"`
+	Budgets         []budgetScenario `json:"budgets"`
 }
 
 // expiryScenario has the arguments of ExpiryAfter and its result, in milliseconds.
@@ -64,9 +66,9 @@ func readScenarios(t *testing.T) (s scenarios) {
 	return s
 }
 
-func TestAllClientsAreHeldToTheSameResendTime(t *testing.T) {
-	if given := readScenarios(t).ResendWithin * ms; given != ResendWithin {
-		t.Errorf("the scenarios give %v", given)
+func TestAllClientsAreHeldToTheSameTimes(t *testing.T) {
+	if s := readScenarios(t); s.ResendWithin*ms != ResendWithin || s.RedialWithin*ms != RedialWithin || s.LeastCancelLife*ms != LeastCancelLife {
+		t.Errorf("the scenarios give %d, %d and %d ms", s.ResendWithin, s.RedialWithin, s.LeastCancelLife)
 	}
 }
 

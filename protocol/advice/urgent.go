@@ -6,8 +6,14 @@ import (
 	"tidewater/protocol"
 )
 
-// Operators hold takers back after an outage for as long as these need, so a client that keeps to them gets its cancel in first.
+// Operators and clients keep to these, so that no stall lets a taker pass a cancel. See journal/cancels-through-any-stall.md.
 const (
+	// Hiccup is the shortest stall that operators heed. No shorter one costs a client its connection or its cancel.
+	Hiccup = 300 * time.Millisecond
+	// LeastCancelLife is the shortest lifetime of a cancel. It outlasts a Hiccup, and is the least that a network has as its default.
+	LeastCancelLife = 500 * time.Millisecond
+	// RedialWithin is how long a client with a cancel waits for a dial or an answer, before it dials again beside that.
+	RedialWithin = time.Second
 	// ResendWithin is the longest that a client leaves a refused cancel before it sends it again.
 	ResendWithin = 3 * time.Second
 	// ReplaceWithin is how long it may take to get the proof that a cancel has expired, and to place another.

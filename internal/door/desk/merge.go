@@ -57,6 +57,7 @@ type queue struct {
 	left    bool
 
 	heard    bool
+	private  bool          // see deskapi.Batch
 	doubted  bool          // complete stands still, and nothing that was read after it may be listed
 	offset   time.Duration // turns the door's stopwatch into the desk's
 	sent     time.Duration // of the last batch
@@ -161,7 +162,7 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, en
 	if !q.heard && q.passed > 0 {
 		q.passed = max(q.passed-offset, 0)
 	}
-	q.heard, q.sent, q.offset = true, batch.Sent, offset
+	q.heard, q.private, q.sent, q.offset = true, batch.Private, batch.Sent, offset
 	m.sent, m.stirred = max(m.sent, batch.Sent+offset), true
 	if batch.Lapsed {
 		q.refusing = batch.Sent + offset + deskapi.LeaseTerm // so that even a short lapse is seen

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/door/deskapi"
@@ -13,6 +14,7 @@ type opening struct {
 	mu             sync.Mutex
 	since, checked time.Duration
 	doors          int
+	harmed         atomic.Int64 // see CalmFor
 }
 
 // note takes one look at the node. A lost door is a break, since its clients must find another,
@@ -49,19 +51,34 @@ func (d *Desk) OpenFor() time.Duration {
 	return d.opening.length(now, d.merge.leased(now))
 }
 
+// CalmFor returns how long no cancel has come too late, and no stream has ended. While the node sheds load
+// its doors drop late bundles unchecked, so it is never calm then.
+func (d *Desk) CalmFor() time.Duration {
+	return d.config.Now() - time.Duration(d.opening.harmed.Load())
+}
+
+func (o *opening) noteHarm(now time.Duration) { o.harmed.Store(int64(now)) }
+
 func (d *Desk) noteOpening() {
 	now := d.config.Now()
+	if d.admission.Status().Sheds() {
+		d.opening.noteHarm(now)
+	}
 	d.opening.note(now, d.Unready() == "", d.merge.leased(now))
 }
 
-// leased counts the doors whose leases hold.
+// leased counts the doors whose leases hold. Private ones alone count for nothing, since most makers cannot use them.
 func (m *merge) leased(now time.Duration) (doors int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	public := false
 	for _, q := range m.queues {
 		if q.heard && !q.left && now >= q.refusing && now < q.complete+q.offset+deskapi.LeaseTerm {
-			doors++
+			doors, public = doors+1, public || !q.private
 		}
+	}
+	if !public {
+		return 0
 	}
 	return doors
 }

@@ -45,3 +45,12 @@ func TestADoorCountsOnlyWhileItsLeaseHolds(t *testing.T) {
 		t.Errorf("%d doors count before the lapse, and %d after it", before, after)
 	}
 }
+
+func TestPrivateDoorsCountOnlyBesideAPublicOne(t *testing.T) {
+	public := &queue{heard: true}
+	m := merge{queues: []*queue{{heard: true, private: true}, public}}
+	both := m.leased(0)
+	if public.left = true; both != 2 || m.leased(0) != 0 {
+		t.Errorf("%d doors count, and %d once the public one has left", both, m.leased(0))
+	}
+}

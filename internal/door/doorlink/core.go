@@ -46,6 +46,8 @@ type CoreConfig struct {
 	Attach func(deskapi.Door) Line
 	// Offer is told the URL of each door that is live and open to all, when they change.
 	Offer func(urls []string)
+	// Home, if set, returns the operator's client URL. A reserved door that has it is all that the operator offers anyone.
+	Home func() string
 	// Calls answers the HTTP calls that doors pass on.
 	Calls  http.Handler
 	Logger *slog.Logger
@@ -213,8 +215,10 @@ func (c *Core) session(ctx context.Context, g *guest) {
 	l.nudge()
 	writing.Go(func() { l.write(ctx, func() time.Duration { return quietAfter }, l.nudge) })
 	trips, keeper := newLeastTrip(), timekeeper{line: line}
+	var told time.Duration // when the last word that the door has heard was written
 	l.read(kindBatch, func(t times) {
 		if now := l.stopwatch(); t.echo != 0 {
+			told = t.last
 			trip := max(now-t.echo, 0)
 			g.trip.Store(int64(trips.add(now, trip)))
 			if err := keeper.take(now, trip, t); err != nil {
@@ -228,6 +232,9 @@ func (c *Core) session(ctx context.Context, g *guest) {
 		if err == nil && ctx.Err() == nil {
 			c.Frames.Add(uint64(len(batch.Events)))
 			c.Transactions.Add(uint64(len(batch.Items)))
+			// A door of release 0.6.0 does not say that it has lost its lease, and takers must wait for the cancels that it refuses.
+			batch.Lapsed = batch.Lapsed || told > 0 && l.stopwatch()-told+batch.Pending >= deskapi.LeaseTerm-deskapi.MaxTrail
+			batch.Private = g.reserved && (c.config.Home == nil || c.config.Home() != g.url)
 			line.Hand(batch)
 		}
 		return err

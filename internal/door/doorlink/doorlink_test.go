@@ -66,7 +66,9 @@ type testLine struct {
 	items, delay atomic.Int64
 	streams      []deskapi.Stream // of all events; valid once closed
 	closed       atomic.Bool
-	stalled      sync.Mutex // held to stand for a slow desk
+	// These are as the last batch had them.
+	lapsed, private atomic.Bool
+	stalled         sync.Mutex // held to stand for a slow desk
 }
 
 func (l *testLine) Hand(b *deskapi.Batch) {
@@ -76,6 +78,8 @@ func (l *testLine) Hand(b *deskapi.Batch) {
 		l.streams = append(l.streams, b.Events[0].Stream)
 	}
 	l.items.Add(int64(len(b.Items)))
+	l.lapsed.Store(b.Lapsed)
+	l.private.Store(b.Private)
 }
 func (l *testLine) SetDelay(d time.Duration) { l.delay.Store(int64(d)) }
 func (l *testLine) Doubt(bool)               {}
@@ -97,6 +101,7 @@ func startCore(t testing.TB, calls http.HandlerFunc) *testCore {
 			}
 			return nil, errors.New("unreadable")
 		},
+		Home:  func() string { return "http://home" },
 		Offer: func(urls []string) { c.offered.Store(&urls) },
 		Attach: func(door deskapi.Door) Line {
 			line := &testLine{door: door}
@@ -204,6 +209,19 @@ func startDoor(t testing.TB, core *testCore, changes ...func(*DialerConfig)) *te
 	d := &testDoor{Dialer: dialer}
 	d.stop = background(t, func(ctx context.Context) { d.Run(ctx, d) })
 	return d
+}
+
+func TestAReservedDoorIsPrivateUnlessItHasTheOperatorsURL(t *testing.T) {
+	core := startCore(t, nil)
+	for _, want := range []struct {
+		url               string
+		reserved, private bool
+	}{{"http://a", false, false}, {"http://a", true, true}, {"http://home", true, false}} {
+		door, line := startDoor(t, core, func(c *DialerConfig) { c.URL, c.Reserved = want.url, want.reserved }), <-core.lines
+		line.private.Store(!want.private)
+		eventually(t, fmt.Sprintf("the desk learns %+v", want), func() bool { return line.private.Load() == want.private })
+		door.stop()
+	}
 }
 
 func TestASessionKeepsItsOrderInFewWrites(t *testing.T) {

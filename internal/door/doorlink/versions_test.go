@@ -7,10 +7,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/mutual"
 )
 
@@ -63,4 +65,41 @@ func TestADoorWithNoCoreBacksOff(t *testing.T) {
 			t.Errorf("it dialled %d times", dials)
 		}
 	})
+}
+
+// deafConn reads nothing while deaf is locked.
+type deafConn struct {
+	net.Conn
+	deaf *sync.RWMutex
+}
+
+func (c deafConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.deaf.RLock()
+	defer c.deaf.RUnlock()
+	return n, err
+}
+
+// A door that cannot hear its core refuses every cancel. The test's door never says so, like one of release 0.6.0.
+func TestACoreSeesForItselfThatADoorCannotHearIt(t *testing.T) {
+	var deaf sync.RWMutex
+	core := startCore(t, nil)
+	startDoor(t, core, func(c *DialerConfig) {
+		c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return deafConn{conn, &deaf}, err
+		}
+	})
+	line := <-core.lines
+	hears := func() bool {
+		line.door.Renew(deskapi.Lease{Heard: 1})
+		return !line.lapsed.Load()
+	}
+	eventually(t, "a round trip is measured", func() bool { return hears() && line.delay.Load() > 0 })
+	func() {
+		deaf.Lock()
+		defer deaf.Unlock()
+		eventually(t, "its lease counts as lapsed", func() bool { return !hears() })
+	}()
+	eventually(t, "it counts again", hears)
 }

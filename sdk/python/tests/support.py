@@ -94,10 +94,11 @@ class Proxy:
         self._clients: dict[web.WebSocketResponse, web.BaseRequest] = {}
         self.cookies: set[str] = set()
         self.received: list[bytes] = []
+        self._hung: web.BaseRequest | None = None
         self.heal()
 
     def heal(self) -> None:
-        self.down = False
+        self.down = self.hangs = False  # if it hangs, a dial is never answered unless an earlier one still waits
         self.to_node: Filter = lambda frame: [frame]
         self.to_client: Filter = lambda frame: [frame]
         self.reply: Filter = lambda _: []
@@ -117,6 +118,10 @@ class Proxy:
     async def serve(self, request: web.BaseRequest) -> web.StreamResponse:
         if self.down:
             return web.Response(status=502)
+        if self.hangs and not (self._hung and self._hung.transport):
+            self._hung = request
+            await eventually(lambda: not request.transport)
+            return web.Response(status=504)
         if request.path != "/v1/stream":
             async with self._session.get(self._target + request.path_qs) as answer:
                 return web.Response(status=answer.status, body=await answer.read())

@@ -7,6 +7,7 @@ from unittest import IsolatedAsyncioTestCase, mock
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from yarl import URL
 
 from tidewater import TidewaterError
 from tidewater._doors import Connection, Doors, _Resolver, new_session
@@ -78,6 +79,14 @@ class ConnectionTest(IsolatedAsyncioTestCase):
                 with self.assertRaises(TidewaterError):
                     await call
         self.assertEqual(logins, ["a:é:%".encode()] * 2)
+
+    async def test_whatever_a_closed_session_raises_is_closed(self) -> None:
+        session = new_session(None)
+        await session.close()
+        doors = Doors(session, b"", URL("http://127.0.0.1:1"), True)
+        for call in doors.connect(), doors.get("v1/doors"):
+            with self.assertRaisesRegex(TidewaterError, "the client was closed"):
+                await call
 
     async def test_retries_reach_each_address_of_a_name(self) -> None:
         resolver = _Resolver()

@@ -180,6 +180,21 @@ class ProxiedTest(NetworkCase):
         self.assertEqual([after[it.ids()[0]] for it in (other, cancel, free, last)], [order.ids(), order.ids(), [bytes(32)], other.ids()])
         self.assertEqual([it._flight.expiry % 16 == 15 for it in (order, other, free, last)], [False, False, True, False], "the mark of urgency")
 
+    async def test_a_cancel_outlives_a_hiccup_whatever_its_streams_lifetime(self) -> None:
+        began_ms = self.client._nodes.clock_ms()
+        cancel = self.client.stream(lifetime_ms=1).send(Call(KEY, "cancel"), urgent=True)
+        self.assertGreaterEqual(cancel._seal().expiry, began_ms + 499)
+
+    async def test_a_cancel_waits_for_no_hung_dial(self) -> None:
+        for proxy in self.proxies:
+            await proxy.cut()
+            proxy.down, proxy.hangs = False, True
+        while True:
+            with suppress(NotSentError):
+                await self.stream.submit(Call(KEY, "cancel"), urgent=True)
+                return
+            await asyncio.sleep(0.05)
+
     async def test_a_cancel_of_a_longer_lived_order_is_urgent(self) -> None:
         cancel = self.client.stream().send(Call(KEY, "cancel"), after=sent(self.client.stream(lifetime_ms=10_000)))
         await cancel

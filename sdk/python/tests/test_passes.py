@@ -48,6 +48,7 @@ class PassesTest(IsolatedAsyncioTestCase):
         client.carry(network.run("pass", "issue", "--calls", "10", "--for", "1h", key.public.hex()))
         await until("over_pass", 500)
         client.carry(network.run("pass", "issue", "--calls", "1000", "--for", "2h", key.public.hex()))
+        client.carry(network.run("pass", "issue", "--calls", "10", "--for", "1h", key.public.hex()))  # it expires sooner, so it does not count
         network.run("keygen", "next.key")  # the network does not name it yet
         client.carry(network.run("pass", "issue", "--key", "next.key", "--calls", "1000", key.public.hex()))
         await until("ordered", 5000)

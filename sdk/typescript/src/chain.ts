@@ -10,7 +10,7 @@ import { ADVICE_LIFE_MS, type Nodes } from "./nodes.js";
 import type { Outcome, Parcel } from "./parcel.js";
 import { MAX_LAG_MS } from "./restraint.js";
 import type { Sender } from "./sender.js";
-import { expiryAfter } from "./urgent.js";
+import { expiryAfter, LEAST_CANCEL_LIFE_MS } from "./urgent.js";
 import type { Share } from "./allowance.js";
 
 /** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
@@ -156,7 +156,8 @@ export class Chain {
     const { nodes } = this, { alone, calls } = parcel, order = alone?.order;
     const before = alone ? (order?.unsent ? undefined : awaitedOf(order)) : awaitedOf(this.#last);
     // The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
-    const lifeMs = Math.min(this.lifetimeMs + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs), nowMs = nodes.now();
+    const ownMs = alone ? Math.max(this.lifetimeMs, LEAST_CANCEL_LIFE_MS) : this.lifetimeMs;
+    const lifeMs = Math.min(ownMs + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs), nowMs = nodes.now();
     const expiry = expiryAfter(before?.expiry ?? 0, nowMs + lifeMs, nowMs + nodes.genesis.maxExpiryMs, alone !== undefined);
     const draft = new Draft(nodes.genesis, calls), header = draft.link(expiry, before?.id);
     Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), awaitedAt: performance.now(), before, calls: [] });

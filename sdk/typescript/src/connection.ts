@@ -6,7 +6,8 @@ import type { Genesis } from "./genesis.js";
 import { Shown } from "./passes.js";
 import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 
-// Silence is counted in beats and not read off a clock, so that a busy or suspended program does not blame the node.
+// Silence is counted at beats, so that a busy or suspended program does not blame the node. What a beat is late by counts
+// only at the next, when the socket has been read in between.
 export const BEAT_MS = 50;
 // A browser cannot stop reading a WebSocket. Past this much unread, the connection is closed and what came is kept.
 const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
@@ -46,7 +47,7 @@ export class Connection {
   #head: Head | undefined;
   /** Runs only while the node owes an answer. */
   #timer: ReturnType<typeof setInterval> | undefined;
-  #silentBeats = 0;
+  #overdueMs = 0;
   readonly #dialledAt = performance.now();
   #spokeAt = performance.now();
   #spokeOn = Date.now();
@@ -108,8 +109,12 @@ export class Connection {
 
   #expect(limitMs: number): void {
     if (this.#failure) return;
+    let beatAt = Infinity, lateMs = 0; // The question may not have left before the first beat.
     this.#timer ??= setInterval(() => {
-      if (++this.#silentBeats * BEAT_MS >= limitMs) this.close(`the node has been silent for ${Math.round(limitMs)} ms, and owes an answer`);
+      const now = performance.now();
+      this.#overdueMs += BEAT_MS + lateMs;
+      [beatAt, lateMs] = [now, Math.max(now - beatAt - BEAT_MS, 0)];
+      if (this.#overdueMs >= limitMs) this.close(`the node has been silent for ${Math.round(limitMs)} ms, and owes an answer`);
     }, BEAT_MS);
   }
 
@@ -119,7 +124,7 @@ export class Connection {
 
   /** How long the node has owed an answer. */
   get overdueMs(): number {
-    return this.#silentBeats * BEAT_MS;
+    return this.#overdueMs;
   }
 
   /**
@@ -154,7 +159,7 @@ export class Connection {
       return;
     }
     clearInterval(this.#timer);
-    [this.#timer, this.#silentBeats, this.unanswered, this.#spokeAt, this.#spokeOn] = [undefined, 0, 0, performance.now(), Date.now()];
+    [this.#timer, this.#overdueMs, this.unanswered, this.#spokeAt, this.#spokeOn] = [undefined, 0, 0, performance.now(), Date.now()];
     this.#unreadBytes += frame.length;
     if (this.#unread.push(frame) > MAX_UNREAD_FRAMES || this.#unreadBytes > MAX_UNREAD_BYTES) {
       this.overflowed = true;

@@ -99,6 +99,11 @@ export class Flight {
   /** The nodes that have had a copy. */
   readonly wrote = new Set<Link>();
 
+  /** It is a cancel. */
+  get urgent(): boolean {
+    return this.bundle?.parcel.alone !== undefined;
+  }
+
   /** How many calls it has open. */
   get calls(): number {
     return this.awaiting ? 0 : this.bundle?.parcel.count ?? this.pending.size;

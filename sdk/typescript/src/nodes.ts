@@ -8,6 +8,7 @@ import type { Copy } from "./reach.js";
 import { Passes } from "./passes.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
+import { REDIAL_MS } from "./urgent.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -77,6 +78,14 @@ export class Link {
   #moving = false;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
+  /** Those in a row that said nothing after their greeting. */
+  #mutes = 0;
+  #downAt = performance.now();
+  #dialledAsideAt = -Infinity;
+  /** What `dialAside` has opened. */
+  #aside: Connection | undefined;
+  /** Ends the dial, connection or pause that the link has. */
+  interrupt: (() => void) | undefined;
   #pause: { since: number; over: AbortController } | undefined;
 
   constructor(readonly doors: Doors, private readonly pace = new Pace(), private readonly passes?: Passes) {}
@@ -143,6 +152,40 @@ export class Link {
     else if (this.stale) this.connection.probe(this.patienceMs);
   }
 
+  /**
+   * Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow. If that opens
+   * first, the link takes it. The twin of client/sender/cancel.go.
+   */
+  dialAside(signal: AbortSignal): void {
+    const now = performance.now();
+    this.refresh();
+    if (!this.#unheard || now - Math.max(this.#dialledAsideAt, this.#downAt) < REDIAL_MS) return;
+    this.#dialledAsideAt = now;
+    this.doors.connect(signal).then((opened) => {
+      if (this.#aside || !this.#unheard) opened.close();
+      else {
+        this.#aside = opened;
+        this.interrupt?.();
+      }
+    }, () => undefined);
+  }
+
+  takeAside(): Connection | undefined {
+    const aside = this.#aside;
+    this.#aside = undefined;
+    return aside;
+  }
+
+  /** It waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line. */
+  get #unheard(): boolean {
+    return !this.connection || this.connection.overdueMs >= REDIAL_MS * 2 ** Math.min(this.#mutes, 6);
+  }
+
+  /** Notes a frame that came after a connection's greeting. */
+  spoke(): void {
+    this.#mutes = 0;
+  }
+
   /** Ends a pause between two dials, if it has lasted so long. */
   hurry(afterMs: number): void {
     if (this.#pause && performance.now() - this.#pause.since >= afterMs) this.#pause.over.abort();
@@ -151,6 +194,7 @@ export class Link {
   async pause(ms: number, signal: AbortSignal): Promise<void> {
     const over = new AbortController(), release = onAbort(signal, () => { over.abort(); });
     this.#pause = { since: performance.now(), over };
+    this.#downAt = this.#pause.since;
     [this.#lostAt, this.#moving] = [this.#moving ? -Infinity : this.#pause.since, false];
     await sleep(ms, over.signal);
     this.#pause = undefined;
@@ -180,6 +224,7 @@ export class Link {
   /** Notes the end of a connection. */
   lose(connection: Connection, livedMs: number): void {
     this.#misses = connection.overdueMs >= this.patienceMs && livedMs < 4 * this.patienceMs ? this.#misses + 1 : 0;
+    if (connection.overdueMs > 0 && connection.silenceMs + LATE_MS >= livedMs) this.#mutes++;
     this.#moving = this.doors.several;
     this.doors.fail(connection.route);
     this.avoid();
@@ -295,6 +340,11 @@ export class Nodes {
     for (const link of this.links) link.refresh();
   }
 
+  /** A cancel is held up. */
+  dialAside(): void {
+    for (const link of this.links) link.dialAside(this.#closing.signal);
+  }
+
   /** Renews whatever old word of a node's stands in a transaction's way. */
   attend(): void {
     this.seats.seekHandovers();
@@ -381,13 +431,14 @@ export class Nodes {
   }
 
   async #keep(link: Link, listener: Listener): Promise<void> {
-    const { signal } = this.scope();
-    for (let pause = FIRST_REDIAL_MS; !signal.aborted; pause = Math.min(2 * pause, IDLE_REDIAL_MS)) {
+    for (let pause = FIRST_REDIAL_MS; !this.closed; pause = Math.min(2 * pause, IDLE_REDIAL_MS)) {
+      const { signal, release } = this.scope();
+      link.interrupt = release;
       try {
-        const connection = await link.doors.connect(signal);
+        const connection = link.takeAside() ?? await link.doors.connect(signal);
         const began = performance.now();
         if (this.links.every((other) => !other.connection)) for (const other of this.links) other.hurry(0);
-        await this.#serve(link, connection, listener).finally(() => {
+        await this.#serve(link, connection, listener, signal).finally(() => {
           if (performance.now() - began > DEAD_MS) pause = FIRST_REDIAL_MS;
         });
       } catch (error) {
@@ -395,16 +446,17 @@ export class Nodes {
       }
       this.#forget(link, listener);
       if (link.doors.former.length > 0) this.seats.seekHandovers();
-      await link.pause(pause * (0.5 + Math.random() / 2), signal);
+      await link.pause(pause * (0.5 + Math.random() / 2), signal).finally(release);
     }
+    link.takeAside()?.close();
   }
 
   /** Reads a connection, and then each that takes its place at the client's own door, until one fails. */
-  async #serve(link: Link, first: Connection, listener: Listener): Promise<never> {
+  async #serve(link: Link, first: Connection, listener: Listener, round: AbortSignal): Promise<never> {
     // All but f nodes must still get new calls at once, while this one gets the open calls again.
     const canSpare = () => this.links.filter((other) => !other.connection).length < this.faulty;
     for (let next = first; ;) {
-      const connection = next, began = performance.now(), { signal, release } = this.scope();
+      const connection = next, began = performance.now(), { signal, release } = this.scope(round);
       onAbort(signal, () => { connection.close(); });
       const returning = link.doors.comeBack(connection, canSpare, signal).finally(release);
       const cause = await this.#read(link, connection, listener).catch((error: unknown) => error).finally(release);
@@ -425,6 +477,7 @@ export class Nodes {
         // A node says why before it closes.
         throw last?.kind === "error" ? new TidewaterError(last.code, last.message, { hearsay: true }) : error;
       }));
+      if (link.connection === connection) link.spoke();
       if (frame.kind === "head") {
         // The first Head may have waited out a pause.
         if (link.connection !== connection && connection.ageMs > BREAK_MS) connection.probe(link.patienceMs);

@@ -6,11 +6,14 @@ import type { Genesis } from "./genesis.js";
 import { Verifier } from "./keys.js";
 
 // Where the fields start.
-const NETWORK = 1, ISSUER = 9, ACCOUNT = 41, QUOTA = 73, SIGNATURE = 89, SIZE = 153;
+const NETWORK = 1, ISSUER = 9, ACCOUNT = 41, QUOTA = 73, EXPIRY = 81, SIGNATURE = 89, SIZE = 153;
 /** Past so many, the pass that was carried first is dropped. */
 const MAX_PASSES = 4096;
 /** A node that has lost a pass says `no_pass`, and is then shown it again, but ever less often. */
 const FIRST_PAUSE_MS = 500, LAST_PAUSE_MS = 60_000;
+
+/** Returns the expiry of the pass that a frame shows, in a form that sorts. */
+const expiryIn = (frame: ClientFrame) => toHex(frame.subarray(-SIZE).subarray(EXPIRY, SIGNATURE));
 
 export class Passes {
   /** Counts the changes. */
@@ -22,9 +25,9 @@ export class Passes {
 
   async carry(texts: readonly string[]): Promise<void> {
     for (const pass of await Promise.all(texts.map((text) => this.#verify(text)))) {
-      const holding = toHex(pass.subarray(ISSUER, QUOTA));
+      const holding = toHex(pass.subarray(ISSUER, QUOTA)), held = this.frames.get(holding), frame = showPassFrame(pass);
       this.frames.delete(holding);
-      this.frames.set(holding, showPassFrame(pass));
+      this.frames.set(holding, held && expiryIn(held) > expiryIn(frame) ? held : frame);
     }
     for (const holding of this.frames.keys()) if (this.frames.size > MAX_PASSES) this.frames.delete(holding);
     this.version++;

@@ -69,14 +69,16 @@ export class Quest {
    * one of which is honest. At the first sign that the network has moved on it asks 2f+1, of which f+1 will answer.
    * After that it asks all nodes, once a second. It starts small because every node that is asked also sends the
    * receipts. In an overload it always asks f+1 first, and backs off. Only the `oldest` flight soon doubts their silence.
+   * No cancel waits for that, since it is placed again only on its proof.
    */
-  nodesToAsk(nodes: Nodes, expiry: number, oldest: boolean): number {
+  nodesToAsk(nodes: Nodes, expiry: number, oldest: boolean, urgent = false): number {
     const now = performance.now(), { faulty, links } = nodes, passed = nodes.time() > expiry, sign = passed || this.#statements.size > 0;
     const again = now - this.#askedAt >= ASK_AGAIN_MS, newcomer = links.some(({ readyAt }) => readyAt > this.#askedAt);
+    const sparing = nodes.shedding() && !urgent;
     let count = 0;
     // The answers may be on their way.
-    if (now - this.#askedAt < (nodes.shedding() ? SIGNING_MS << Math.min(this.#rounds, 1) : ASK_AGAIN_MS / 2)) return 0;
-    if (passed && this.#askedAt === -Infinity && nodes.shedding()) {
+    if (now - this.#askedAt < (sparing ? SIGNING_MS << Math.min(this.#rounds, 1) : ASK_AGAIN_MS / 2)) return 0;
+    if (passed && this.#askedAt === -Infinity && sparing) {
       [this.#askedAt, this.#patient] = [now, true];
       return faulty + 1;
     }

@@ -36,12 +36,12 @@ export class Restraint {
     return this.#allows(() => shares, urgent, "new");
   }
 
-  /** Pays for another copy, and reports whether it could. The oldest flight needs no budget, so that the client always gets on. Nor does one that holds up a chain. */
+  /** Pays for another copy, and reports whether it could. The oldest flight needs no budget, so that the client always gets on. Nor does a cancel, or one that holds up a chain. */
   payResend(flight: Flight): boolean {
     const [oldest] = this.flights, { bundle } = flight;
-    const free = flight === oldest || (bundle !== undefined && (bundle.chain.leads(bundle.parcel) || bundle.chain.isHole(bundle.parcel)));
+    const free = flight === oldest || flight.urgent || (bundle !== undefined && (bundle.chain.leads(bundle.parcel) || bundle.chain.isHole(bundle.parcel)));
     if (!free && !this.#resends.take(performance.now(), flight.calls, RESEND_CREDIT)) return false;
-    return this.#allows(() => flight.shares(), bundle?.parcel.alone !== undefined, "copy");
+    return this.#allows(() => flight.shares(), flight.urgent, "copy");
   }
 
   /** The same, for asking more nodes for the receipts. The credit covers all that is open once. */

@@ -21,7 +21,7 @@ const REFUSALS_MS = 500;
 const WANTED_DOUBLINGS = 2;
 /** How long all nodes get to find a receipt before the client gives up on a transaction that it did not send them. */
 const INQUIRY_MS = 2000;
-/** Until so long after its expiry, the receipt of a call that was sent is probably only late. */
+/** Until so long after its expiry, the receipt of a call that was sent is probably only late, unless a node says that it has expired. */
 const UNANSWERED_MS = 5000;
 /** Between two visits, a flight rests for its age divided by `REST_PARTS`, but for at most `MAX_REST` sweeps. */
 const REST_PARTS = 16, MAX_REST = 4;
@@ -49,6 +49,8 @@ export class Sweep {
   readonly #shedding: boolean;
   readonly #oldest: Flight | undefined;
   #seeking = false;
+  /** A cancel is held up. */
+  #pressing = false;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Swept, private readonly patienceMs: number) {
     this.#clock = nodes.now();
@@ -64,6 +66,7 @@ export class Sweep {
     for (const flight of outbox.flights) {
       const age = this.#now - flight.attemptAt;
       if (flight.rest-- <= 0) this.#visit(flight, age);
+      this.#pressing ||= flight.urgent && (flight.wrote.size === 0 || this.#now - flight.madeAt > DOUBT_MS);
       // Check resting flights too, or a later flight could be resent before them.
       if (flight.resendable && flight.attempts > 0 && flight.pending.size > 0 && this.#resendDue(flight, age)) due.push(flight);
     }
@@ -73,6 +76,7 @@ export class Sweep {
     }
     // Only Heads show that the network has passed an expiry.
     if (this.#seeking && !this.#shedding) this.nodes.refresh();
+    if (this.#pressing) this.nodes.dialAside();
     if (due.length > 0) outbox.retry(due, (flight) => restraint.payResend(flight));
     outbox.flush(true);
   }
@@ -130,7 +134,9 @@ export class Sweep {
 
   /** Stops sending what the network has passed, so that its proof is sought. */
   #leaveUnanswered(flight: Flight): void {
-    const afterMs = flight.wrote.size === 0 && flight.attempts === 0 ? 0 : UNANSWERED_MS;
+    if (this.#clock <= flight.firstExpiry) return;
+    const denied = flight.refused && [...flight.pending].some(({ refusals }) => [...refusals?.values() ?? []].includes("expired"));
+    const afterMs = denied || (flight.wrote.size === 0 && flight.attempts === 0) ? 0 : UNANSWERED_MS;
     if (this.#clock <= flight.firstExpiry + afterMs || this.sender.limits.endOnRefusal) return;
     this.#seeking = true;
     const passed = Math.min(this.nodes.time(), this.#clock) - afterMs;
@@ -156,7 +162,7 @@ export class Sweep {
     const quest = (flight.quest ??= new Quest());
     quest.notePassing(nodes, expiry);
     for (const pending of open) if (quest.hopeless(nodes, pending, this.patienceMs)) sender.fail(pending, unanswered(pending));
-    if (flight.pending.size > 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry, flight === this.#oldest))) sender.outbox.ask(flight, link, true);
+    if (flight.pending.size > 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry, flight === this.#oldest, flight.urgent))) sender.outbox.ask(flight, link, true);
   }
 
   #resendDue(flight: Flight, age: number): boolean {

@@ -1,5 +1,9 @@
 // The twin of protocol/advice/urgent.go.
 
+/** The shortest lifetime of a cancel. It outlasts any stall that operators do not heed. */
+export const LEAST_CANCEL_LIFE_MS = 500;
+/** How long a client with a cancel waits for a dial or an answer, before it dials again beside that. */
+export const REDIAL_MS = 1000;
 /** A bundle is urgent if the last four bits of its expiry are set. */
 const URGENT_BITS = 15;
 

@@ -42,6 +42,7 @@ test("a pass covers what the free part cannot, and a new one replaces it", { tim
   await carry("--calls", "10", "--for", "1h");
   await eventually("the pass is too small", async () => (await outcome(500)) === "over_pass");
   await carry("--calls", "1000", "--for", "2h");
+  await carry("--calls", "10", "--for", "1h"); // it expires sooner, so it does not count
   await network.command("keygen", "next.key"); // the network does not name it yet
   await carry("--key", "next.key", "--calls", "1000");
   await eventually("the pass covers it", async () => (await outcome(5000)) === "ordered");

@@ -4,7 +4,7 @@ import dns from "node:dns/promises";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
-import { Connection } from "../dist/connection.js";
+import { BEAT_MS, Connection } from "../dist/connection.js";
 import { Genesis, verifyReceipt } from "../dist/index.js";
 import { Nodes } from "../dist/nodes.js";
 import { eventually, HANG_MS } from "./support/network.js";
@@ -36,6 +36,23 @@ test("requests go to the address that the stream chose", { timeout: HANG_MS }, a
   (await doors.connect(t.signal)).close();
   lookup.mock.mockImplementation(() => Promise.reject(new Error("it went by name")));
   assert.equal(await doors.get("/", t.signal), host);
+});
+
+test("a thread that is never idle still leaves a silent node, but only after reading its socket", async (t) => {
+  let now = 0;
+  const connection = new Connection(Genesis.parse(file), { door: new Nodes(Genesis.parse(file), [`http://127.0.0.1:${await serve(t, () => undefined)}`]).links[0].doors.home });
+  const close = t.mock.method(connection, "close"), closed = [];
+  t.after(() => connection.close());
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const next = connection.next(3000).catch(() => undefined);
+  for (let beat = 0; beat < 3; beat++) {
+    now += 5000;
+    t.mock.timers.tick(BEAT_MS);
+    closed.push(close.mock.callCount() > 0);
+  }
+  assert.deepEqual(closed, [false, false, true]);
+  await next;
 });
 
 test("a failed fetch of a handover is no false proof", { timeout: HANG_MS }, async (t) => {

@@ -159,3 +159,9 @@ test("a stall holds back only a heavy client's transactions, until a receipt com
   restraint.receipt(flight, undefined, 1);
   assert.equal(heldAfter(0, 20_000), 0);
 });
+
+test("a cancel outlives a hiccup, whatever its stream's lifetime", async (t) => {
+  const { nodes, sender } = stage(t), cancel = new Stream(nodes.genesis, new Chain(nodes, sender, 1), 0).send(call, { urgent: true }).seal();
+  await cancel.linked.then(() => cancel.left);
+  assert.ok(cancel.expiry - nodes.now() >= 499);
+});

@@ -407,3 +407,10 @@ test("a ticket shows its nonces, and urgent calls follow no other", async (t) =>
   const [id] = await cancel.ids(), { header } = bundlesOf(proxies[0]).find((bundle) => idOf(bundle) === id);
   assert.deepEqual([header.after, header.expiry % 16], [undefined, 15]);
 });
+
+test("a cancel waits for no hung dial", async (t) => {
+  const { client, proxies } = await connect(t), stream = client.stream(LONG);
+  for (const proxy of proxies) Object.assign(proxy, { hangs: true }).cut();
+  await eventually("all are down", () => client.status().every(({ ready }) => !ready));
+  while (await stream.submit(call("cancel"), { urgent: true }).then(() => false, (error) => assert.ok(error.notSent) ?? true)) await sleep(50);
+});

@@ -75,3 +75,13 @@ test("what has expired is asked about once, though the budget is spent", (t) => 
   for (now = 29_000; now < 35_000; now += 50) new Sweep(nodes, { outbox, sequels: [], restraint: { payWatches: () => false } }, 10_000).run();
   assert.equal(frames, 1);
 });
+
+test("a call that a node says has expired seeks its proof at once", (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const nothing = () => {}, flights = [flightOf(1), flightOf(1)], sought = [];
+  for (const pending of Object.assign(flights[1], { refused: true }).pending) pending.refusals = new Map([[{}, "expired"]]);
+  const nodes = { faulty: 1, links: [], now: () => 30_500, time: () => 30_100, writable: () => [], shedding: () => false, refresh: nothing, outage: () => "" };
+  const outbox = { flights, reroute: nothing, watch: nothing, flush: nothing, retry: nothing };
+  new Sweep(nodes, { outbox, sequels: [], limits: {}, judge: nothing, awaitOutcome: ({ flight }) => sought.push(flight) }, 10_000).run();
+  assert.ok(sought.length === 1 && sought[0] === flights[1]);
+});

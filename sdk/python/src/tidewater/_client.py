@@ -62,7 +62,7 @@ class Client:
     def carry(self, *passes: str) -> None:
         """Takes up to 4,096 passes, as `tidewater pass issue` prints them, for a network that has issuers.
 
-        To renew one, carry its successor at any time before it expires. The last that was carried counts for its account
+        To renew one, carry its successor at any time before it expires. The one that expires last counts for its account
         and issuer. If any is invalid, none is carried.
         """
         self._nodes.passes.carry(passes)

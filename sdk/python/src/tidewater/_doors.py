@@ -129,8 +129,8 @@ def sibling(home: URL, text: str) -> URL | None:
 
 
 @asynccontextmanager
-async def _reaching(limit_s: float | None) -> AsyncIterator[None]:
-    """Turns every failure of the transport into `unreachable`."""
+async def _reaching(session: aiohttp.ClientSession, limit_s: float | None) -> AsyncIterator[None]:
+    """Turns every failure of the transport into `unreachable`. A session that closes under a request may raise anything."""
     try:
         async with asyncio.timeout(limit_s):
             yield
@@ -138,6 +138,10 @@ async def _reaching(limit_s: float | None) -> AsyncIterator[None]:
         raise TidewaterError("unreachable", f"it answers with status {error.status}") from None
     except (aiohttp.ClientError, OSError, ValueError) as error:
         raise TidewaterError("unreachable", str(error) or "no answer in time") from None
+    except Exception:
+        if session.closed:
+            raise TidewaterError("closed", "the client was closed") from None
+        raise
 
 
 class Connection:
@@ -263,7 +267,7 @@ class Doors:
     async def get_bytes(self, path: str, query: dict[str, str] | None, limit_s: float, door: URL | None = None) -> bytes:
         url = (door or self._current) / path
         headers = {"Accept-Encoding": "identity", **_login(url)}
-        async with _reaching(limit_s), self._session.get(url.with_user(None), params=query, headers=headers) as response:
+        async with _reaching(self._session, limit_s), self._session.get(url.with_user(None), params=query, headers=headers) as response:
             if response.status == HTTPStatus.GONE:
                 raise TidewaterError("pruned", "the node no longer keeps that part of the feed")
             body = await _read(response)
@@ -279,7 +283,7 @@ class Doors:
 
     async def _dial(self, door: URL, settled: bool) -> Connection:
         began, query = stopwatch(), {"quiet": 1, "never": 1, "settled": int(settled)}
-        async with _reaching(_CONNECT_S):
+        async with _reaching(self._session, _CONNECT_S):
             connection = await Connection.open(self._session, (door / "v1/stream").with_query(query))
             try:
                 await connection.greet(self._network)

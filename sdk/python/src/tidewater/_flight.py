@@ -16,6 +16,7 @@ Outcome = list[Receipt] | TidewaterError
 class Flight:
     def __init__(self, chain: "Chain | None" = None) -> None:
         self.chain = chain  # none if it is only awaited
+        self.urgent = chain is not None  # a bundle is a cancel unless it is added to its chain
         self.calls = self.size = 0  # the size is the most bytes that the calls can take
         self.weight = 0.0  # what the calls count as in a rate
         self.id = self.data = b""
@@ -50,11 +51,6 @@ class Flight:
     @property
     def shed(self) -> bool:
         return self.refusal in SHEDDING
-
-    @property
-    def urgent(self) -> bool:
-        """It is a cancel, outside its chain's order."""
-        return self.chain is not None and self not in self.chain.open
 
     @property
     def follows(self) -> bool:
@@ -116,7 +112,7 @@ class Chain:
         return next(iter(self.open), None)
 
     def add(self, flight: Flight) -> None:
-        self.open[flight], self.last = None, flight
+        self.open[flight], self.last, flight.urgent = None, flight, False
 
     def leave_behind(self, agreed_ms: float) -> None:
         """Stops waiting for its bundles once the agreed time has passed them all, since proofs may take much longer. The next names the last."""

@@ -13,6 +13,7 @@ from ._doors import Connection, Doors
 from ._errors import SHEDDING, TidewaterError
 from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, Refusals, watch_frame
 from ._passes import Passes
+from ._urgent import REDIAL_MS
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -22,7 +23,8 @@ _BUSY_GAP_MS, _IDLE_GAP_MS = 125, 1000
 # How long a probe's answer may take if a busy client has another door, and if not.
 _MOVE_MS, _DEAD_MS = 300, 3000
 _MAX_TRIP_MS = 1000  # a node cannot delay receipts by seeming further away
-# Silence is counted in beats and not read off a clock, so that a program that blocks its loop does not blame the node.
+# Silence is counted at beats, so that a program that blocks its loop does not blame the node. What a beat is late by counts
+# only at the next, when the socket has been read in between.
 BEAT_MS = 50
 ADVICE_LIFE_MS = 3000
 _FIRST_PENALTY_MS, _LAST_PENALTY_MS = 5000, 300_000
@@ -97,12 +99,17 @@ class Link:
         self._advice, self.allowance = inf, 0.0
         self.head_at = self._heard_at = self._spoke_at = self._paused_at = 0.0
         self._penalty_ms = _FIRST_PENALTY_MS
-        self._unanswered = self._overdue_ms = self._misses = 0
+        self._unanswered = self._misses = 0
+        self._overdue_ms = 0.0
         self._moving = False  # its connection has ended, and another door is yet to be tried
         self._probe_due = False
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
+        self._mutes = 0  # the connections in a row that said nothing after their greeting
+        self._dialled_at = stopwatch()
+        self._dials: set[asyncio.Task[None]] = set()  # those of `dial_aside`
+        self._aside: Connection | None = None  # what one of them has opened
 
     @property
     def ready(self) -> bool:
@@ -177,21 +184,61 @@ class Link:
         if self._cut and not self._cut.expired():
             self._cut.reschedule(0)
 
+    def dial_aside(self) -> None:
+        """Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow.
+        If that opens first, the link takes it. The twin of client/sender/cancel.go."""
+        self.refresh()
+        if self._unheard and stopwatch() - self._dialled_at >= REDIAL_MS:
+            self._dialled_at, dial = stopwatch(), asyncio.create_task(self._open_aside())
+            self._dials.add(dial)
+            dial.add_done_callback(self._dials.discard)
+
+    async def _open_aside(self) -> None:
+        with suppress(TidewaterError):
+            connection = await self.doors.connect()
+            if self._aside or not self._unheard:
+                await connection.close()
+            else:
+                self._aside = connection
+                self.redial()
+
+    @property
+    def _unheard(self) -> bool:
+        """It waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line."""
+        return self.head is None or self._overdue_ms >= REDIAL_MS << min(self._mutes, 6)
+
     async def keep(self, listener: Listener) -> None:
         """Keeps a connection up."""
+        try:
+            await self._keep(listener)
+        finally:
+            for dial in self._dials:
+                dial.cancel()
+            await asyncio.gather(*self._dials, *([self._aside.close()] if self._aside else []), return_exceptions=True)
+
+    async def _connect(self) -> Connection:
+        connection, self._aside, self._dialled_at = self._aside, None, stopwatch()
+        try:
+            async with asyncio.timeout(None) as self._cut:
+                return connection or await self.doors.connect()
+        finally:
+            self._cut = None
+
+    async def _keep(self, listener: Listener) -> None:
         pause_ms = _FIRST_REDIAL_MS
         while True:
             try:
-                connection = await self.doors.connect()
-            except TidewaterError as error:
-                self.problem, self._moving = str(error), False
+                connection = await self._connect()
+            except (TidewaterError, TimeoutError) as error:
+                self.problem, self._moving = str(error) or self.problem, False
             else:
                 if await self._serve(connection, listener) > _DEAD_MS:
                     pause_ms = _FIRST_REDIAL_MS
                 self._moving = self.doors.several
                 listener.lost(self)
             self._paused_at = stopwatch()
-            self._hurry.clear()
+            if not self._aside:
+                self._hurry.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(uniform(0.5, 1) * pause_ms / 1000):
                     await self._hurry.wait()
@@ -204,11 +251,14 @@ class Link:
         limit_ms = _DEAD_MS if quick == self.strained else _MOVE_MS if quick else 3 * _DEAD_MS
         return (limit_ms + self.doors.connect_ms) * (1 << min(self._misses, 6))
 
-    def _count_silence(self) -> None:
-        self._overdue_ms += BEAT_MS
+    def _count_silence(self, beat_at: float = inf, late_ms: float = 0) -> None:
+        now = stopwatch() if self._beat else inf  # the probe may not have left before the first beat
+        self._overdue_ms += BEAT_MS + late_ms
         if self._overdue_ms >= self._patience_ms:
             self.redial()
-        self._beat = asyncio.get_running_loop().call_later(BEAT_MS / 1000, self._count_silence)
+        self._beat = asyncio.get_running_loop().call_later(
+            BEAT_MS / 1000, self._count_silence, now, max(now - beat_at - BEAT_MS, 0) if beat_at < inf else 0
+        )
 
     def _end_silence(self) -> None:
         if self._beat:
@@ -219,20 +269,21 @@ class Link:
         """Returns how long the connection lived."""
         self.tally = Tally(connection.tallies)
         began, writer = stopwatch(), asyncio.create_task(self._write(connection, listener))
+        frame: Frame = connection.head
         try:
             async with asyncio.timeout(None) as self._cut:
-                frame: Frame = connection.head
                 while True:
                     self._hear(frame)
                     if frame is connection.head and self.doors.connect_ms > BREAK_MS:
                         self.probe()  # the first Head may have waited out a pause
                     await listener.take(self, frame)
-                    frame = await connection.next()
+                    frame, self._mutes = await connection.next(), 0
         except (TidewaterError, TimeoutError) as error:
             self.problem = str(error) or "it left a probe unanswered, or has moved"
         finally:
             lived_ms, patience_ms = stopwatch() - began, self._patience_ms
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
+            self._mutes += frame is connection.head and self._overdue_ms > 0
             self.head, self._cut, self._advice, self.allowance = None, None, inf, 0
             self.tally = Tally()
             self.asks.clear()

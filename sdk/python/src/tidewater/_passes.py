@@ -10,7 +10,7 @@ from ._errors import TidewaterError, malformed
 from ._frames import Frame, Issuers, Refusals, show_pass_frame
 from ._keys import signed_by
 
-_NETWORK, _ISSUER, _ACCOUNT, _QUOTA, _SIGNATURE, _SIZE = 1, 9, 41, 73, 89, 153  # where the fields start
+_NETWORK, _ISSUER, _ACCOUNT, _QUOTA, _EXPIRY, _SIGNATURE, _SIZE = 1, 9, 41, 73, 81, 89, 153  # where the fields start
 _MAX_PASSES = 4096  # past that, the one that was carried first is dropped
 _FIRST_PAUSE_MS, _LAST_PAUSE_MS = 500, 60_000  # a node that has lost a pass says no_pass, and is then shown it again, but ever less often
 
@@ -23,9 +23,8 @@ class Passes:
 
     def carry(self, texts: Sequence[str]) -> None:
         for data in [self._verify(text) for text in texts]:
-            holding = data[_ISSUER:_QUOTA]
-            self.frames.pop(holding, None)
-            self.frames[holding] = show_pass_frame(data)
+            holding, frame = data[_ISSUER:_QUOTA], show_pass_frame(data)
+            self.frames[holding] = max(frame, self.frames.pop(holding, frame), key=lambda it: it[-_SIZE:][_EXPIRY:_SIGNATURE])
             if len(self.frames) > _MAX_PASSES:
                 del self.frames[next(iter(self.frames))]
         self.version += 1

@@ -48,8 +48,8 @@ class Restraint:
         self.size += size
 
     def pay_resend(self, flight: Flight) -> bool:
-        """One that holds up a chain needs no budget, so that the client always gets on."""
-        free = flight.hole or (flight.chain is not None and flight is flight.chain.first)
+        """A cancel needs no budget. Nor does one that holds up a chain, so that the client always gets on."""
+        free = flight.urgent or flight.hole or (flight.chain is not None and flight is flight.chain.first)
         return (free or self._resends.take(stopwatch(), flight.calls, _RESEND_CREDIT)) and self._allows(flight.weight, flight.urgent, RESEND_BURST_MS)
 
     def pay_watches(self, count: int) -> bool:

@@ -175,7 +175,9 @@ class Sender:
             if error := sweep.visit(flight):
                 self.end(flight, error)
         for link in self.nodes.links:
-            if not link.head or ((sweep.wants_heads or not link.ready) and not link.strained):
+            if sweep.pressing:
+                link.dial_aside()
+            elif not link.head or ((sweep.wants_heads or not link.ready) and not link.strained):
                 link.refresh()
         self.outbox.flush()
         self._sweep_later()

@@ -9,7 +9,7 @@ from ._errors import NotSentError, UnknownOutcomeError, malformed
 from ._flight import Chain, Flight, awaited_of
 from ._receipt import Receipt
 from ._sender import Sender
-from ._urgent import expiry_after
+from ._urgent import LEAST_CANCEL_LIFE_MS, expiry_after
 
 _MAX_TRIP_MS = 1000
 _UNIT_BYTES = 256  # the longest call that counts as one in a rate
@@ -104,7 +104,8 @@ class Stream:
     def _sign(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
         nodes, before = self._sender.nodes, awaited_of(after)
         # The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
-        life_ms, now_ms = self._chain.lifetime_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.clock_ms()
+        own_ms = max(self._chain.lifetime_ms, LEAST_CANCEL_LIFE_MS) if flight.urgent else self._chain.lifetime_ms
+        life_ms, now_ms = own_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.clock_ms()
         flight.before, flight.expiry = (
             before,
             expiry_after(before.expiry if before else 0, now_ms + life_ms, now_ms + nodes.genesis.max_expiry_ms, flight.urgent),

@@ -30,10 +30,12 @@ class Sweep:
         self._shedding = nodes.shedding()
         self._oldest = next(iter(outbox.flights.values()), None)
         self.wants_heads = False
+        self.pressing = False  # a cancel is held up
 
     def visit(self, flight: Flight) -> TidewaterError | None:
         """Returns the error with which a flight ends now, if it does."""
         age = self._now - flight.tried_at
+        self.pressing |= flight.urgent and (not flight.wrote or self._now - flight.made_at > _DOUBT_MS)
         if flight.expiry < self._clock:
             if flight.chain and not flight.wrote:
                 return NotSentError("unreachable", f"it expired before it could be sent: {self._nodes.outage()}")
@@ -98,7 +100,7 @@ class Sweep:
                 return UnknownOutcomeError("timeout", f"its expiry is past, but the nodes give neither a receipt nor a proof that it has none{why}")
         # A statement may be a liar's, so it is worth two rounds.
         if (passed or (flight.statements and flight.seekings < 2)) and self._now - flight.sought_at >= self._pause_ms(flight):
-            if passed and self._shedding and flight.sought_at == -inf:  # in an overload, f+1 are asked first
+            if passed and self._sparing(flight) and flight.sought_at == -inf:  # in an overload, f+1 are asked first
                 self._outbox.ask(flight, self._connected[: nodes.faulty + 1])
                 flight.patient = True
             else:
@@ -107,8 +109,12 @@ class Sweep:
             flight.sought_at = self._now
         return None
 
+    def _sparing(self, flight: Flight) -> bool:
+        """In an overload proofs are sought slowly, but not that of a cancel, which is placed again only on it."""
+        return self._shedding and not flight.urgent
+
     def _pause_ms(self, flight: Flight) -> int:
         """Returns how long nodes get to send their statements, before more are asked."""
         if flight.patient and flight is not self._oldest:  # the horizon has not come, or the honest one would have answered
             return 2 * _SIGNING_MS
-        return _SIGNING_MS << min(flight.seekings, 1) if self._shedding else _DOUBT_MS
+        return _SIGNING_MS << min(flight.seekings, 1) if self._sparing(flight) else _DOUBT_MS

@@ -1,5 +1,7 @@
 """The twin of protocol/advice/urgent.go."""
 
+LEAST_CANCEL_LIFE_MS = 500  # it outlasts any stall that operators do not heed
+REDIAL_MS = 1000  # how long a client with a cancel waits for a dial or an answer, before it dials again beside that
 _URGENT_BITS = 15  # a bundle is urgent if the last four bits of its expiry are set
 
 

@@ -135,6 +135,9 @@ export class Proxy {
   /** Turns a selection into the bytes to pass on, or into a status and an error. */
   selection = (answer) => answer;
   down = false;
+  /** A dial is never answered unless an earlier one still hangs. */
+  hangs = false;
+  #hung = new Set();
 
   static async start(target) {
     const proxy = new Proxy();
@@ -154,7 +157,7 @@ export class Proxy {
         response.destroy();
       }
     });
-    proxy.sockets = new WebSocketServer({ server: proxy.server, verifyClient: () => !proxy.down });
+    proxy.sockets = new WebSocketServer({ server: proxy.server, verifyClient: ({ req }, answer) => proxy.#hang(req.socket) || answer(!proxy.down) });
     proxy.sockets.on("connection", (client, { url, headers }) => {
       proxy.logins.add(headers.authorization);
       proxy.#join(client, new WebSocket(target.replace("http", "ws") + url), url);
@@ -162,6 +165,12 @@ export class Proxy {
     await once(proxy.server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `http://127.0.0.1:${proxy.server.address().port}`;
     return proxy;
+  }
+
+  #hang(socket) {
+    if (!this.hangs || this.#hung.size > 0) return false;
+    this.#hung.add(socket.resume().on("error", () => undefined).once("end", () => socket.destroy()).once("close", () => this.#hung.delete(socket)));
+    return true;
   }
 
   #join(client, node, url) {

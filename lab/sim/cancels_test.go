@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/client/sender"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+// mishaps are what a stall may do to a maker's connections.
+var mishaps = map[string]func(maker *streamer, length time.Duration){
+	"nothing": func(*streamer, time.Duration) {},
+	"its dials hang": func(maker *streamer, length time.Duration) {
+		maker.darkUntil = maker.now + length
+		for operator := range maker.legs {
+			maker.hangUp(operator, sender.Broken)
+		}
+	},
+	"its connections and dials hang": func(maker *streamer, length time.Duration) {
+		maker.darkUntil = maker.now + length
+		maker.holdFor(time.Hour)
+	},
+	"its bytes wait": (*streamer).holdFor,
+}
+
+func (s *streamer) holdFor(length time.Duration) {
+	for operator := range s.legs {
+		s.legs[operator].heldUntil = s.now + length
+	}
+}
+
+// cutOff holds back all that operators send each other, as a short outage of their uplinks does.
+func cutOff(w *world, length time.Duration) {
+	for _, operator := range everyone {
+		w.afflict(Fault{Kind: Partition, Who: []int{operator}, For: length})
+	}
+}
+
+// A race is one cancel against a stream of takers.
+type race struct {
+	seed                  uint64
+	stall, mishap         string
+	length, into          time.Duration // of the stall, and from its start to the cancel
+	lifetime, delay, away time.Duration
+}
+
+func drawRace(seed uint64) race {
+	random := rand.New(rand.NewPCG(seed, 0))
+	spread := func(low, high time.Duration) time.Duration { // each doubling is as likely
+		return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), random.Float64())).Round(ms)
+	}
+	r := race{
+		seed: seed, stall: pick(dice{random}, pick(dice{random}, slices.Sorted(maps.Keys(stalls))...), "all pause", "cut off"), mishap: "nothing",
+		length: spread(100*ms, pick(dice{random}, second, second, 40*second)), lifetime: spread(ms, pick(dice{random}, second, 30*second)), away: spread(pick(dice{random}, ms, 75*ms), 200*ms),
+	}
+	if random.IntN(2) == 0 {
+		r.length = spread(500*ms, 6*second)
+	}
+	r.into = pick(dice{random}, 0, r.length-20*ms, time.Duration(random.Int64N(int64(r.length))))
+	r.delay = r.away + 50*ms + spread(ms, pick(dice{random}, 200*ms, 200*ms, 10*second))
+	// A maker that stays cut off while the operators are well has no promise.
+	switch blacksOut := r.stall == "all pause" || r.stall == "cut off"; {
+	case r.length > 3*second && r.stall != "leaders stall", r.stall == "all pause" && r.length > second, r.stall == "blackout":
+		r.mishap = pick(dice{random}, slices.Sorted(maps.Keys(mishaps))...)
+	case blacksOut && r.length > advice.Hiccup+100*ms:
+		r.mishap = pick(dice{random}, "nothing", "its bytes wait", "its dials hang")
+	}
+	return r
+}
+
+func (r race) String() string {
+	return fmt.Sprintf("seed %d, %s for %v, %s, cancel at %v, lifetime %v, delay %v, %v away", r.seed, r.stall, r.length, r.mishap, r.into.Round(ms), r.lifetime, r.delay, r.away)
+}
+
+// run returns how long after the stall the cancel was ordered and takers went on, and fails if one of them passed it.
+func (r race) run(t *testing.T) (ordered, resumed time.Duration) {
+	t.Helper()
+	s := story(r.length + 40*second)
+	s.Seed, s.Tick, s.Delay = r.seed, 50*ms, 40*ms
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		maker, other, quote, _ := w.quoteAndTake()
+		for operator := range maker.legs {
+			maker.legs[operator].lag = r.away
+			maker.hangUp(operator, sender.Broken) // so that it measures the way anew
+		}
+		var takers []*ticket
+		trade := func(until time.Duration) {
+			for w.now < until {
+				if taker := other.send(1, nil); taker != nil {
+					takers = append(takers, taker)
+				}
+				w.runUntil(min(w.now+50*ms, until))
+			}
+		}
+		trade(w.now + second)
+		maker.send(1, nil)
+		trade(w.now + second + w.upTo(100*ms))
+
+		end := w.now + r.length
+		if r.stall == "cut off" {
+			cutOff(w, r.length)
+		} else {
+			stalls[r.stall](w, r.length)
+		}
+		trade(w.now + r.into)
+		mishaps[r.mishap](maker, r.length-r.into)
+		var cancel *protocol.Entry
+		sent, final := w.trueTime(), w.judge.head.Result.Size
+		maker.chain.Lifetime = r.lifetime
+		maker.keepCancelling(quote, func(e protocol.Entry) { cancel, ordered = &e, w.now-end })
+		for due := sent + protocol.SpanOf(r.length-r.into); cancel == nil || w.judge.head.Result.Settled() < due; resumed = w.now - end {
+			if trade(w.now + 100*ms); w.now > end+20*second {
+				w.violate("takers go on", "20 s after the stall, the cancel is %v", cancel)
+			}
+		}
+
+		// A stall must not matter. The way to the operators, and the error of their clocks, still count against the delay.
+		arrived := sent + protocol.SpanOf(r.away+20*ms)
+		for _, taker := range takers {
+			position, placed := w.judge.positions[taker.ID]
+			entry := w.judge.sequence[position]
+			if !placed || entry.Time+protocol.SpanOf(r.delay) < arrived && position < final {
+				continue
+			}
+			for at := position + 1; at <= cancel.Position; at++ {
+				if protocol.Releases(new(w.judge.sequence[at]).Settled(), entry.Time, r.delay) {
+					t.Errorf("%v: a taker of %v after the cancel's sending went first", r, (entry.Time - sent).Duration())
+					return
+				}
+			}
+		}
+	})
+	if outcome.Violation != nil {
+		t.Errorf("%v: %v", r, outcome.Violation)
+	}
+	return ordered, resumed
+}
+
+func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(60)
+	if *study {
+		seeds = 1500
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := drawRace(seed + 1)
+			ordered, resumed := r.run(t)
+			t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
+		})
+	}
+}
+
+// A late cancel or a lost connection holds takers only beside a stall, which no client can bring about.
+func TestAStrangersLateCancelsAndHangUpsHoldNoTaker(t *testing.T) {
+	t.Parallel()
+	s := story(20 * second)
+	s.Seed, s.Tick, s.Delay = 1, 50*ms, 40*ms
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		stranger, other, quote, _ := w.quoteAndTake()
+		late := stranger.send(1, quote)
+		for w.runUntil(7 * second); w.now < 15*second; w.runUntil(w.now + 100*ms) {
+			for _, m := range w.machines[:w.Operators] {
+				wire := m.process.dial(0)
+				wire.put(&protocol.SubmitBundle{Bundle: late.Body.Bundle()})
+				wire.after(20*ms, func() { wire.Close(0, "") })
+			}
+			other.send(1, nil)
+			if calm, trail := w.machines[0].process.desk.CalmFor(), w.trueTime()-new(w.judge.sequence[w.judge.head.Result.Size-1]).Settled(); w.now > 8*second && (calm > second || trail > 1500*protocol.Millisecond) {
+				t.Fatalf("at %v a desk has been calm for %v, and the settled time trails by %v", w.now, calm, trail.Duration())
+			}
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}
