@@ -111,7 +111,7 @@ func (c *submitCommand) send(ctx context.Context, session *client.Client, out *c
 		return receipt, err
 	}
 	fmt.Fprintf(out.err, "%v\nIt may yet be ordered. Waiting for its receipt, or for the proof that it never will be.\n", err)
-	receipt, outcome := awaitResending(ctx, session, tx, id)
+	receipt, outcome := c.awaitResending(ctx, session, tx, id)
 	if outcome != nil {
 		return nil, fmt.Errorf("%w\n%w", err, outcome)
 	}
@@ -123,10 +123,17 @@ const resendEvery = time.Second
 
 // awaitResending is Await, but sends tx again while operators refuse it as busy or behind.
 // Otherwise it would wait for the expiry, however soon they recovered.
-func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx, id protocol.ID) (*protocol.Receipt, error) {
+func (c *submitCommand) awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx, id protocol.ID) (*protocol.Receipt, error) {
+	await := func(ctx context.Context) (*protocol.Receipt, error) {
+		receipt, err := session.Await(ctx, id)
+		if err == nil {
+			receipt.ReachedTooFew = len(c.Via) == 0 // the operators refused its last copy
+		}
+		return receipt, err
+	}
 	for {
 		pause, cancel := context.WithTimeout(ctx, resendEvery)
-		receipt, err := session.Await(pause, id)
+		receipt, err := await(pause)
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
 			return receipt, err
 		}
@@ -134,7 +141,7 @@ func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx,
 			return receipt, nil
 		}
 		if refused, ok := errors.AsType[*client.RefusedError](err); !ok || !refused.Code.Retry() {
-			return session.Await(ctx, id)
+			return await(ctx)
 		}
 	}
 }

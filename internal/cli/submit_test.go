@@ -155,3 +155,18 @@ func TestSubmitGetsItsReceiptOnceOperatorsThatRefusedItHaveRecovered(t *testing.
 		t.Errorf("got status %d and: %s", status, output)
 	}
 }
+
+func TestSubmitWarnsIfWhatAllOperatorsRefusedIsOrdered(t *testing.T) {
+	operators := doortest.Start(t, nil)
+	t.Chdir(t.TempDir())
+	if err := config.WriteJSON("genesis.json", operators.Genesis); err != nil {
+		t.Fatal(err)
+	}
+	tx := operators.Sign(1, 8)
+	operators.SetState(desk.State{Behind: "the links are slow"})
+	defer time.AfterFunc(resendEvery*3/2, func() { operators.Seal(tx) }).Stop()
+	status, output := runCommand(t, "submit", "--signed", hex.EncodeToString(tx))
+	if status != 0 || strings.Contains(output, "may yet be ordered") != strings.Contains(output, "may not be fair") {
+		t.Errorf("got status %d and: %s", status, output)
+	}
+}
