@@ -144,7 +144,7 @@ func (p *Pool) Keep(r *Run) Seat {
 		taking.rows = append(taking.rows, new(row))
 	}
 	taking.rows[len(taking.rows)-1][at], taking.runs, gs.next = r, append(taking.runs, r.place), seat+1
-	store64(&r.state, uint64(seat)<<stateBits|state&(1<<stateBits-1))
+	r.state.Store(uint64(seat)<<stateBits | state&(1<<stateBits-1))
 	return seat
 }
 

@@ -64,7 +64,7 @@ func (r *ring[T]) put(value *T) place {
 		r.next, r.filled[page] = place(r.lap[page])<<cellBits|place(page*pageCells), pageCells
 	}
 	at := r.next
-	storePointer(&(*r.values.Load())[at.cell()], value)
+	(*r.values.Load())[at.cell()].Store(value)
 	*r.state(at) = cellState{holds: 1}
 	r.next, r.count = at+1, r.count+1
 	return at
@@ -80,7 +80,7 @@ func (r *ring[T]) release(at place) bool {
 }
 
 func (r *ring[T]) clear(at place) {
-	storePointer(&(*r.values.Load())[at.cell()], nil)
+	(*r.values.Load())[at.cell()].Store(nil)
 	page := at.page()
 	if r.count, r.filled[page] = r.count-1, r.filled[page]-1; r.filled[page] == 0 {
 		r.lap[page] = (r.lap[page] + 1) % laps

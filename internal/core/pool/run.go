@@ -84,7 +84,7 @@ func (r *Run) fillSingle(tx *Tx) *Run {
 func (r *Run) setBare(is bool) {
 	if is != r.Bare {
 		r.Bare = is
-		store64(&r.state, r.state.Load()^stubless)
+		r.state.Store(r.state.Load() ^ stubless)
 	}
 }
 
@@ -165,13 +165,13 @@ func (r *Run) SetRecord(loc, oldest logaddr.Loc) {
 	if r.oldest = oldest; oldest == loc && loc != 0 {
 		record |= selfContained
 	}
-	store64(&r.record, record)
+	r.record.Store(record)
 }
 
 // SetBodyRecord is SetRecord for a record that has all of r's bodies.
 func (r *Run) SetBodyRecord(loc logaddr.Loc) {
 	r.oldest = loc
-	store64(&r.record, uint64(loc)<<recordBits|selfContained|withBody)
+	r.record.Store(uint64(loc)<<recordBits | selfContained | withBody)
 }
 
 // Listed reports whether nothing in r is left for this operator's lane to list.
@@ -180,7 +180,7 @@ func (r *Run) Listed() bool { return r.state.Load()&listed != 0 }
 // SetListed sets what Listed reports.
 func (r *Run) SetListed(is bool) {
 	if is != r.Listed() {
-		store64(&r.state, r.state.Load()^listed)
+		r.state.Store(r.state.Load() ^ listed)
 	}
 }
 

@@ -193,7 +193,7 @@ func (t *table[T]) add(value *T, name Name) place {
 	slot := t.slotFor(m)
 	at := t.put(value)
 	if slot != nil {
-		store64(slot, m.slot(at))
+		slot.Store(m.slot(at))
 	} else {
 		t.addOther(at)
 	}
@@ -274,7 +274,7 @@ func (t *table[T]) spread(size int) {
 				m := high | mixed(slot>>32)
 				b := &next[next.numberOf(m)]
 				free, _ := b.seek(m)
-				store64(&b[free], slot)
+				b[free].Store(slot)
 			}
 		}
 	}

@@ -84,6 +84,6 @@ func (i Item) Tx() *Tx {
 func (t *Tx) fill(item *Item) {
 	t.Ref, t.ID, t.Body, t.stub = item.Ref, item.ID, item.Body, item.stub
 	if t.Body != nil && t.IsBundle() {
-		store32(&t.Check.state, uint32(Valid)) // no other goroutine has t yet
+		t.Check.state.Store(uint32(Valid)) // no other goroutine has t yet
 	}
 }
