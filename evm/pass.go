@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"tidewater/client"
 	settings "tidewater/internal/config"
+	"tidewater/internal/door/pass"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -24,9 +27,12 @@ type payer struct {
 	key     *protocol.PrivateKey
 	path    string
 	network protocol.Hash
+	carried atomic.Pointer[protocol.Pass]
+	issuers atomic.Pointer[protocol.Issuers] // as last heard
 }
 
-func (f passFlags) readPayer(g *protocol.Genesis) (p payer, err error) {
+func (f passFlags) readPayer(g *protocol.Genesis) (p *payer, err error) {
+	p = new(payer)
 	if f.Pass == "" {
 		return p, nil
 	}
@@ -37,7 +43,7 @@ func (f passFlags) readPayer(g *protocol.Genesis) (p payer, err error) {
 	return p, err
 }
 
-func (p payer) read() (protocol.Pass, error) {
+func (p *payer) read() (protocol.Pass, error) {
 	pass, err := settings.ReadPass(p.path, p.network)
 	if err == nil && pass.Account != p.key.Public() {
 		err = fmt.Errorf("%s is for the account %s, and --pass-key is that of %s", p.path, pass.Account, p.key.Public())
@@ -45,21 +51,30 @@ func (p payer) read() (protocol.Pass, error) {
 	return pass, err
 }
 
-func (p payer) carry(network *client.Client) error {
+func (p *payer) carry(network *client.Client) error {
 	if p.key == nil {
 		return nil
 	}
 	pass, err := p.read()
-	if err != nil {
-		return err
+	if err == nil {
+		err = network.Carry(pass)
 	}
-	return network.Carry(pass)
+	if err == nil {
+		p.carried.Store(&pass)
+	}
+	return err
 }
 
-// renew follows the file until ctx ends.
-func (p payer) renew(ctx context.Context, network *client.Client) {
+// covers is gateway.Config.Covers.
+func (p *payer) covers(operators, calls, bytes int) bool {
+	return pass.Covers(cmp.Or(p.issuers.Load(), new(protocol.Issuers)), operators, *cmp.Or(p.carried.Load(), new(protocol.Pass)), calls, bytes)
+}
+
+// renew follows the file and the issuers until ctx ends.
+func (p *payer) renew(ctx context.Context, network *client.Client) {
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for p.key != nil && wait.Sleep(ctx, time.Second) {
+	for again := true; again; again = wait.Sleep(ctx, time.Second) {
+		p.issuers.Store(cmp.Or(network.Issuers(), p.issuers.Load()))
 		if err := p.carry(network); err != nil {
 			warnings.Do(func() { slog.Warn("the pass cannot be read, so the last one stands", "error", err) })
 		}

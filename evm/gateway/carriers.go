@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/time/rate"
 
@@ -37,13 +38,15 @@ type carriers struct {
 	mu       sync.Mutex
 	junkSeen time.Time
 	lastDraw time.Time // when the sponsor last sent many copies
+	// fitting is the most copies that a bundle may have. A pass or the free part may cover fewer than the format does.
+	fitting int
 }
 
 func newCarriers(secret string, maxPayload int, credit func(protocol.PublicKey) uint64) *carriers {
 	return &carriers{
 		secret: secret, maxPayload: maxPayload, credit: credit,
 		sponsor:   protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(secret), []byte("sponsor"))),
-		allowance: rate.NewLimiter(sponsorRate, sponsorRate),
+		allowance: rate.NewLimiter(sponsorRate, sponsorRate), fitting: protocol.MaxBundleCalls,
 	}
 }
 
@@ -64,18 +67,18 @@ func (c *carriers) include(s *submission, account protocol.PublicKey) bool {
 //
 // Only a sender's next nonce is sponsored. An emptied balance or a used nonce thus costs the
 // sponsor one check, and whoever causes that has paid for a transaction.
-func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, err error) {
+func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, copies int, err error) {
 	raw, err := s.tx.MarshalBinary()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	payloads, err := rollup.Payloads(raw, c.maxPayload)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	own, sponsored := 1, 0
 	if isNext && c.credit(c.keyOf(s).Public()) == 0 {
-		most := max(1, min(maxCopiesBytes/len(raw), (protocol.MaxBundleCalls-1)/len(payloads))) // one is the payer's
+		most := max(1, min(c.mostCopies(), maxCopiesBytes/len(raw), (protocol.MaxBundleCalls-1)/len(payloads))) // one is the payer's
 		own, sponsored = c.share(s, len(raw)/sponsorUnit+len(payloads)+1, most)
 	}
 	for i, payload := range slices.Repeat(payloads, own+sponsored) {
@@ -85,7 +88,19 @@ func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, err e
 		}
 		calls = append(calls, client.Call{Key: key, Payload: payload})
 	}
-	return calls, nil
+	return calls, own + sponsored, nil
+}
+
+// leastBundle returns the size of a bundle that has one copy of a transaction, and the payer's call.
+func (c *carriers) leastBundle(tx *types.Transaction) (calls, bytes int) {
+	const accountBytes = len(protocol.PublicKey{}) + len(protocol.Signature{})
+	raw, _ := tx.MarshalBinary() // both have succeeded for the copy that was sent
+	payloads, _ := rollup.Payloads(raw, c.maxPayload)
+	calls, bytes = len(payloads)+1, protocol.BundleHeaderSize+2*accountBytes+protocol.CallOverhead
+	for _, payload := range payloads {
+		bytes += protocol.CallOverhead + len(payload)
+	}
+	return calls, bytes
 }
 
 // share returns how many copies of s its user's key carries, and how many follow under the
@@ -107,6 +122,24 @@ func (c *carriers) share(s *submission, weight, most int) (own, sponsored int) {
 		return 0, 1
 	}
 	return min(u.copies, most-1), 1
+}
+
+func (c *carriers) mostCopies() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.fitting
+}
+
+// noteBundle is told whether a bundle of so many copies was ordered. It reports whether the copies may have kept it out.
+func (c *carriers) noteBundle(copies int, ordered bool) (tooMany bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tooMany = !ordered && copies > 1; tooMany {
+		c.fitting = max(1, copies/4)
+	} else if ordered && copies >= c.fitting {
+		c.fitting = min(2*c.fitting, protocol.MaxBundleCalls)
+	}
+	return tooMany
 }
 
 // mayDraw reports whether junk is about, and no other transaction is on its way to earn the sponsor's first credit.

@@ -51,6 +51,8 @@ type Config struct {
 	NewStream  func() (Stream, error)
 	// Payer, unless nil, has a pass. It adds an empty call to each bundle, and so covers the rest.
 	Payer *protocol.PrivateKey
+	// Covers, unless nil, reports whether that pass or the free part could ever carry a bundle of so many calls and bytes.
+	Covers func(calls, bytes int) bool
 	// Checked, unless nil, reports whether the operators have vouched for Clock. Otherwise the gateway is behind.
 	Checked func() bool
 }
@@ -64,6 +66,7 @@ type Gateway struct {
 	newStream func() (Stream, error)
 	carriers  *carriers
 	payer     *protocol.PrivateKey
+	covers    func(calls, bytes int) bool
 	failures  *lru.Cache[common.Hash, *failure]
 	// checking limits how many transactions are checked at once. Without it,
 	// checks could fill Go's run queue and delay bundles until they expired.
@@ -134,7 +137,7 @@ func (f *failure) durable() (*failure, error) {
 // New returns a gateway that has taken up what is in its queue. Once ctx has ended, it sends nothing again, and tells waiting wallets the cause.
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
-		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream, payer: config.Payer,
+		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream, payer: config.Payer, covers: config.Covers,
 		carriers:   newCarriers(config.Secret, config.MaxPayload, config.Chain.Credit),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
@@ -320,7 +323,7 @@ func (g *Gateway) send(s *submission) error {
 	if err != nil {
 		return err
 	}
-	calls, err := g.carriers.calls(s, s.tx.Nonce() == unused)
+	calls, copies, err := g.carriers.calls(s, s.tx.Nonce() == unused)
 	if err != nil {
 		return err
 	}
@@ -328,10 +331,17 @@ func (g *Gateway) send(s *submission) error {
 		calls = append(calls, client.Call{Key: g.payer})
 	}
 	if _, err := u.stream.Send(func(outcomes []client.Outcome) {
-		if err := outcomes[0].Err; err != nil { // they share a bundle, and so its fate
-			go g.lose(s, unordered(err))
+		err := outcomes[0].Err // they share a bundle, and so its fate
+		if tooMany := g.carriers.noteBundle(copies, err == nil); err != nil {
+			go func() {
+				if tooMany { // which is no failure of the wallet's
+					u.adoptAll()
+				}
+				g.lose(s, unordered(err))
+			}()
 		}
 	}, calls...); err != nil {
+		g.carriers.noteBundle(copies, false)
 		return err
 	}
 	u.sent[s.tx.Nonce()] = s

@@ -8,11 +8,13 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"tidewater/client"
 	"tidewater/evm/rollup"
 )
 
@@ -66,6 +68,22 @@ func TestASendMustBePaidForBesideThoseThatArePending(t *testing.T) {
 		if r.Pending() > 0 {
 			t.Fatal("a refused send is pending")
 		}
+	})
+}
+
+func TestWhatNoPassCoversIsNotKept(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		r.covers = func(_, bytes int) bool { return bytes < 4000 }
+		large := types.MustSignNewTx(alice, r.chain.Signer, &types.DynamicFeeTx{To: &common.Address{}, Gas: 1e6, GasFeeCap: big.NewInt(10), Data: make([]byte, 3800)})
+		r.wantError(<-r.call(large), "cannot keep it: nonce 0 is too large")
+		r.wantError(<-r.call(r.transfer(alice, 1)), "cannot keep it: nonce 0 is too large")
+		if must(0, <-r.call(r.transfer(bob, 0))); len(r.disk.synced) != 1 {
+			t.Fatalf("%d are kept", len(r.disk.synced))
+		}
+		r.userAt(address(alice)).adoptAll()
+		(<-r.sent).done([]client.Outcome{{Err: client.ErrNever}})
+		synctest.Wait()
+		r.wantNonce(alice, 0)
 	})
 }
 

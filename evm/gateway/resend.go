@@ -53,16 +53,27 @@ func (g *Gateway) putWithLower(s *submission) error {
 	if u.sent[s.tx.Nonce()] != s {
 		return core.ErrNonceTooHigh
 	}
+	var unqueued []*submission
 	for nonce, lower := range u.sent {
 		if nonce > s.tx.Nonce() || lower.queued {
 			continue
 		}
+		if !g.covered(lower) {
+			return fmt.Errorf("nonce %d is too large for the gateway's pass and for the free part", nonce)
+		}
+		unqueued = append(unqueued, lower)
+	}
+	for _, lower := range unqueued {
 		if err := g.queue.Put(s.from, lower.tx); err != nil {
 			return err
 		}
 		lower.adopted, lower.queued = true, true
 	}
 	return nil
+}
+
+func (g *Gateway) covered(s *submission) bool {
+	return g.covers == nil || g.covers(g.carriers.leastBundle(s.tx))
 }
 
 // takeUp opens a submission for a transaction that was in the queue at the start.
@@ -99,7 +110,7 @@ func (g *Gateway) lose(s *submission, why *failure) {
 	u := s.user
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if s.ended() || !s.adopted {
+	if s.ended() || !s.adopted || !s.queued && !g.covered(s) {
 		g.endLocked(s, why)
 		return
 	}

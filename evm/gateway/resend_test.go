@@ -117,6 +117,32 @@ func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
 	})
 }
 
+func TestCopiesShrinkUntilAPassCoversThem(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		const burst = 100
+		r.carriers.credit = func(protocol.PublicKey) uint64 { return 0 }
+		r.Saved(1, []rollup.Outcome{{Skipped: rollup.ErrUnchecked}})
+		answer, refused := r.call(r.transfer(alice, 0)), 0
+		for {
+			select {
+			case err := <-answer:
+				t.Fatalf("after %d refusals, the wallet got %v", refused, err)
+			case s := <-r.sent:
+				if s.calls > burst {
+					refused++
+					s.done([]client.Outcome{{Err: fmt.Errorf("over_pass: %w", client.ErrNever)}})
+					continue
+				}
+				r.Saved(2, []rollup.Outcome{{Hash: s.tx.Hash()}})
+				if err := <-answer; err != nil || refused != 2 || s.calls < burst/4 {
+					t.Fatalf("after %d refusals and %d copies, the wallet got %v", refused, s.calls, err)
+				}
+				return
+			}
+		}
+	})
+}
+
 func TestWhatFollowsAnUncheckedTransactionIsSentAgainInOneCopy(t *testing.T) {
 	withFakeTime(t, func(t *testing.T, r *rig) {
 		r.carriers.credit = func(protocol.PublicKey) uint64 { return 0 }
