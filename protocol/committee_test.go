@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -296,6 +297,33 @@ func TestRetiredKeysCannotDenyACallOfTheirOwnEpoch(t *testing.T) {
 		seen = errors.New("f+1 retired keys are believed")
 	}
 	knownbug.Always(t, seen)
+}
+
+func TestPastEpochsPinNoTablesOfTheirKeys(t *testing.T) {
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	const epochs = 100
+	l, before := newLineage(), live()
+	vote := func(term int) {
+		c := l.certify(term, Commit{})
+		for _, vote := range c.Votes {
+			if !must(l.At(term)).Verify(vote.Operator, PurposeCommit, c.Message(), vote.Signature) {
+				t.Fatalf("a vote of term %d does not verify", term)
+			}
+		}
+	}
+	for epoch := range epochs {
+		vote(epoch)
+		l.succeed(l.rotation(epoch + 1))
+	}
+	if each := (live() - before) / epochs / l.N(); each > 2<<10 {
+		t.Errorf("each key of each epoch holds %d bytes", each)
+	}
+	vote(0)
 }
 
 func FuzzHandover(f *testing.F) {

@@ -133,6 +133,9 @@ func (g *Genesis) learn(h *Handover) error {
 	}
 	later := append(slices.Clone(g.later()), next)
 	g.chain.later.Store(&later)
+	for _, key := range last.keys {
+		key.Retire()
+	}
 	return nil
 }
 

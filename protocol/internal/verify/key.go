@@ -2,6 +2,8 @@ package verify
 
 import (
 	"sync"
+	"sync/atomic"
+	"weak"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -13,8 +15,11 @@ var Rule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: tru
 // builds tables, of about 100 kB at most. It is safe for concurrent use.
 type Key struct {
 	encoding [32]byte
-	once     sync.Once
-	tables   tables // nil if the key can have no valid signature
+	held     atomic.Pointer[tables] // they are nil if the key can have no valid signature
+
+	mu      sync.Mutex
+	built   weak.Pointer[tables]
+	retired bool
 }
 
 // tables is what an engine keeps to decide the rule for one key.
@@ -27,8 +32,33 @@ func NewKey(encoding [32]byte) *Key { return &Key{encoding: encoding} }
 
 // Verify reports whether sig is valid.
 func (k *Key) Verify(message []byte, sig *[64]byte) bool {
-	k.once.Do(func() { k.tables = newTables(&k.encoding) })
-	return k.tables != nil && k.tables.verify(message, sig)
+	t := k.held.Load()
+	if t == nil {
+		t = k.build()
+	}
+	return *t != nil && (*t).verify(message, sig)
+}
+
+func (k *Key) build() *tables {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.built.Value()
+	if t == nil {
+		t = new(newTables(&k.encoding))
+		k.built = weak.Make(t)
+	}
+	if !k.retired {
+		k.held.Store(t)
+	}
+	return t
+}
+
+// Retire lets the collector take the tables, now and whenever a later Verify has built them again.
+func (k *Key) Retire() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.retired = true
+	k.held.Store(nil)
 }
 
 type libraryTables struct{ key *ed25519.ExpandedPublicKey }
