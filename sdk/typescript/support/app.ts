@@ -3,7 +3,7 @@ import { sleep } from "../src/wait.js";
 import { Follower, unless } from "./follower.js";
 import { callOf, hexOf, tidy } from "./input.js";
 import { listAccount, listBundle } from "./lists.js";
-import { datesLikeAnId, lookUp, type Ordered, showUnplaced } from "./outcome.js";
+import { hasStory, lookUp, type Ordered, showUnplaced } from "./outcome.js";
 import { plot } from "./plot.js";
 import { attempt, bundleDetails, details, element, warning } from "./view.js";
 
@@ -25,12 +25,13 @@ async function showOrdered(follower: Follower, out: Element, { call, whole }: Or
 async function showReports(follower: Follower, out: Element, ids: string[]): Promise<void> {
   out.append(element("h2", ids.length === 2 ? "Why A came first" : "When each operator saw it"));
   let explained;
+  const passing = follower.status.serving ? unless("not_held", "limit") : unless("limit"); // in an outage no more reports come
   for (let retries = RETRIES; !explained; retries--) {
-    explained = await follower.explain(ids).catch(retries > 0 ? unless("not_held", "limit") : unless());
+    explained = await follower.explain(ids).catch(retries > 0 ? passing : unless());
     if (!explained) await sleep(RETRY_MS, follower.signal);
   }
   const caveat = "The follower checked this part against the operators' signed reports, and this browser did not. Each time is that operator's own word.";
-  out.append(element("p", caveat), plot(explained), element("pre", explained.text));
+  out.append(element("p", caveat), element("figure", plot(explained)), element("pre", explained.text));
 }
 
 async function explain(follower: Follower, out: Element, calls: (number | string)[]): Promise<void> {
@@ -48,7 +49,7 @@ async function explain(follower: Follower, out: Element, calls: (number | string
   const unplaced = answers.filter((answer) => "proof" in answer);
   for (const answer of unplaced) showUnplaced(follower, out, answer);
   if (ids.length === 2 && ordered.length < 2) out.append(warning("Only two ordered calls can be compared."));
-  else if (unplaced.every(({ id, proof }) => proof && datesLikeAnId(follower, id))) await showReports(follower, out, ids);
+  else if (unplaced.every((answer) => hasStory(follower, answer))) await showReports(follower, out, ids);
 }
 
 let searching = new AbortController();

@@ -60,13 +60,22 @@ export async function lookUp(follower: Follower, name: number | string): Promise
   return name === call.receipt.entry.ref ? { call, whole: call.bundle } : { call };
 }
 
+/** Reports whether the reports can tell more of an ID with no position. */
+export function hasStory(follower: Follower, { id, proof, behind }: Unplaced): boolean {
+  return datesLikeAnId(follower, id) && (proof !== undefined || (behind && expiryOf(id) < follower.now));
+}
+
 export function showUnplaced(follower: Follower, out: Element, { id, proof, mayBeRef, behind }: Unplaced): void {
   const expiry = expiryOf(id), expired = expiry < follower.now, dated = `${id} ${proof || expired ? "expired" : "expires"} at ${utc(expiry)}.`;
   const say = (title: string, text: string) => { out.append(element("h2", title), element("p", `${dated} ${text}`)); };
-  if (proof) {
+  if (!proof && !datesLikeAnId(follower, id)) {
+    out.append(element("h2", "Not a call's ID"), element("p", dated));
+  } else if (proof) {
     say(mayBeRef ? "No call has this ID" : "Never ordered", `This browser verified ${proof.statements.length} operators' statements that it has no position, and can get none.`);
     out.append(warning("A mistyped ID gets this answer too."));
     if (mayBeRef) out.append(warning("This follower cannot tell whether it is a receipt's ref. Search for a receipt by its id or position."));
+  } else if (behind && expired) {
+    say("No proof", "This follower has no such call. It is behind or the network has stopped, so it cannot get the operators' proof. If it has the reports of that time, they follow.");
   } else if (behind) {
     say("Not known yet", "This follower has no such call, but it is behind or the network has stopped. The call may have been ordered, or may still be. Ask again once the follower is in step.");
   } else if (expired) {

@@ -1,6 +1,6 @@
 // Makes the page's elements. Strings become text nodes, and are never read as markup.
 import { toHex } from "../src/bytes.js";
-import { messageOf } from "../src/errors.js";
+import { messageOf, TidewaterError } from "../src/errors.js";
 import type { Found } from "../src/found.js";
 import { msOf, type Placed } from "./follower.js";
 
@@ -36,7 +36,7 @@ const COLUMNS = {
   Time: timeOf,
   Account: ({ transaction }: Found) => toHex(transaction.account),
   Nonce: ({ transaction }: Found) => String(transaction.nonce),
-  Payload: payloadOf,
+  Payload: (call: Found) => payloadOf(call).replace(/(?<=^.{320}).+/su, "… (its position shows it all)"),
 };
 
 function fieldTable(fields: Record<string, Child | undefined>): Node {
@@ -75,12 +75,19 @@ export class CallList {
   }
 }
 
+/** Gives an error's words, with no code before them. */
+function causeOf(error: unknown): string {
+  if (!(error instanceof TidewaterError)) return messageOf(error);
+  const text = error.message.slice(`${error.code}: `.length);
+  return error.code === "bad_proof" ? `The follower's answer is false: ${text}` : text.charAt(0).toUpperCase() + text.slice(1);
+}
+
 const failures = new WeakMap<Element, Element>();
 
 /** Marks the output as busy during some work. Why that failed is shown until the next attempt. */
 export async function attempt(out: Element, work: () => Promise<void>): Promise<void> {
   failures.get(out)?.remove();
   out.ariaBusy = "true";
-  await work().catch((error: unknown) => { failures.set(out, out.appendChild(warning(messageOf(error)))); });
+  await work().catch((error: unknown) => { failures.set(out, out.appendChild(warning(causeOf(error)))); });
   out.ariaBusy = "false";
 }

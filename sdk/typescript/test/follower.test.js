@@ -195,7 +195,7 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     await trader.outcome(unsent.id).catch(() => undefined);
     await eventually("the follower can tell", async () => (await fetch(`${follower}/v1/never/${unsent.id}`)).ok);
     assert.match(await ask({ call: unsent.id }), /Never ordered.*0 of 5 operators had a report/s);
-    assert.match(await ask({ call: "7f".repeat(32) }), /Not known yet.*Is this an account/s);
+    assert.match(await ask({ call: "7f".repeat(32) }), /^Not a call's ID(?!.*may still be).*Is this an account/s);
     assert.match(await ask({ call: "0".repeat(64) }), /too far back for a real ID\. Is this an account\? List its calls\.$/);
     assert.match(await ask({ call: 1, other: unsent.id }), /Only two ordered calls/);
     assert.match(await ask({ call: 1, other: receipts[1].entry.id }), /same call/);
@@ -244,7 +244,7 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
         if (response.ok()) lie(json);
         await route.fulfill({ status: response.status(), json });
       });
-      assert.match(await ask(fields), /bad_proof/);
+      assert.match(await ask(fields), /The follower's answer is false: /);
       assert.equal(await page.locator("td, svg").count(), 0);
       await page.unrouteAll();
     }
@@ -257,6 +257,18 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     await Promise.all([page.waitForURL(/support/), page.evaluate("history.go(-2)")]);
     assert.match(await shown(), /Never ordered/);
     assert.equal(await page.inputValue("[name=call]"), unsent.id);
+  });
+
+  await t.test("a narrow window keeps the plot's size, and a long payload fills no list", async () => {
+    await page.setViewportSize({ width: 390, height: 720 });
+    await ask({ call: 1 });
+    assert.ok((await page.locator("svg text").first().boundingBox()).height >= 10);
+    const wordy = Key.generate(), { entry } = await stream.submit({ signer: wordy, payload: new Uint8Array(4000).fill(255) });
+    await eventually("the follower has it", async () => (await fetch(`${follower}/v1/positions/${entry.position}`)).ok);
+    await ask({ account: wordy.account });
+    assert.ok((await page.locator("td[data-name=Payload]").boundingBox()).height < 720 / 2);
+    assert.match(await ask({ call: entry.position }), /\\hex\{f{8000}\}/);
+    await page.setViewportSize({ width: 1280, height: 720 });
   });
 
   await t.test("an expired ID with no proof is not called open, and a list goes past a gap", async () => {
@@ -318,7 +330,12 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     await network.stop();
     await eventually("the follower notices", async () => !(await fetch(`${follower}/health/serving`)).ok);
     assert.match(await open(lost.id), /Not known yet.*once the follower is in step\.$/s);
+    assert.match(await open(unsent.id), /No proof(?!.*may still be).*0 of 5 operators had a report/s);
     assert.match(await open(9999), /no position 9999 yet\.$/);
+    let asked = 0;
+    await page.route("**/v1/explanations/**", (route) => { asked++; return route.fulfill({ status: 503, json: { error: { code: "not_held", message: "no reports yet" } } }); });
+    assert.match(await open(1), /\nNo reports yet$/);
+    assert.equal(asked, 1);
     assert.match(await open(receipts[2].entry.ref), /Ordered at position 2\b/);
   });
   assert.deepEqual(errors, []);
