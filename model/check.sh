@@ -34,6 +34,13 @@ expect unsafe VIEWS=1 VOUCH_IN_REACHED_VIEWS
 expect unsafe VIEWS=1 FORGET_OWN_TIMEOUT
 expect unsafe VIEWS=1 VOUCH_WITH_AMNESIA
 
+model=relay.pml
+expect safe F=2 LIARS=1
+expect safe F=3
+expect safe F=5
+expect unsafe F=3 BELIEVE_F_RELAYS
+expect unsafe F=2 LIARS=1 RELAY_ANYONES_WORD
+
 model=seam.pml
 expect safe VIEWS=3
 expect safe VIEWS=2 WIPES=1

@@ -26,7 +26,7 @@ type durable struct {
 func (e env) Send(to int, class peer.Class, message []byte) {
 	// Every consensus message goes by SendTwice, because mixing it with Send
 	// could reorder them.
-	agreeing := message[0] == replica.TagConsensus || message[0] == replica.TagLease
+	agreeing := message[0] == replica.TagConsensus || message[0] == replica.TagLease || message[0] == replica.TagRelay
 	send := e.mesh.Send
 	if agreeing || to == replica.Everyone && class == peer.Lane {
 		hold := e.Genesis.Latest().Params.Tick.Duration() / 2

@@ -94,6 +94,8 @@ func (h host) Send(to int, m consensus.Message) {
 	switch m.(type) {
 	case *consensus.Claim, *consensus.Lease:
 		tag = TagLease
+	case *consensus.Relay:
+		tag = TagRelay
 	}
 	h.sendSynced(to, peer.Urgent, consensus.Encode([]byte{tag}, m))
 }

@@ -28,6 +28,7 @@ const (
 	tagTerm      = 21  // asks for the handover that follows it
 	TagLease     = 129 // of agreement too; the number is that of 0.6.0
 	TagWish      = 130 // of admission; the node's own too
+	TagRelay     = 135 // of agreement too; 0.7.0 ignores it
 	TagIssuers   = 140 // these two are the node's own as well
 	TagPass      = 141
 )
@@ -35,7 +36,7 @@ const (
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
 func ClassOf(tag byte) peer.Class {
 	switch tag {
-	case TagClock, TagConsensus, TagLease, TagLevel, TagWish, tagHandover, tagTerm:
+	case TagClock, TagConsensus, TagLease, TagRelay, TagLevel, TagWish, tagHandover, tagTerm:
 		return peer.Urgent
 	case tagCatchup, TagReports:
 		return peer.Bulk
@@ -57,7 +58,7 @@ func (r *Replica) Decode(from int, message []byte) (Event, error) {
 func (r *Replica) decode(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message)
 	switch in.Uint8() {
-	case TagConsensus, TagLease:
+	case TagConsensus, TagLease, TagRelay:
 		return r.decodeConsensus(from, message)
 	case tagCatchup:
 		return nil, r.execution.decodeCatchup(from, message[1:])

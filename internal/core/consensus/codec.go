@@ -29,6 +29,7 @@ const (
 	kindRenew
 	kindClaim
 	kindLease
+	kindRelay
 )
 
 const pledgeSize = 3*8 + len(protocol.Signature{})
@@ -50,6 +51,7 @@ func (*Ask) kind() kind       { return kindAsk }
 func (*Answer) kind() kind    { return kindAnswer }
 func (*Claim) kind() kind     { return kindClaim }
 func (*Lease) kind() kind     { return kindLease }
+func (*Relay) kind() kind     { return kindRelay }
 
 // Encode appends a message's binary form to b.
 func Encode(b []byte, m Message) []byte { return m.append(append(b, version, byte(m.kind()))) }
@@ -118,7 +120,9 @@ func readMessage(r *protocol.Reader, k kind) Message {
 	case kindClaim:
 		return &Claim{r.Uint64()}
 	case kindLease:
-		return &Lease{r.Uint64(), r.Uint64(), r.Uint64()}
+		return readLease(r)
+	case kindRelay:
+		return &Relay{int(r.Uint8()), int(r.Uint8()), readOptional(r, readLease)}
 	case kindChange:
 		return &Change{r.Change()}
 	}
@@ -136,6 +140,12 @@ func (m *Claim) append(b []byte) []byte     { return binary.BigEndian.AppendUint
 
 func (m *Lease) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, m.Process), m.From), m.To)
+}
+
+func readLease(r *protocol.Reader) *Lease { return &Lease{r.Uint64(), r.Uint64(), r.Uint64()} }
+
+func (m *Relay) append(b []byte) []byte {
+	return appendOptional(append(b, byte(m.Seat), byte(m.Voucher)), m.Lease, (*Lease).append)
 }
 
 func (m *Rejoin) append(b []byte) []byte {

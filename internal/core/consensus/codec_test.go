@@ -19,15 +19,15 @@ func samples(t testing.TB) (*script, []Message) {
 		&Proposal{b, s.prepareBy(0, b).Signature}, s.prepareBy(0, b), commit, s.certify(b), final,
 		&Timeout{pledge, s.certify(b)}, s.opening(1, b), rejoin,
 		&Wish{2}, &Renew{3}, &Progress{1, Rank{2, 3}, 4, Lost, true}, &Fetch{b.Hash(), 1}, &Blocks{[]*Block{child(b, 0, 1), b}}, &Ask{7},
-		&Claim{7}, &Lease{7, 1, 2},
+		&Claim{7}, &Lease{7, 1, 2}, &Relay{1, 2, &Lease{7, 1, 2}},
 		&Answer{7, 1, s.certify(b), s.opening(1, b), s.prepareBy(4, b), commit, &pledge, []byte("lane"), Blank, true, 9},
 	}
 }
 
 func TestEveryKindSurvivesTheWireAndNoPrefixDoes(t *testing.T) {
 	s, messages := samples(t)
-	if len(messages) != int(kindLease)-1 { // a Change has its own test
-		t.Fatalf("%d samples for %d kinds", len(messages), kindLease-1)
+	if len(messages) != int(kindRelay)-1 { // a Change has its own test
+		t.Fatalf("%d samples for %d kinds", len(messages), kindRelay-1)
 	}
 	for _, m := range messages {
 		s.judge.checkWire(0, m)

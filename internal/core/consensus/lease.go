@@ -55,9 +55,18 @@ func (m *Machine) vouch() {
 }
 
 func (m *Machine) vouchFor(peer int) {
-	if tenant, span := m.peers[peer].tenant, m.leases.vouched; tenant.process != 0 && span.to > 0 {
-		m.host.Send(peer, &Lease{tenant.process, max(tenant.from, span.from), span.to})
+	if lease := m.leaseOf(peer); lease != nil {
+		m.host.Send(peer, lease)
 	}
+}
+
+// leaseOf returns what this node says of a peer's seat, or nil.
+func (m *Machine) leaseOf(peer int) *Lease {
+	tenant, span := m.peers[peer].tenant, m.leases.vouched
+	if tenant.process == 0 || span.to == 0 {
+		return nil
+	}
+	return &Lease{tenant.process, max(tenant.from, span.from), span.to}
 }
 
 func (m *Machine) onLease(from int, l *Lease) {
@@ -78,7 +87,8 @@ func (m *Machine) countLeases() {
 }
 
 // vouchersNeeded is how many of its 4f peers must vouch for a process. Two sets of floor(5f/2)+1 share an honest
-// peer. Below 13 operators that takes every live peer once f are dead, so those networks leave room for one cut link.
+// peer. Below 13 operators that takes every live peer once f are dead, so those networks leave room for one cut link
+// with no relay, as 0.7.0 has none.
 func vouchersNeeded(f int) int { return min(5*f/2+1, 3*f-1) }
 
 // leased reports whether this view is this process's to vote in. Only a network's founders vote in view 0.

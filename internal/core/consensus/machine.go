@@ -51,6 +51,7 @@ type Machine struct {
 	votesFrom uint64
 	exchanged *startup // the exchange that gave votesFrom
 	leases    leases
+	relays    relays
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
 	knownToHaveRun  bool // see MarkHasRun
@@ -252,6 +253,8 @@ func (m *Machine) Step(now time.Duration, from int, message Message) {
 		m.onClaim(from, message)
 	case *Lease:
 		m.onLease(from, message)
+	case *Relay:
+		m.onRelay(from, message)
 	case *Change:
 		m.Offer(now, message.Change)
 	}
@@ -272,6 +275,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.timeOutIfWanted()
 	m.advance()
 	m.claimAgain()
+	m.askRelays()
 	m.requestRenewal()
 	if m.tooManyStale() == nil {
 		m.renewableAt = now

@@ -152,3 +152,9 @@ type Claim struct{ Process uint64 }
 // Lease says that in the views From to To the sender vouches for one process of the receiver's seat, and for no other.
 // If From is above To, it has reached To and vouches for nothing yet.
 type Lease struct{ Process, From, To uint64 }
+
+// Relay goes by way of a third operator. With no Lease, it asks Voucher for its lease of Seat. With one, it is the answer.
+type Relay struct {
+	Seat, Voucher int
+	Lease         *Lease
+}

@@ -126,6 +126,13 @@ func (m *Answer) verify(g *protocol.Genesis, from int) error {
 	return m.High.verify(g, from)
 }
 
+func (m *Relay) verify(g *protocol.Genesis, _ int) error {
+	if max(m.Seat, m.Voucher) >= g.N() || m.Seat == m.Voucher {
+		return fmt.Errorf("operator %d cannot vouch for operator %d", m.Voucher, m.Seat)
+	}
+	return nil
+}
+
 func (*Renew) verify(*protocol.Genesis, int) error    { return nil }
 func (*Wish) verify(*protocol.Genesis, int) error     { return nil }
 func (*Progress) verify(*protocol.Genesis, int) error { return nil }

@@ -14,6 +14,8 @@ type viewState struct {
 	enteredAt time.Duration
 	// vouchers have given this process a lease of the view.
 	vouchers set.Set
+	// hearsay has, for each voucher, the peers that have relayed such a lease.
+	hearsay map[int]set.Set
 	// anchor is the certified block that the leader opened the view on.
 	anchor *Name
 	// proposed has the blocks admitted without a certificate, up to height top, which came at topAt.
