@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -39,6 +40,7 @@ type conduct struct {
 	moved     uint64                 // the epoch that it names in a Moved frame
 	allowance float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
+	size      *uint64                // that its heartbeats claim
 	clock     protocol.Stamp         // by which its clock is ahead of the client's
 	lateness  protocol.Stamp         // by which it is early to take a transaction for expired
 	drip      bool                   // sends a page every 100 ms
@@ -412,7 +414,7 @@ func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 		if !conduct.mute {
 			s.tallied = s.submits
 		}
-		out = append(out, &protocol.Tally{Submits: s.tallied}, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Allowance{Rate: conduct.allowance})
+		out = append(out, &protocol.Tally{Submits: s.tallied}, &protocol.Head{Size: *cmp.Or(conduct.size, new(s.edge.Size())), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Allowance{Rate: conduct.allowance})
 	}
 	if s.moved != conduct.moved {
 		s.moved, out = conduct.moved, append(out, &protocol.Moved{Epoch: conduct.moved})

@@ -46,7 +46,7 @@ var (
 // Follow changes nodes as needed and waits out outages. It returns when ctx
 // ends, handle fails, the client closes, or the next position is pruned. A
 // position counts as pruned at once if every node says so, or after 30 s if n-f
-// operators or any relay say so. A node with only a badly signed copy of a
+// operators say so. A node with only a badly signed copy of a
 // bundle counts in the same way, and the code is then CodeBadSignature.
 func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error {
 	return c.FollowSettled(ctx, from, handle, nil)
@@ -169,10 +169,8 @@ func (f *feed) blame(l *link, err error) {
 
 // gone reports whether the next position is to be given up as pruned.
 func (f *feed) gone() bool {
-	c, enough := f.client, 1
-	if len(c.config.Relays) == 0 {
-		enough = len(c.links) - c.genesis.F()
-	}
+	c := f.client
+	enough := len(c.links) + 1 - c.sender.Vouchers() // all relays
 	c.mu.Lock()
 	size := c.sender.FeedSize()
 	c.mu.Unlock()
@@ -226,7 +224,8 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	ramped := time.Now().Add(rampTrips * roundTrip)
 	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)
-		window, before, due := f.window+roundTrip, f.time, f.due()
+		window, before, due := f.window+roundTrip, f.time, f.due(l)
+		claimed := f.client.claimed()
 		began := time.Now()
 		count, err := f.await(ctx, l, s, pages, window)
 		if errors.Is(err, errLineEased) {
@@ -246,6 +245,11 @@ func (f *feed) read(ctx context.Context, l *link) error {
 			return errFeedLags
 		} else if err != nil {
 			return err
+		}
+		if f.next < claimed.size {
+			f.client.seekProgress(progress{f.next, protocol.MaxStamp})
+		} else if f.settled != nil && f.time < claimed.time {
+			f.client.seekProgress(progress{f.next, f.time})
 		}
 		if f.next >= target {
 			behind, f.tried = 0, nodeSet{}
@@ -312,13 +316,11 @@ func (f *feed) deliver(page *protocol.Proven) {
 // due returns a block time that an honest node can deliver by now. It is zero
 // if the reader does not follow the settled time, or starts past the feed's
 // end.
-func (f *feed) due() protocol.Stamp {
-	f.client.mu.Lock()
-	defer f.client.mu.Unlock()
-	if f.settled == nil || f.next > f.client.sender.FeedSize() {
-		return 0
+func (f *feed) due(l *link) protocol.Stamp {
+	if owed := l.owed(); f.settled != nil && f.next <= owed.size {
+		return owed.time
 	}
-	return f.client.sender.FeedTime()
+	return 0
 }
 
 var errLineEased = errors.New("the line is no longer so slow")
@@ -339,11 +341,11 @@ func (f *feed) ease(l *link, waited time.Duration) bool {
 	return f.window < stretched
 }
 
-// target returns a size that the feed has surely reached, and the round trip to
+// target returns the size that l owes, and the round trip to
 // allow l. That is at most the median round trip, because a node can inflate
 // its own.
 func (f *feed) target(l *link) (uint64, time.Duration) {
-	c := f.client
+	c, owed := f.client, l.owed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sender.Refresh(time.Now())
@@ -355,7 +357,7 @@ func (f *feed) target(l *link) (uint64, time.Duration) {
 		}
 	}
 	slices.Sort(trips)
-	return c.sender.FeedSize(), min(own, trips[(len(trips)-1)/2])
+	return owed.size, min(own, trips[(len(trips)-1)/2])
 }
 
 // pendingPage gives a page once it has been verified.

@@ -224,11 +224,14 @@ func (l *link) callBy(ctx context.Context, w *way, method, path string, body []b
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {
 		return fmt.Errorf("%s: %w", door, explain(response))
 	}
+	// An answer that is cut off is no forgery.
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err != nil {
+		return fmt.Errorf("%s: %w", door, bare(err))
+	}
 	if raw, wanted := value.(*rawAnswer); wanted {
-		if *raw, err = io.ReadAll(io.LimitReader(response.Body, maxAnswer)); err != nil {
-			return fmt.Errorf("%s: %w", door, bare(err))
-		}
-	} else if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(value); err != nil {
+		*raw = answer
+	} else if err := json.Unmarshal(answer, value); err != nil {
 		return fmt.Errorf("%s: %w", door, forgeryError{err})
 	}
 	return nil

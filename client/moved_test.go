@@ -181,6 +181,10 @@ func (f *fakeNetwork) pipe(site context.Context, operator int, handovers func() 
 			f.stream(site, operator, w, r)
 			return
 		}
+		if r.URL.Path == protocol.CertificatePath {
+			f.certificate(operator, w)
+			return
+		}
 		for _, h := range handovers() {
 			if r.URL.Path == fmt.Sprint(protocol.CommitteesPath, "/", h.Committee.Epoch) {
 				_ = json.NewEncoder(w).Encode(h)

@@ -39,6 +39,17 @@ func (r *rota) reach(at time.Time) {
 	}
 }
 
+// idle notes that a follower gave nothing from a position on, and leaves it if the feed has grown.
+func (r *rota) idle(from uint64) {
+	l := r.links[r.turn]
+	l.client.locked(l.client.sender.Refresh)
+	if l.owed().size > from {
+		r.leave()
+	} else if l.client.claimed().size > from {
+		l.client.seekProgress(progress{from, protocol.MaxStamp})
+	}
+}
+
 // ask returns once a request has succeeded. It gives up after a round in which no node could ever do
 // better, and after one in which any gave errUnsigned.
 func (r *rota) ask(ctx context.Context, request func(*link) error) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -47,9 +46,7 @@ func (c *Client) Select(ctx context.Context, selector protocol.Selector, from ui
 		case err != nil:
 			return fmt.Errorf("select from position %d: %w", from, err)
 		case selection.Next == from:
-			if slices.ContainsFunc(c.Status(), func(node NodeStatus) bool { return node.Head.Size > from }) { // or the feed is only idle
-				followers.leave()
-			}
+			followers.idle(from)
 			sleep(ctx, roundPause)
 		default:
 			followers.reach(selection.Time.Time())

@@ -19,6 +19,8 @@ type Expiries struct {
 	// No transaction that expires in Closed takes a position from Size on.
 	Size   uint64  `json:"size"`
 	Closed Periods `json:"closed"`
+	// Relayed says that the node has its word from named upstream nodes, which the asker may be among.
+	Relayed bool `json:"relayed,omitempty"`
 }
 
 // Period is the times from From up to To, which it excludes.
@@ -63,4 +65,12 @@ func (p Periods) Add(from, to Stamp) Periods {
 		return p
 	}
 	return append(p[max(len(p)+1-MaxPeriods, 0):], Period{from, to})
+}
+
+// Before returns the times that they have before end.
+func (p Periods) Before(end Stamp) (before Periods) {
+	for _, period := range p {
+		before = before.Add(period.From, min(period.To, end))
+	}
+	return before
 }

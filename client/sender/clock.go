@@ -125,6 +125,28 @@ func (s *Sender) medianLead(onlyReady bool) (protocol.Stamp, int) {
 	return leads[len(leads)/2], len(leads)
 }
 
+// timekeeper returns the relay whose clock is nearest to one of this machine's, or nil. Relays come with no bound on liars,
+// so no median of theirs is safe. It goes by those that were heard since the last jump.
+func (s *Sender) timekeeper() (keeper *link) {
+	if !s.config.Relayed {
+		return nil
+	}
+	c := &s.clock
+	own := [2]protocol.Stamp{c.byWall, c.byStopwatch}
+	if given := protocol.Stamp(c.lead.Load()); c.given.Load() {
+		own = [2]protocol.Stamp{given, given}
+	}
+	off := func(l *link) time.Duration {
+		return min((l.clock.lead - own[0]).Duration().Abs(), (l.clock.lead - own[1]).Duration().Abs())
+	}
+	for _, l := range s.links {
+		if l.up && !l.heard.Before(c.jumped) && (keeper == nil || off(l) < off(keeper)) {
+			keeper = l
+		}
+	}
+	return keeper
+}
+
 // measureClock adopts the nodes' median clock, if it comes from at least 2f+1
 // operators. A lying clock could otherwise lengthen the life of signed calls,
 // which a relay could then send when it liked. So fewer nodes, or relays, only
@@ -132,9 +154,11 @@ func (s *Sender) medianLead(onlyReady bool) (protocol.Stamp, int) {
 func (s *Sender) measureClock() {
 	c := &s.clock
 	median, count := s.medianLead(true)
-	if !s.config.Relayed && count > 2*s.genesis.F() {
+	if keeper := s.timekeeper(); keeper != nil {
+		median, count = keeper.clock.lead, 1
+	} else if count > 2*s.genesis.F() {
 		c.byStopwatch, c.byWall = median, median
-	} else if !s.config.Relayed || count == 0 {
+	} else {
 		median, count = s.medianLead(false)
 	}
 	lead := c.byWall

@@ -89,6 +89,23 @@ func TestARelayOnlyChoosesBetweenThisMachinesClocks(t *testing.T) {
 	}
 }
 
+func TestOneRelaysClockNeitherStopsCallsNorMovesTheAgreedTime(t *testing.T) {
+	for liars := 1; liars < 5; liars++ {
+		s := newStage(t, 5, Config{Relayed: true})
+		now := protocol.StampOf(s.now)
+		for node := range s.links {
+			head := &protocol.Head{Ready: true, Time: now, Clock: now}
+			if node < liars {
+				head.Time, head.Clock = now+20*protocol.Second, now+20*protocol.Second
+			}
+			s.Hear(node, head, s.now)
+		}
+		if err := s.AdmitUrgent(new(Chain), nil, s.now); err != nil || s.FeedTime() > now+protocol.Second || !s.Healthy(4, s.now) {
+			t.Errorf("with %d liars it says %v, and the agreed time is %v ahead", liars, err, (s.FeedTime() - now).Duration())
+		}
+	}
+}
+
 func TestAClientAsksTheTimeAgainAfterASlowGreeting(t *testing.T) {
 	s := newStage(t, 5, Config{})
 	s.Down(0, Broken, s.now)

@@ -105,14 +105,20 @@ func (s *Sender) look() (v view) {
 	var sizeSpace [protocol.MaxOperators]uint64
 	var timeSpace, reachSpace [protocol.MaxOperators]protocol.Stamp
 	sizes, times, reaches := sizeSpace[:0], timeSpace[:0], reachSpace[:0]
+	keeper := s.timekeeper()
 	for _, l := range s.links {
-		if l.up && l.head.Ready {
+		if !l.up {
+			continue
+		}
+		if l.head.Ready {
 			v.ready++
 		}
-		if l.up {
-			sizes, times = append(sizes, l.head.Size), append(times, l.head.Time)
-			reaches = append(reaches, l.head.Clock-s.stopwatch(l.heard)+protocol.SpanOf(l.roundTrip))
+		heard := s.stopwatch(l.heard)
+		agreed, lead := l.head.Time, l.head.Clock-heard
+		if keeper != nil {
+			agreed, lead = min(agreed, heard+keeper.clock.lead), keeper.head.Clock-s.stopwatch(keeper.heard)
 		}
+		sizes, times, reaches = append(sizes, l.head.Size), append(times, agreed), append(reaches, lead+protocol.SpanOf(l.roundTrip))
 	}
 	k := len(sizes) - s.Vouchers()
 	if k < 0 {

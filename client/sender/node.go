@@ -38,10 +38,10 @@ func (s *Sender) Node(node int) Node {
 // Healthy reports whether a node is connected, ready, in step with the others and not avoided.
 func (s *Sender) Healthy(node int, now time.Time) bool { return s.links[node].healthy(now, s.view) }
 
-// FeedSize returns a size that the feed has surely reached.
+// FeedSize returns a size that the feed has surely reached, or the largest that a relay claims.
 func (s *Sender) FeedSize() uint64 { return s.view.size }
 
-// FeedTime returns an agreed time that the feed has surely reached.
+// FeedTime returns such an agreed time.
 func (s *Sender) FeedTime() protocol.Stamp { return s.view.time }
 
 // SetBias has a node rank as if its round trip were so much longer. A random

@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,10 +103,19 @@ func TestABadlySignedBundleIsBlamedOnItsSupplierAndNotOnItsID(t *testing.T) {
 	}
 
 	fsys := disk.NewMemory(1)
-	err = Run(t.Context(), Config{Genesis: network.Genesis, Upstreams: []string{liar.URL()}, FS: fsys, DataDir: "data", Listener: doortest.Listen(t)})
-	if protocol.CodeOf(err) != protocol.CodeBadSignature {
-		t.Fatalf("a follower of the liar alone ended with %v", err)
+	var refusals atomic.Int32
+	logger := slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if err, _ := a.Value.Any().(error); protocol.CodeOf(err) == protocol.CodeBadSignature {
+			refusals.Add(1)
+		}
+		return a
+	}}))
+	alone := start(t, Config{Genesis: network.Genesis, Upstreams: []string{liar.URL()}, FS: fsys, Logger: logger})
+	doortest.Eventually(t, "a follower of the liar alone has asked twice", func() bool { return refusals.Load() > 1 })
+	if code := alone.call(t, http.MethodGet, "/v1/positions/0", ""); code == 0 {
+		t.Fatal("it took the badly signed copy")
 	}
+	alone.mustStop(t)
 	upstreams := []string{network.URL()}
 	for _, operator := range liar.Genesis.Operators {
 		upstreams = append(upstreams, operator.ClientURL)

@@ -20,6 +20,7 @@ type certified struct {
 	clock *recency.Clock
 	open  []*protocol.Result // those that the follower has not reached, oldest first
 	time  atomic.Int64       // of the newest that it has reached
+	lead  *recency.Lead      // by the last signed clocks, however old
 }
 
 func newCertified(f *follower) *certified {
@@ -49,6 +50,19 @@ func (c *certified) backing() (until time.Duration, doubt string) {
 		return until, noClocks
 	}
 	return until, noCertificate
+}
+
+// correct returns a claim whose time is within what the signed clocks allow. Only the judge calls it.
+func (c *certified) correct(met *claim) *claim {
+	if lead, known := c.clock.Lead(); known {
+		c.lead = &lead
+	}
+	if met == nil || c.lead == nil {
+		return met
+	}
+	corrected, asOf := *met, protocol.SpanOf(met.asOf)
+	corrected.time = min(max(met.time, asOf+c.lead.Least), asOf+c.lead.Most)
+	return &corrected
 }
 
 func (c *certified) run(ctx context.Context) error {

@@ -19,31 +19,54 @@ const (
 	wordPatience = 6 * time.Second
 )
 
+// word is what an upstream last said of expiries.
+type word struct {
+	protocol.Expiries
+	// silent says that it did not answer the last question.
+	silent bool
+}
+
 // hearExpiries keeps an upstream's latest word, of those whose positions the archive has reached.
 func (f *follower) hearExpiries(ctx context.Context, upstream int) {
+	var last protocol.Expiries
 	for wanted := true; wanted; wanted = wait.Sleep(ctx, expiriesInterval) {
-		word, err := f.client.Expiries(ctx, upstream)
-		if err != nil {
-			continue // the judge reports on nodes that do not answer
+		said, err := f.client.Expiries(ctx, upstream)
+		if err == nil { // the judge reports on nodes that do not answer
+			last = *said
 		}
-		for f.archive.Size() < word.Size {
+		for f.archive.Size() < last.Size {
 			if !wait.Sleep(ctx, judgeInterval) {
 				return
 			}
 		}
-		f.closed[upstream].Store(&word.Closed)
+		f.words[upstream].Store(&word{last, err != nil})
 	}
 }
 
-// vouchedClosed returns the expiries that liars cannot have closed alone.
+// vouchedClosed returns the expiries that liars cannot have closed alone. That takes f+1 words, or all of fewer named
+// upstreams that answer. Relayed words count only if no other upstream answers, since a ring would wait for itself.
 func (j *judge) vouchedClosed() protocol.Periods {
-	var words []protocol.Periods
-	for i := range j.closed {
-		if word := j.closed[i].Load(); word != nil {
-			words = append(words, *word)
+	var direct, relayed []protocol.Periods
+	answering, vouchers := 0, j.config.Genesis.F()+1
+	for i := range j.words {
+		switch w := cmp.Or(j.words[i].Load(), &word{}); {
+		case w.Relayed:
+			relayed = append(relayed, w.Closed)
+		case w.silent:
+			direct = append(direct, w.Closed)
+		default:
+			direct, answering = append(direct, w.Closed), answering+1
 		}
 	}
-	return vouched(words, j.pace.vouchers)
+	switch {
+	case j.certified == nil:
+		return vouched(slices.Concat(direct, relayed), vouchers)
+	case answering > 0:
+		return vouched(direct, min(vouchers, answering))
+	case len(relayed) > 0:
+		return vouched(relayed, 1)
+	}
+	return vouched(direct, min(vouchers, len(direct)))
 }
 
 // vouched returns the times that at least so many words have.

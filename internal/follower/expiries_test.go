@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/recency"
 	"tidewater/protocol"
 )
 
@@ -93,13 +94,62 @@ func TestItTakesEnoughWordsToCloseAnExpiry(t *testing.T) {
 	}
 }
 
-func TestOneOperatorClosesNoExpiry(t *testing.T) {
-	word := protocol.Periods{}.Add(0, 1000)
-	j := newJudge(&follower{config: Config{Genesis: doortest.Start(t, nil).Genesis}, closed: make([]atomic.Pointer[protocol.Periods], 5)})
-	if j.closed[0].Store(&word); j.vouchedClosed() != nil {
-		t.Error("one operator was believed")
+func TestOneUpstreamClosesNoExpiryThatAnotherLeavesOpen(t *testing.T) {
+	genesis, upTo := doortest.Start(t, nil).Genesis, func(end protocol.Stamp) protocol.Periods { return protocol.Periods{}.Add(0, end) }
+	says := func(end protocol.Stamp, relayed, silent bool) *word {
+		return &word{protocol.Expiries{Closed: upTo(end), Relayed: relayed}, silent}
 	}
-	if j.closed[3].Store(&word); !slices.Equal(j.vouchedClosed(), word) {
-		t.Errorf("two closed %v", j.vouchedClosed())
+	liar, honest := says(1000, false, false), says(10, false, false)
+	for name, c := range map[string]struct {
+		named bool
+		words []*word
+		want  protocol.Stamp
+	}{
+		"one operator":                  {false, []*word{liar, nil, nil, nil, nil}, 0},
+		"two operators":                 {false, []*word{liar, nil, nil, honest, nil}, 10},
+		"five named":                    {true, []*word{liar, honest, honest, honest, honest}, 10},
+		"one has yet to answer":         {true, []*word{liar, nil}, 0},
+		"a liar that calls it relayed":  {true, []*word{says(1000, true, false), honest}, 10},
+		"one is down":                   {true, []*word{says(5, false, true), honest}, 10},
+		"both are down":                 {true, []*word{says(1000, false, true), says(10, false, true)}, 10},
+		"one of a ring waits for it":    {true, []*word{says(0, true, false), honest}, 10},
+		"only the ring has an operator": {true, []*word{says(10, true, false), says(5, false, true)}, 10},
+	} {
+		f := &follower{config: Config{Genesis: genesis}, words: make([]atomic.Pointer[word], len(c.words))}
+		for i, w := range c.words {
+			f.words[i].Store(w)
+		}
+		if c.named {
+			f.config.Upstreams = make([]string, len(c.words))
+		}
+		if got := newJudge(f).vouchedClosed(); !slices.Equal(got, upTo(c.want)) {
+			t.Errorf("%s: it closed %v", name, got)
+		}
+	}
+}
+
+func TestAnUpstreamSetsNoClockAndClosesNothingPastWhatIsSigned(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.Settle()
+	network.KeepSealing()
+	liar := doortest.Start(t, func(_ *door.Config, c *desk.Config) { c.Clocks.Sources = func() []recency.Source { return nil } })
+	ahead := 40 * protocol.Second
+	liar.SetState(desk.State{Clock: ahead, Final: network.State().Clock + ahead, Lingering: &desk.Lingering{}, Closed: protocol.Periods{}.Add(0, protocol.MaxStamp)})
+	for _, back := range liar.Desks {
+		back.SetDoors(nil) // which tells the doors the time
+	}
+	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{liar.URL(), network.URL()}})
+	f.awaitReady(t)
+	var word protocol.Expiries
+	doortest.Eventually(t, "it has closed a period", func() bool {
+		f.ask(t, http.MethodGet, protocol.ExpiriesPath, "", &word)
+		return len(word.Closed) > 0
+	})
+	head := f.client.Status()[0].Head
+	if latest := network.State().Clock + ahead/4; max(word.Closed.End(), head.Time, head.Clock) > latest || !word.Relayed {
+		t.Errorf("at %v it says %+v and %+v", network.State().Clock, word, head)
+	}
+	if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(network.Sign(1, 8))); code == protocol.CodeExpired {
+		t.Error("a fresh transaction is called expired")
 	}
 }

@@ -114,7 +114,7 @@ type follower struct {
 	verdict   atomic.Pointer[verdict]
 	copies    copies
 	inquiries *inquiries
-	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
+	words     []atomic.Pointer[word] // by upstream: see hearExpiries
 	forgone   atomic.Pointer[forgone]
 	lack      reportsLack
 	// reconsidered is when refill last asked for the forgone holes.
@@ -174,7 +174,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	f.passes = pass.NewBook(pass.Config{Network: f.config.Genesis.Network(), Operators: f.config.Genesis.N(), Memory: config.Memory,
 		Tell: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
 	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
-	f.closed = make([]atomic.Pointer[protocol.Periods], len(f.client.Status()))
+	f.words = make([]atomic.Pointer[word], len(f.client.Status()))
 
 	config.Logger.Info("following", "from", f.next.Load(), "listen", listener.Addr().String())
 	if err = f.run(running, listener); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
@@ -220,7 +220,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		group.Go(func() error { return f.keepReports(ctx) })
 		group.Go(func() error { f.watchReports(ctx); return nil })
 	}
-	for upstream := range f.closed {
+	for upstream := range f.words {
 		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
 	}
 	every(syncInterval, f.sync)
@@ -305,7 +305,14 @@ func (f *follower) followUpstream(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error {
-		return f.client.FollowSettled(ctx, f.next.Load(), f.advance, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
+		for {
+			err := f.client.FollowSettled(ctx, f.next.Load(), f.advance, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
+			if protocol.CodeOf(err) != protocol.CodeBadSignature {
+				return err
+			}
+			f.config.Logger.Warn("asking the upstream nodes again", "cause", err) // the line may have changed a byte
+			wait.Sleep(ctx, time.Second)
+		}
 	})
 	return group.Wait()
 }

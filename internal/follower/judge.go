@@ -91,7 +91,7 @@ type judge struct {
 }
 
 func newJudge(f *follower) *judge {
-	count := len(f.closed)
+	count := len(f.words)
 	j := &judge{follower: f, heard: make([]time.Time, count), pace: pace{vouchers: 1, upstreams: make([]upstream, count)}}
 	if len(f.config.Upstreams) == 0 {
 		j.pace.vouchers += f.config.Genesis.F()
@@ -125,8 +125,7 @@ func (j *judge) judge() error {
 		}
 	}
 	next := min(j.next.Load(), j.archive.Size())
-	v := j.verdict.Load().meeting(j.pace.reach(next), now)
-	v.closed = j.vouchedClosed()
+	v := j.meet(j.pace.reach(next), now)
 	v.advice, _ = j.client.Advice()
 	v.allowance = j.client.Allowance()
 	if issuers := j.client.Issuers(); issuers != nil {
@@ -146,14 +145,25 @@ func (j *judge) judge() error {
 	case v.met == nil:
 		v.reason = tooFew
 	}
-	if j.certified != nil {
-		v.backedUntil, v.doubt = j.certified.backing()
-	}
 	state := v.state(j.now())
 	j.client.SetClock(state.Clock)
 	j.verdict.Store(&v)
 	j.report(state.Behind, cause)
 	return nil
+}
+
+// meet starts the next verdict. Nobody vouches for named upstreams, so their word counts only as far as operators have signed.
+func (j *judge) meet(met *claim, now time.Duration) verdict {
+	if j.certified == nil {
+		v := j.verdict.Load().meeting(met, now)
+		v.closed = j.vouchedClosed()
+		return v
+	}
+	until, doubt := j.certified.backing()
+	v, certified := j.verdict.Load().meeting(j.certified.correct(met), now), j.certified.reached()
+	v.backedUntil, v.doubt = until, doubt
+	v.final, v.closed = min(v.final, certified), j.vouchedClosed().Before(certified)
+	return v
 }
 
 func (j *judge) report(reason string, cause error) {

@@ -42,10 +42,10 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// check says that the operators' time was at most signed when the stopwatch read asked.
+// check says that the operators' time was at most signed when the stopwatch read asked, and at least that when it read answered.
 type check struct {
-	asked  time.Duration
-	signed protocol.Stamp
+	asked, answered time.Duration
+	signed          protocol.Stamp
 }
 
 // Clock is safe for concurrent use.
@@ -69,11 +69,25 @@ func (c *Clock) Now() (now protocol.Stamp, known bool) {
 	if len(checks) == 0 {
 		return 0, false
 	}
-	now = protocol.MaxStamp
+	return max(leadOf(checks).Most+protocol.SpanOf(elapsed), certified), true
+}
+
+// Lead bounds the operators' time less the stopwatch.
+type Lead struct{ Least, Most protocol.Stamp }
+
+// Lead returns those bounds, if a check still holds.
+func (c *Clock) Lead() (_ Lead, known bool) {
+	checks, _ := c.holding()
+	return leadOf(checks), len(checks) > 0
+}
+
+func leadOf(checks []check) Lead {
+	lead := Lead{math.MinInt64, protocol.MaxStamp}
 	for _, held := range checks {
-		now = min(now, held.signed+protocol.SpanOf(elapsed-held.asked))
+		lead = Lead{max(lead.Least, held.signed-protocol.SpanOf(held.answered)), min(lead.Most, held.signed-protocol.SpanOf(held.asked))}
 	}
-	return max(now, certified), true
+	lead.Least = min(lead.Least, lead.Most) // the operators' clocks differ a little
+	return lead
 }
 
 // CurrentUntil returns the reading of the stopwatch after which the reader is behind if nothing more comes, if a check still holds.
@@ -124,7 +138,8 @@ func (c *Clock) Check(ctx context.Context) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.checks = append(c.unlapsed(c.config.Stopwatch()), check{asked, median(clocks)})
+	answered := c.config.Stopwatch()
+	c.checks = append(c.unlapsed(answered), check{asked, answered, median(clocks)})
 }
 
 func median(clocks []protocol.SignedClock) protocol.Stamp {

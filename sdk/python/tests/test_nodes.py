@@ -2,16 +2,19 @@
 
 import asyncio
 import json
+from math import inf
 from unittest import IsolatedAsyncioTestCase
 from unittest.mock import Mock, patch
 
 from yarl import URL
 
 from tidewater import Genesis, TidewaterError
+from tidewater._feed import Feed, _Trial
 from tidewater._frames import Advice, Allowance, Head
 from tidewater._json import Value
 from tidewater._link import Link
 from tidewater._nodes import Nodes
+from tidewater._progress import Progress
 from tidewater._restraint import Restraint
 
 from .support import eventually, shared
@@ -31,6 +34,27 @@ class NodesTest(IsolatedAsyncioTestCase):
             link._hear(Advice(1))
             link._hear(Allowance(1))
             self.assertEqual((nodes.shedding(), nodes.allowance()), wanted)
+
+    async def test_one_named_nodes_clock_sets_neither_the_skew_nor_the_final_time(self) -> None:
+        nodes = Nodes(self.genesis, Mock(), ["http://a", "http://b"])
+        now_ms = nodes.clock_ms()
+        for link, at_ms in zip(nodes.links, (now_ms, now_ms + 3_600_000), strict=True):
+            link._hear(Head(0, 0, at_ms, at_ms, True))
+        self.assertLess(abs(nodes.skew_ms() or 0), 60_000)
+        self.assertLess(nodes.final_ms(), now_ms + 60_000)
+
+    async def test_a_named_node_owes_only_its_own_claim_and_what_a_certificate_proves(self) -> None:
+        nodes, seam = Nodes(self.genesis, Mock(), ["http://a", "http://b"]), EPOCHS["handovers"][0]["certificate"]
+        (source, other), feed = nodes.links, Feed(nodes, 0, settled=False, check_signatures=True)
+        self.addCleanup(feed._dues.close)
+        source._hear(Head(0, 0, 0, 0, True))
+        other._hear(Head(0, 1_000_000, 0, 0, True))
+        self.assertFalse(feed._judge(source, trial := _Trial(feed._dues, source, 0, inf)))
+        self.enterContext(patch("tidewater._doors.Doors.get", return_value=Value(seam, "the answer")))
+        feed._dues.check(source, trial.claimed, Progress(0, inf))
+        await eventually(lambda: feed._dues.owed(source).size == seam["result"]["size"] > 0)
+        with self.assertRaisesRegex(TidewaterError, "up to 0 of"):
+            feed._judge(source, _Trial(feed._dues, source, 0, inf))
 
     async def test_a_node_is_reachable_while_the_client_moves_to_another_door_and_not_once_that_has_failed(self) -> None:
         doors, seen = Mock(several=True), []

@@ -127,14 +127,26 @@ export class Clock {
     return old;
   }
 
+  /** The lead of the relay whose clock is nearest to one of this machine's. Relays come with no bound on liars, so no median of theirs is safe. */
+  keeperLeadMs(): number | undefined {
+    if (!this.nodes.relayed) return undefined;
+    const off = (leadMs: number) => Math.min(Math.abs(leadMs - this.#byWall), Math.abs(leadMs - this.#byStopwatch));
+    return this.#heard().map(({ clock }) => clock.leadMs).sort((a, b) => off(a) - off(b))[0];
+  }
+
+  /** The nodes that have spoken since the last jump. */
+  #heard(): Link[] {
+    return this.nodes.links.filter(({ head }) => head && !this.#old.has(head));
+  }
+
   /**
    * Adopts the nodes' median clock, if it comes from at least 2f+1 operators. A relay could otherwise stretch the life of
    * what is signed, and send it when it likes. So fewer nodes, or relays, only choose between this machine's two clocks.
    */
   measure(): void {
-    const { links, relayed, faulty } = this.nodes;
-    const heard = links.filter(({ head }) => head && !this.#old.has(head)), ready = heard.filter(({ head }) => head?.ready);
-    const enough = ready.length > 2 * faulty, median = medianLead(enough ? ready : heard);
+    const { relayed, faulty } = this.nodes;
+    const heard = this.#heard(), ready = heard.filter(({ head }) => head?.ready);
+    const enough = ready.length > 2 * faulty, median = this.keeperLeadMs() ?? medianLead(enough ? ready : heard);
     if (median === undefined) {
       if (this.#skewMs === undefined) this.#leadMs = this.#byWall;
       return;

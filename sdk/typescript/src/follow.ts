@@ -3,6 +3,7 @@ import { TidewaterError } from "./errors.js";
 import { followFrame, type NodeFrame } from "./frames.js";
 import { lookUp } from "./lookup.js";
 import { type Link, type Nodes, STAMPS_PER_MS } from "./nodes.js";
+import { Dues, type Progress } from "./progress.js";
 import { openCaughtUp, openPage, type Page } from "./proof.js";
 import { SEEK_EVERY_MS } from "./seats.js";
 import { onAbort, sleep } from "./wait.js";
@@ -101,8 +102,11 @@ class Feed {
   #doomedAt: number | undefined;
   /** The last block that the reader has had whole. The time is in Unix milliseconds. */
   #block = { height: -1, time: 0 };
+  readonly #dues: Dues;
 
-  constructor(private readonly nodes: Nodes, private cursor: number, private readonly signal: AbortSignal, private readonly options: FollowOptions) {}
+  constructor(private readonly nodes: Nodes, private cursor: number, private readonly signal: AbortSignal, private readonly options: FollowOptions) {
+    this.#dues = new Dues(nodes);
+  }
 
   /** Returns the node to read next, or nothing at the end of a round. */
   choose(): Link | undefined {
@@ -149,7 +153,7 @@ class Feed {
    * reconnections included.
    */
   async* #pages(link: Link): AsyncGenerator<Page, void, undefined> {
-    const { nodes, signal } = this, pace = new Pace(nodes, this.cursor, this.#settledUpTo);
+    const { nodes, signal } = this, pace = new Pace(nodes, this.#dues, link, this.cursor, this.#settledUpTo);
     for (;;) {
       const from = this.cursor, connection = await this.#inTime((limit) => link.doors.connect(limit, this.options.settled));
       const release = onAbort(signal, () => { connection.close(); });
@@ -244,7 +248,7 @@ class Feed {
         return false;
       case "lagging":
         this.#allowMore();
-        throw new TidewaterError("behind", `the node gave the feed up to ${this.cursor} of ${this.nodes.size()}`);
+        throw new TidewaterError("behind", `the node gave the feed up to ${this.cursor} of ${this.#dues.owed(link).size}`);
       case "gaining":
         if (pace.trialsBehind < TRIALS_A_STINT || links.length === 1) return false;
         // Take turns among the nearest f+1 nodes, one of which is honest.
@@ -264,12 +268,12 @@ class Pace {
   trialsBehind = 0;
   #waitedMs = 0;
   #since = performance.now();
-  /** What an honest node could give as the trial began. */
-  #size: number;
-  #due: number;
+  /** What the node owed as the trial began, and what all nodes claimed. */
+  #owed: Progress;
+  #claimed: Progress;
 
-  constructor(private readonly nodes: Nodes, private cursor: number, private time: number) {
-    [this.#size, this.#due] = [nodes.size(), nodes.time()];
+  constructor(private readonly nodes: Nodes, private readonly dues: Dues, private readonly link: Link, private cursor: number, private time: number) {
+    [this.#owed, this.#claimed] = [dues.owed(link), dues.claimed()];
   }
 
   /** Counts the time since the last call to this or to `skip`, and returns it. */
@@ -287,12 +291,15 @@ class Pace {
   /** Returns nothing until a trial is over. */
   judge(cursor: number, time: number, trialMs: number): "current" | "gaining" | "lagging" | undefined {
     // An idle client hears no Heads unasked.
-    if (this.#waitedMs > trialMs / 2) this.nodes.refresh();
+    if (this.#waitedMs > trialMs / 2) {
+      this.nodes.refresh();
+      this.dues.check(this.#claimed, { size: cursor, time });
+    }
     if (this.#waitedMs < trialMs) return undefined;
     // If no position is missing, only empty blocks are. The reader must then gain on the clock.
-    const size = this.nodes.size(), short = cursor < this.#size, behind = short || (cursor === size && time < this.#due);
-    const gained = short ? cursor - this.cursor >= Math.max(LEAST_PROGRESS, size - this.#size) : time - this.time > this.#waitedMs;
-    [this.#waitedMs, this.#size, this.#due, this.cursor, this.time] = [0, size, this.nodes.time(), cursor, time];
+    const owed = this.dues.owed(this.link), short = cursor < this.#owed.size, behind = short || (cursor === owed.size && time < this.#owed.time);
+    const gained = short ? cursor - this.cursor >= Math.max(LEAST_PROGRESS, owed.size - this.#owed.size) : time - this.time > this.#waitedMs;
+    [this.#waitedMs, this.#owed, this.#claimed, this.cursor, this.time] = [0, owed, this.dues.claimed(), cursor, time];
     this.trialsBehind = behind ? this.trialsBehind + 1 : 0;
     return !behind ? "current" : gained ? "gaining" : "lagging";
   }

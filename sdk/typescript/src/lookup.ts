@@ -1,4 +1,4 @@
-import { parseCertificate, verifyCertificate } from "./certificate.js";
+import { type Certificate, parseCertificate, verifyCertificate } from "./certificate.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import { type Link, type Nodes, STAMPS_PER_MS } from "./nodes.js";
 import { onAbort, sleep } from "./wait.js";
@@ -51,12 +51,17 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
   }
 }
 
-/** Reports whether some node proves that the feed has passed a time, in Unix milliseconds. */
-export function certifiedPast(nodes: Nodes, timeMs: number): Promise<boolean> {
+/** Returns the result of some node's last certificate, if one is recent enough. */
+export function latestResult(nodes: Nodes, recent: (result: Certificate["result"]) => boolean): Promise<Certificate["result"] | undefined> {
   return lookUp(nodes, "/v1/certificate", async (answer) => {
     const certificate = parseCertificate(answer);
+    if (!recent(certificate.result)) throw new TidewaterError("behind", "it is an earlier certificate");
     await verifyCertificate(nodes.genesis, certificate);
-    if (Number(certificate.result.time) / STAMPS_PER_MS <= timeMs) throw new TidewaterError("behind", "it is an earlier certificate");
-    return true;
-  }).then(Boolean, () => false);
+    return certificate.result;
+  }).catch(() => undefined);
+}
+
+/** Reports whether some node proves that the feed has passed a time, in Unix milliseconds. */
+export function certifiedPast(nodes: Nodes, timeMs: number): Promise<boolean> {
+  return latestResult(nodes, ({ time }) => Number(time) / STAMPS_PER_MS > timeMs).then(Boolean);
 }

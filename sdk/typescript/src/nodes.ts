@@ -370,14 +370,15 @@ export class Nodes {
     return !this.relayed && ready.length < this.links.length - this.faulty && ready.filter(({ readyAt }) => readyAt < settled).length <= this.faulty;
   }
 
-  /** A size of the feed that an honest node has reached. */
+  /** A size of the feed that an honest operator has reached, or the largest that a relay claims. */
   size(): number {
     return this.links.map(({ head }) => head?.size ?? 0).sort((a, b) => b - a)[this.faulty] ?? 0;
   }
 
-  /** A final time that an honest node has reached, in Unix milliseconds. */
+  /** Such a final time, in Unix milliseconds. No relay can put it in the future. */
   time(): number {
-    return this.links.map(({ head }) => Number(head?.time ?? 0) / STAMPS_PER_MS).sort((a, b) => b - a)[this.faulty] ?? 0;
+    const leadMs = this.clock.keeperLeadMs() ?? Infinity;
+    return this.links.map(({ head, headAt }) => Math.min(Number(head?.time ?? 0) / STAMPS_PER_MS, headAt + leadMs)).sort((a, b) => b - a)[this.faulty] ?? 0;
   }
 
   /**

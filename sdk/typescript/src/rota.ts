@@ -2,6 +2,7 @@
 import { MAX_WAITING } from "#platform";
 import { type ErrorCode, TidewaterError } from "./errors.js";
 import type { Link, Nodes } from "./nodes.js";
+import { Dues } from "./progress.js";
 import { sleep } from "./wait.js";
 
 const IDLE_PAUSE_MS = 100, POLL_MS = 250, ROUND_PAUSE_MS = 1000;
@@ -22,9 +23,10 @@ export class Rota {
   #mark = 0;
   #reached = 0;
   #links: readonly Link[];
+  readonly #dues: Dues;
 
   constructor(private readonly nodes: Nodes, private readonly timeoutMs: number, private readonly outer?: AbortSignal) {
-    this.#links = nodes.links;
+    [this.#links, this.#dues] = [nodes.links, new Dues(nodes)];
   }
 
   leave(): void {
@@ -40,6 +42,14 @@ export class Rota {
     if (Math.min(spent, Date.now() - atMs) <= STALE_MS) return;
     if (atMs - this.#mark < LEAST_PACE * spent) this.leave();
     else [this.#since, this.#mark] = [performance.now(), atMs];
+  }
+
+  /** Notes that a follower gave nothing from a position on, and leaves it if the feed has grown. */
+  idle(from: number): void {
+    const [link] = this.#links;
+    this.nodes.refresh();
+    if (link && this.#dues.owed(link).size > from) this.leave();
+    else this.#dues.check(this.#dues.claimed(), { size: from, time: Infinity });
   }
 
   /** Gives up after a round in which no node could ever do better, and after one in which any gave the code `ending`. */

@@ -32,8 +32,7 @@ export async function* select(nodes: Nodes, choice: Choice, from: number, outer?
         if (performance.now() - began > WHOLE_STINT_MS) break;
       }
     } else if (selection.next === from) {
-      nodes.refresh();
-      if (nodes.links.some(({ head }) => head && head.size > from)) followers.leave(); // or the feed is only idle
+      followers.idle(from);
       await followers.pause();
     } else {
       followers.reach(Number(selection.time) / STAMPS_PER_MS);

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, closing
 from functools import partial
 from math import inf
 
@@ -14,6 +14,7 @@ from ._frames import Kind, Proof, follow_frame
 from ._link import HEARTBEAT_MS, Link
 from ._nodes import Nodes
 from ._page import Page, open_page
+from ._progress import Dues, Progress
 
 _TRIAL_MS = 1500  # the reader judges a node after each trial, which is this much waiting
 # The trial doubles with each node that times out, up to the first limit. The second applies once more than f nodes have
@@ -28,7 +29,7 @@ _PRUNED_PATIENCE_MS = 30_000  # a node that still has a pruned position may be r
 class Feed:
     def __init__(self, nodes: Nodes, cursor: int, settled: bool, check_signatures: bool) -> None:
         self._nodes, self._cursor, self._settled, self._check_signatures = nodes, cursor, settled, check_signatures
-        self._trial_ms = _TRIAL_MS
+        self._trial_ms, self._dues = _TRIAL_MS, Dues(nodes)
         self._height, self._time_ms = -1, 0.0 if settled else inf  # of the last block that the reader has had whole
         self._tried: set[Link] = set()  # nodes that were read since the feed was last current
         # The nodes that fell silent at the next position, and those that have pruned it or sent a badly signed copy.
@@ -49,9 +50,10 @@ class Feed:
                 began = stopwatch()
                 continue
             try:
-                async with aclosing(self._stint(link)) as stint:
-                    async for page in stint:
-                        yield page
+                with closing(self._dues):
+                    async with aclosing(self._stint(link)) as stint:
+                        async for page in stint:
+                            yield page
             except TimeoutError:  # on a slow line, a long page looks like silence
                 self._silent.add(link)
                 self._allow_more(_SLOW_LINE_TRIAL_MS if len(self._silent) > self._nodes.faulty else _LONG_TRIAL_MS)
@@ -86,25 +88,28 @@ class Feed:
             await connection.send(follow_frame(self._cursor))
             trials_behind = 0
             while trials_behind < _TRIALS_A_STINT or len(nodes.links) == 1:
-                trial = _Trial(nodes, self._cursor, self._time_ms)
+                trial = _Trial(self._dues, link, self._cursor, self._time_ms)
                 while trial.waited_ms < self._trial_ms:
                     began = stopwatch()
                     page = await self._next_page(link, connection)
-                    trial.waited_ms += stopwatch() - began  # leaves out the time that the caller spends on a page
+                    trial.waited_ms += (waited_ms := stopwatch() - began)  # leaves out the time that the caller spends on a page
                     if page:
+                        if waited_ms < self._trial_ms / 4:
+                            self._trial_ms = max(self._trial_ms // 2, _TRIAL_MS)
                         yield page
                     if trial.waited_ms > self._trial_ms / 2:
                         nodes.refresh()  # an idle client hears no Heads unasked
-                trials_behind = trials_behind + 1 if self._judge(trial) else 0
+                        self._dues.check(link, trial.claimed, Progress(self._cursor, self._time_ms))
+                trials_behind = trials_behind + 1 if self._judge(link, trial) else 0
             self._tried.add(link)
             if len(self._tried) > max(nodes.faulty, 1):  # take turns among the nearest f+1, one of which is honest
                 self._tried.clear()
         finally:
             await connection.close()
 
-    def _judge(self, trial: "_Trial") -> bool:
+    def _judge(self, link: Link, trial: "_Trial") -> bool:
         """Reports whether the feed is behind, and raises if the node holds pages back or trickles them."""
-        size, short = self._nodes.size(), self._cursor < trial.size
+        size, short = self._dues.owed(link).size, self._cursor < trial.size
         if not short and (self._cursor != size or self._time_ms >= trial.final_ms):
             self._tried.clear()
             self._silent.clear()
@@ -134,8 +139,9 @@ class Feed:
 
 
 class _Trial:
-    """Where the reader was as a trial began, and what an honest node could give then."""
+    """Where the reader was as a trial began, what the node owed then, and what all nodes claimed."""
 
-    def __init__(self, nodes: Nodes, cursor: int, time_ms: float) -> None:
-        self.cursor, self.time_ms, self.size, self.final_ms = cursor, time_ms, nodes.size(), nodes.final_ms()
+    def __init__(self, dues: Dues, link: Link, cursor: int, time_ms: float) -> None:
+        self.cursor, self.time_ms, self.claimed = cursor, time_ms, dues.claimed()
+        self.size, self.final_ms = dues.owed(link)
         self.waited_ms = 0.0

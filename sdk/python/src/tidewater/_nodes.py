@@ -62,12 +62,14 @@ class Nodes:
             link.refresh()
 
     def size(self) -> int:
-        """Returns a size of the feed that an honest node has reached."""
+        """Returns a size of the feed that an honest operator has reached, or the largest that a named node claims."""
         return sorted(link.head.size if link.head else 0 for link in self.links)[-1 - self.faulty]
 
     def final_ms(self) -> float:
-        """Returns a final time that an honest node has reached."""
-        return sorted(link.head.time_ms if link.head else 0 for link in self.links)[-1 - self.faulty]
+        """Returns such a final time. No named node can put it in the future."""
+        skew_ms = self.skew_ms() if self.named else None
+        lead_ms = inf if skew_ms is None else self.clock_ms() - stopwatch() - skew_ms
+        return sorted(min(link.head.time_ms, link.head_at + lead_ms) if link.head else 0 for link in self.links)[-1 - self.faulty]
 
     def shedding(self) -> bool:
         """Reports whether more nodes than can lie say that they shed load."""
@@ -123,9 +125,12 @@ class Nodes:
         return time() * 1000 if self._lead_ms is None else stopwatch() + self._lead_ms
 
     def skew_ms(self) -> float | None:
-        """Returns how far `clock_ms` is ahead of what the connected nodes say, if there are any."""
-        leads = [link.clock.lead_ms for link in self.links if link.head]
-        return self.clock_ms() - stopwatch() - median_high(leads) if leads else None
+        """Returns how far `clock_ms` is ahead of what the connected nodes say, if there are any. Named nodes come with no bound on liars,
+        so no median of theirs is safe, and the nearest to this machine counts."""
+        own_ms, leads = self.clock_ms() - stopwatch(), [link.clock.lead_ms for link in self.links if link.head]
+        if not leads:
+            return None
+        return min((own_ms - lead_ms for lead_ms in leads), key=abs) if self.named else own_ms - median_high(leads)
 
     def round_trip_ms(self) -> float:
         """Returns the median, at most. Connecting takes two or more."""

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from math import inf
 from time import time
 
 from ._bytes import T
@@ -9,6 +10,7 @@ from ._clock import stopwatch
 from ._errors import TidewaterError
 from ._link import Link
 from ._nodes import Nodes
+from ._progress import Dues, Progress
 
 IDLE_PAUSE_S, _ROUND_PAUSE_S = 0.1, 1
 # A reader leaves a follower that has had it for _STALE_MS, and whose last selection is older than that,
@@ -21,7 +23,7 @@ class Rota:
     """Asks one follower at a time, and stays with one that answers."""
 
     def __init__(self, nodes: Nodes) -> None:
-        self._nodes, self._turn = nodes, 0
+        self._nodes, self._turn, self._dues = nodes, 0, Dues(nodes)
         # The follower has been judged from _since, when the reader was at the feed's time _mark. It is now at _reached.
         self._since, self._mark, self._reached = stopwatch(), 0.0, 0.0
 
@@ -37,6 +39,18 @@ class Rota:
             self.leave()
         else:
             self._since, self._mark = stopwatch(), at_ms
+
+    def idle(self, start: int) -> None:
+        """Notes that a follower gave nothing from a position on, and leaves it if the feed has grown."""
+        link = self._nodes.links[self._turn]
+        self._nodes.refresh()
+        if self._dues.owed(link).size > start:
+            self.leave()
+        else:
+            self._dues.check(link, self._dues.claimed(), Progress(start, inf))
+
+    def close(self) -> None:
+        self._dues.close()
 
     async def ask(self, request: Callable[[Link], Awaitable[T]], ending: str = "") -> T:
         """Gives up after a round in which no node could ever do better, and after one in which any gave the code `ending`."""

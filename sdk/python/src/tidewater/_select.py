@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, closing
 from functools import partial
 
 from ._bytes import STAMPS_PER_MS
@@ -25,27 +25,25 @@ async def _fetch(nodes: Nodes, selector: Selector, start: int, link: Link) -> Se
 
 
 async def select(nodes: Nodes, selector: Selector, start: int) -> AsyncGenerator[Selection, None]:
-    followers = Rota(nodes)
-    while True:
-        try:
-            selection = await followers.ask(partial(_fetch, nodes, selector, start), _UNSIGNED)
-        except TidewaterError as error:
-            if error.code != _UNSIGNED:
-                raise
-            began = stopwatch()
-            async with aclosing(Feed(nodes, start, settled=False, check_signatures=False).pages()) as pages:
-                async for page in pages:
-                    start = page.next
-                    yield Selection([found for found in page.entries if selector.matches(found[1])], start, page.entries[-1][0].time)
-                    if stopwatch() - began > _WHOLE_STINT_MS:
-                        break
-            continue
-        if selection.next == start:
-            nodes.refresh()
-            if any(link.head and link.head.size > start for link in nodes.links):  # or the feed is only idle
-                followers.leave()
-            await asyncio.sleep(IDLE_PAUSE_S)
-            continue
-        followers.reach(selection.time / STAMPS_PER_MS)
-        start = selection.next
-        yield selection
+    with closing(Rota(nodes)) as followers:
+        while True:
+            try:
+                selection = await followers.ask(partial(_fetch, nodes, selector, start), _UNSIGNED)
+            except TidewaterError as error:
+                if error.code != _UNSIGNED:
+                    raise
+                began = stopwatch()
+                async with aclosing(Feed(nodes, start, settled=False, check_signatures=False).pages()) as pages:
+                    async for page in pages:
+                        start = page.next
+                        yield Selection([found for found in page.entries if selector.matches(found[1])], start, page.entries[-1][0].time)
+                        if stopwatch() - began > _WHOLE_STINT_MS:
+                            break
+                continue
+            if selection.next == start:
+                followers.idle(start)
+                await asyncio.sleep(IDLE_PAUSE_S)
+                continue
+            followers.reach(selection.time / STAMPS_PER_MS)
+            start = selection.next
+            yield selection
