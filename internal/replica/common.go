@@ -24,6 +24,8 @@ type common struct {
 	seat  seat
 	state State
 	head  protocol.Result // the highest that is known to be final
+	// rations is this pass's: see Rations.
+	rations int
 	// parked says that the relays in the log wait until it is known whether a join will pass over them: see unpark.
 	parked bool
 

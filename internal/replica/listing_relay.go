@@ -21,6 +21,8 @@ const (
 	relayBytes = 512
 	// maxRelays bounds the runs that wait on account of one lane. The sweep takes the rest.
 	maxRelays = 1 << 16
+	// A pass relays maxTurns runs for each of its Rations. The lane and the votes would wait for a whole backlog, as after a join.
+	maxTurns = 1 << 12
 )
 
 // The flags in a run's Relay.
@@ -47,6 +49,8 @@ type relay struct {
 	gate      *gate
 	own       *ownLane
 	forms     *forms
+
+	turns int // that this pass has left
 
 	lines   lines
 	retries retries
@@ -113,6 +117,7 @@ func (rl *relay) noteEntries(lister int, entries []lane.Entry) {
 // moveLines relays the runs whose turn has come.
 func (rl *relay) moveLines() {
 	q := &rl.lines
+	rl.turns = maxTurns * max(rl.rations, 1)
 	if !q.stirred || !rl.own.reporting() || rl.state.leftBehind() {
 		return
 	}
@@ -154,6 +159,9 @@ func (rl *relay) move(line *line, wait protocol.Stamp) progress {
 func (rl *relay) takeTurn(e lane.Entry, of sightings, wait protocol.Stamp) progress {
 	patient := e.Run.Relay&queued != 0
 	switch {
+	case rl.turns <= 0:
+		rl.lines.stirred = true
+		return underway
 	case rl.now.Clock < of.heard+wait: // the doors may still hold frames that were read before then
 		rl.lines.stirred = rl.lines.stirred || wait == 0
 		return underway
@@ -277,6 +285,7 @@ func (rl *relay) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip 
 // take is ownLane.list, and counts what it lists as relayed.
 func (rl *relay) take(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) {
 	before := rl.own.window.Listed()
+	rl.turns--
 	rl.counts.Relayed += uint64(rl.own.list(run, stamp, form, skip))
 	rl.own.forwards.Relayed += rl.own.window.Listed() - before
 }

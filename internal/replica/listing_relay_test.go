@@ -326,3 +326,21 @@ func TestWhatFPlusOneLanesListIsRelayedWhileTheWholeNetworkIsLate(t *testing.T) 
 	c.take(1, pool.Draft(owed).Append([]byte{TagSupply}, pool.Bodies))
 	c.expectLane("A")
 }
+
+// After a join, one pass once relayed seconds of the feed, and the lane stood still meanwhile.
+func TestABacklogOfRelaysIsSpreadOverPasses(t *testing.T) {
+	b := newBench(t).ready()
+	var runs []*pool.Run
+	for _, item := range b.forgeries(0, 2*maxTurns+1) {
+		runs = append(runs, pool.Draft(item))
+	}
+	b.adopt(runs)
+	for lister := 1; lister <= b.Genesis.F()+1; lister++ {
+		b.deliver(lister, b.sealed(lister, pool.Short, runs...))
+	}
+	for _, want := range []int{maxTurns, 2 * maxTurns, len(runs)} {
+		if b.listing.moveLines(); b.listing.own.writer.Unsealed() != want {
+			t.Fatalf("the lane lists %d, want %d", b.listing.own.writer.Unsealed(), want)
+		}
+	}
+}

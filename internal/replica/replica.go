@@ -170,7 +170,7 @@ type Replica struct {
 // of arrival, then the other events.
 func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.exchange.beginPass(now.Since - r.now.Since)
-	r.now = now
+	r.now, r.rations = now, Rations(now.Since-r.now.Since)
 	r.noteState()
 	r.lanes.SetTime(now.Time)
 	if r.started {
