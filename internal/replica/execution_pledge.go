@@ -27,12 +27,6 @@ func (ex *execution) mayBegin(s *step) bool {
 	return !phase.Waits() || phase != join.Restoring && s.block.Height <= ex.pledged
 }
 
-// replaying reports whether pledged blocks have yet to be given their segments, and do not wait for a peer's.
-func (ex *execution) replaying() bool {
-	c := &ex.chain
-	return ex.joining.hollow != nil || c.working && c.ordering < len(c.steps) && c.steps[c.ordering].block.Height <= ex.pledged
-}
-
 // prove takes a verified certificate that came with catch-up, or nil. Its block can then be published, if it is one of the steps.
 func (ex *execution) prove(certificate *protocol.Certificate) {
 	if certificate == nil {

@@ -88,14 +88,13 @@ func (ls *listing) precheck(own []*lane.Segment) {
 
 // awaitsLedger reports whether the lane's restart waits until the ledger shows what became of the old chain. That
 // is nearly all final if the network has gone on, and every peer would have to fetch it again.
-// The restart also drops the old chain's last segments, which a replay must have had first.
 func (sg *signer) awaitsLedger() bool {
 	last := sg.lanes.Latest(sg.Self)
-	if !sg.mustRestart || last == nil || sg.state == Joining {
+	if !sg.mustRestart || last == nil || sg.execution.stuck() || sg.state == Joining {
 		return false
 	}
 	past := last.Frontier + protocol.SpanOf(nearHead)
-	return sg.execution.replaying() || !sg.execution.stuck() && sg.execution.result().Time < past && past <= sg.head.Time
+	return sg.execution.result().Time < past && past <= sg.head.Time
 }
 
 // mayKeepTime says whether the lane can go on through a join, with nothing new in it. With f operators dead the watermark

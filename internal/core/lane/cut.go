@@ -212,6 +212,9 @@ func (l *Lanes) path(lane int, start, end consensus.Tip, holder int) ([]*Segment
 			return nil, consensus.Invalid
 		}
 		s := l.chains[lane].find(height, hash)
+		if s == nil && lane == l.self {
+			s = l.takeBack(height, hash)
+		}
 		if s == nil {
 			l.need(lane, start.Height, height, hash, holder)
 			return nil, consensus.Wait

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,5 +45,26 @@ func TestAVoterThatRestartsKeepsAnOldSegmentOfABlockThatItPrepared(t *testing.T)
 	w.lanes.Prune(&consensus.Block{Cut: final})
 	if _, verdict := w.lanes.Between(final, prepared, 1); verdict != consensus.Valid {
 		t.Error("it dropped a segment of a block that it had prepared")
+	}
+}
+
+// The ledger may order such a block again, after a rewind, and a join would otherwise pass over it.
+func TestARestartOfTheLaneKeepsItsSegmentsOfABlockThatWasVotedFor(t *testing.T) {
+	for _, c := range []struct{ voted, passed, held bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		w := newWorld(t)
+		parent, cut := tips(w.round(nothing, all...)), tips(w.round(nothing, all...))
+		if c.voted && w.lanes.Check(parent, cut, 1) != consensus.Valid {
+			t.Fatal("the cut was meant to be valid")
+		}
+		w.lanes.Abandon()
+		if open, _ := w.lanes.Open(); len(open) > 0 {
+			t.Errorf("%+v: %d segments are still open", c, len(open))
+		}
+		if c.passed {
+			w.lanes.Prune(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Frontier: watermarkOf(cut) + 1}}, len(cut))})
+		}
+		if _, verdict := w.lanes.Between(parent, cut, 1); (verdict == consensus.Valid) != c.held {
+			t.Errorf("%+v: got %v", c, verdict)
+		}
 	}
 }

@@ -40,6 +40,8 @@ type Lanes struct {
 	self   int
 	pool   *pool.Pool
 	chains []chain
+	// abandoned has the own segments that a restart has left, and that are kept for a block.
+	abandoned []*Segment
 
 	standing *standing.Table
 
@@ -169,6 +171,13 @@ func (l *Lanes) Prune(b *consensus.Block) {
 		}, l.release)
 		l.advance(lane)
 	}
+	l.abandoned = slices.DeleteFunc(l.abandoned, func(s *Segment) bool {
+		passed := s.kept < b.Watermark()
+		if passed {
+			l.release(s)
+		}
+		return passed
+	})
 	l.renewRentals()
 }
 
@@ -183,10 +192,30 @@ func (l *Lanes) PruneArrivals(limit, checkpoint protocol.Stamp) {
 	l.renewRentals()
 }
 
-// Abandon forgets the own segments that no final cut has reached, before a restart.
+// Abandon takes the own segments that no final cut has reached out of the lane, before a restart.
+// Those that are kept for a block are set aside, in case that is checked or ordered again.
 func (l *Lanes) Abandon() {
 	c := &l.chains[l.self]
-	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
+	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, func(s *Segment) {
+		if s.kept > 0 {
+			l.abandoned = append(l.abandoned, s)
+		} else {
+			l.release(s)
+		}
+	})
+}
+
+// takeBack returns an abandoned segment to the own lane, or returns nil.
+func (l *Lanes) takeBack(height uint64, hash protocol.Hash) *Segment {
+	i := slices.IndexFunc(l.abandoned, func(s *Segment) bool { return s.Height == height && s.Hash == hash })
+	if i < 0 {
+		return nil
+	}
+	s := l.abandoned[i]
+	l.abandoned = slices.Delete(l.abandoned, i, i+1)
+	l.chains[l.self].insert(s)
+	l.advance(l.self)
+	return s
 }
 
 // rent keeps a segment's runs in the pool, and leaves it only their seats.
@@ -240,6 +269,7 @@ func (l *Lanes) All() iter.Seq[*Segment] {
 				}
 			}
 		}
+		slices.Values(l.abandoned)(yield)
 	}
 }
 
