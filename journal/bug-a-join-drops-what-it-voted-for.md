@@ -20,4 +20,4 @@ A start keeps all that it holds up to the tips of the blocks in its log.
 ## A lane's restart loses nothing
 
 A restart drops the author's own segments that no final cut has taken, though a certified block may need them. That block's other voters have them in their logs.
-They are a quorum less the author, so at least 9 of 21 or 2 of 5 are honest, and they now keep them. The author fetches them back, which costs it time. So that was left as it is.
+They are a quorum less the author, so at least 9 of 21 or 2 of 5 are honest, and they now keep them. The author fetches them back, which costs it time. So that was left as it was, until [it did matter](bug-a-lanes-restart-starved-a-replay.md).
