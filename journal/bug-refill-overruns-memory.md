@@ -28,4 +28,4 @@ With 4 GiB and eight cores, four copies now run at once in place of eight. That 
 
 ## What is left
 
-Mending a bucket from other nodes' doors still reads one copy under the fixed limit of 192 MiB, and an upload has its fixed 32 MiB.
+An upload to a bucket, and the parcel that mends one, still have a fixed 32 MiB each.

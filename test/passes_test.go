@@ -27,6 +27,29 @@ func (n *network) nameIssuers(t *testing.T, key string, operators ...int) {
 	}
 }
 
+func TestIssuersStandThoughAllOperatorsRestartWithoutTheirFiles(t *testing.T) {
+	t.Parallel()
+	n, issuer := startNetworkOf(t, 5), protocol.GenerateKey().Public().String()
+	n.nameIssuers(t, issuer, 0, 1, 2, 3, 4)
+	for operator := range 5 {
+		eventually(t, "it has read its file", func() bool {
+			_, err := os.Stat(filepath.Join(n.Dir(operator), "operator.key.issuers"))
+			return err == nil
+		})
+	}
+	for operator := range 5 {
+		n.Kill(operator)
+		must(t, os.Remove(filepath.Join(n.Dir(operator), "issuers.toml")))
+	}
+	for operator := range 5 {
+		must(t, n.Start(operator))
+	}
+	for operator := range 5 {
+		must(t, n.WaitReady(within(t), operator))
+	}
+	n.awaitIssuer(t, issuer)
+}
+
 const pastFree = 200
 
 func (n *network) awaitIssuer(t *testing.T, key string) {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/wal"
 	"tidewater/internal/wait"
+	"tidewater/protocol"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 // reportKeeper fetches the reports of the blocks whose feed the follower has.
 type reportKeeper struct {
 	*follower
+	start  *protocol.Proven // the oldest page, once there is one
+	first  uint64
 	absent catchup.Ranges // what no upstream node gave, lately
 	// heard is when reports last came, or their lack was last logged.
 	heard time.Duration
@@ -51,7 +54,7 @@ func (f *follower) keepReports(ctx context.Context) error {
 		if !wait.Sleep(ctx, reportsLag) {
 			return nil
 		}
-		first := f.firstBlock()
+		first := k.firstBlock()
 		if head == nil || first == 0 {
 			continue
 		}
@@ -69,30 +72,27 @@ func (f *follower) keepReports(ctx context.Context) error {
 				return err
 			}
 		}
-		if done {
+		if done && k.firstBlock() == first {
 			wait.Sleep(ctx, reportsInterval-reportsLag)
 		}
 	}
 }
 
-// firstBlock returns that of config.From, or 0 until that is known.
-func (f *follower) firstBlock() uint64 {
-	f.lack.mu.Lock()
-	first := f.lack.due.From
-	f.lack.mu.Unlock()
-	if first != 0 {
-		return first
-	} else if first = 1; f.config.From > 0 {
-		page, err := f.archive.ReadAsStored(archive.Range{From: f.firstHeld(), To: f.archive.Size()}, 0)
-		if err != nil {
-			return 0
+// firstBlock returns that of the oldest position, as far as that is known, or else 0. It goes back as reports come.
+func (k *reportKeeper) firstBlock() uint64 {
+	first := uint64(1)
+	if k.config.From > 0 {
+		if k.start == nil {
+			if k.start, _ = k.archive.ReadAsStored(archive.Range{From: k.firstHeld(), To: k.archive.Size()}, 0); k.start == nil {
+				return 0
+			}
 		}
-		first = page.Certificate.Result.Height
+		first = k.reports.Earlier(cmp.Or(k.first, k.start.Certificate.Result.Height), k.start.Entries[0])
 	}
-	f.bucket.StartAt(first)
-	f.lack.mu.Lock()
-	defer f.lack.mu.Unlock()
-	f.lack.due = archive.Range{From: first, To: max(first, f.lack.due.To)}
+	k.bucket.StartAt(first)
+	k.lack.mu.Lock()
+	defer k.lack.mu.Unlock()
+	k.first, k.lack.due.From = first, first
 	return first
 }
 

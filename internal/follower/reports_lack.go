@@ -13,7 +13,7 @@ import (
 // reportsLack is what the follower needs to tell which reports it ought to hold, and does not.
 type reportsLack struct {
 	mu sync.Mutex
-	// due leaves out the newest blocks, whose reports always trail the feed.
+	// due leaves out the newest blocks, whose reports always trail the feed. It is from 0 until the first is known.
 	due       archive.Range
 	unoffered catchup.Ranges // No upstream node gave these when last asked.
 }
@@ -37,7 +37,7 @@ func (f *follower) lackingReports() (fetching, lost catchup.Ranges) {
 	f.lack.mu.Lock()
 	defer f.lack.mu.Unlock()
 	holes := f.reports.Mending()
-	if f.lack.due.From < f.lack.due.To {
+	if 0 < f.lack.due.From && f.lack.due.From < f.lack.due.To {
 		holes = f.reports.Want(f.lack.due)
 	}
 	return holes.Without(f.lack.unoffered), holes.Within(f.lack.unoffered)
@@ -49,7 +49,7 @@ func (f *follower) watchReports(ctx context.Context) {
 	var logged uint64
 	wait.Every(ctx, judgeInterval, func() {
 		head := f.archive.Head()
-		if head == nil || f.firstBlock() == 0 {
+		if head == nil {
 			return
 		}
 		heads = append(heads, head.Result)

@@ -75,6 +75,7 @@ type Bucket struct {
 	reports    *catchup.Reports // Nil at a follower that keeps none.
 	firstBlock atomic.Uint64
 	secret     secret
+	newSecret  bool // The folder has had no bucket before this start.
 	writers    *writers
 	index      *index
 	chunks     *chunks
@@ -93,6 +94,7 @@ type Bucket struct {
 	forgone       cover
 	caughtUpAt    time.Time
 	entrusted     entrusted
+	forgave       bool  // The record was deleted, and the place's origin has not been replaced since.
 	unfilled      cover // The holes for which the last refill found nothing more.
 
 	// Each of these belongs to one job.
@@ -124,12 +126,14 @@ func (b *Bucket) Attach(ctx context.Context, feed *archive.Archive, reports *cat
 		return
 	}
 	var err error
-	if b.secret, err = loadSecret(b.FS, b.Dir); err != nil {
+	if b.secret, b.newSecret, err = loadSecret(b.FS, b.Dir); err != nil {
 		b.Logger.Warn("the bucket's seal cannot be read or saved, so some volumes will be uploaded twice", "error", err)
 	}
 	b.writers, b.feed, b.reports = loadWriters(b.FS, b.Dir, b.secret), feed, reports
 	_ = b.loadEntrusted() // Each save tries again, and says why it cannot.
-	b.pledge()
+	if b.pledge(); b.newSecret {
+		_ = b.saveEntrusted() // or the next start would think that it had been deleted
+	}
 	feed.SetRelease(func(floor wal.Floor) bool { return b.release(ctx, floor) })
 	if err := b.relieve(ctx); err != nil {
 		b.failed(ctx, "make room on a full disk", err)

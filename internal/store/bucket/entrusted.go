@@ -19,7 +19,7 @@ const (
 	entrustedFile     = "entrusted"
 	maxEntrustedBytes = 1 << 20
 
-	// The record's lists have the names of the axes, those with dueSuffix or doubtedSuffix, and scrubbedList.
+	// The record's lists have the names of the axes, those with dueSuffix or doubtedSuffix, scrubbedList and heirList.
 	dueSuffix     = " due"
 	doubtedSuffix = " doubted"
 	scrubbedList  = "scrubbed"
@@ -52,7 +52,11 @@ func (b *Bucket) loadEntrusted() error {
 	for _, by := range axes {
 		*by.in(&b.doubted) = catchup.Union(slices.Concat(*by.in(&b.doubted), stored[by.name+doubtedSuffix]))
 	}
-	b.loaded = true
+	if b.loaded = true; b.newSecret {
+		b.record(heirList, catchup.Ranges{{To: 1}})
+	} else if absent {
+		b.forgave = true
+	}
 	return nil
 }
 

@@ -100,9 +100,12 @@ func (x *index) acquit(v volume) {
 
 // lists asks the place itself whether it has a volume, at its size.
 func (x *index) lists(ctx context.Context, v volume) (bool, error) {
-	name := x.nameOf(v)
-	objects, err := x.place.List(ctx, x.prefix, name[:len(name)-1], 1)
-	return err == nil && len(objects) > 0 && objects[0] == Object{name, v.bytes}, err
+	return x.has(ctx, Object{x.nameOf(v), v.bytes})
+}
+
+func (x *index) has(ctx context.Context, o Object) (bool, error) {
+	objects, err := x.place.List(ctx, x.prefix, o.Name[:len(o.Name)-1], 1)
+	return err == nil && len(objects) > 0 && objects[0] == o, err
 }
 
 func (x *index) parse(o Object) (v volume, ok bool) {

@@ -112,7 +112,7 @@ func (b *Bucket) mendGap(ctx context.Context, upstream Upstream, by axis, gap *a
 	if rest := (catchup.Ranges{*gap}).Without(by.claimed(b.index.usable(p.volumes))); len(rest) > 0 {
 		gap.To = rest[0].To
 	}
-	parcel, fetch := &catchup.Parcel{Genesis: b.Genesis, Room: min(int(b.volumeBytes()), catchup.MaxParcelBytes)}, fetchPositions
+	parcel, fetch := &catchup.Parcel{Genesis: b.Genesis, Memory: b.Memory, Room: min(int(b.volumeBytes()), catchup.MaxParcelBytes)}, fetchPositions
 	if by.name == byBlock.name {
 		fetch = fetchBlocks
 	}

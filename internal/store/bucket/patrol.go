@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"time"
 
 	"tidewater/internal/store/catchup"
 )
@@ -11,6 +12,12 @@ type patrol struct {
 	after    string // Empty before the first page.
 	expected cover  // What the place had when the pass began, and no name has claimed since.
 	bytes    int64
+	// recalls says that the node knew what is due when the pass began.
+	recalls bool
+
+	// origin is the node's own, when it last saw to the place's.
+	origin   origin
+	originAt time.Time
 }
 
 // Patrol looks through the next page of names, and after the last knows what the place has lost.
@@ -18,8 +25,9 @@ type patrol struct {
 func (b *Bucket) Patrol(ctx context.Context) error {
 	pass := &b.patrol
 	if b.pledge(); pass.after == "" {
+		_, pass.recalls = b.dueFrom()
 		b.mu.Lock()
-		*pass = patrol{after: b.index.prefix, expected: b.listed}
+		pass.after, pass.expected, pass.bytes = b.index.prefix, b.listed, 0
 		for _, by := range axes {
 			for _, r := range b.entrusted[by.name].Without(*by.in(&b.doubted)) {
 				*by.in(&pass.expected) = by.in(&pass.expected).With(r)
@@ -41,7 +49,9 @@ func (b *Bucket) Patrol(ctx context.Context) error {
 		pass.after = ""
 		b.stored.Store(pass.bytes)
 		b.foundLost(pass.expected)
-		b.patrolled.Store(true)
+		if b.patrolled.Store(true); pass.recalls {
+			return b.keepOrigin(ctx)
+		}
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 
@@ -29,7 +30,9 @@ func (p *throttled) ReadAt(ctx context.Context, name string, data []byte, offset
 }
 
 func (p *throttled) Put(ctx context.Context, name string, write func(io.Writer) error) error {
-	p.fresh[name] = true
+	if strings.HasSuffix(name, ".volume") {
+		p.fresh[name] = true
+	}
 	return p.Memory.Put(ctx, name, write)
 }
 

@@ -24,14 +24,14 @@ const (
 type secret []byte
 
 // loadSecret makes a new secret if the folder has none. With an error, it is one for this run alone.
-func loadSecret(fsys disk.FS, dir string) (secret, error) {
+func loadSecret(fsys disk.FS, dir string) (_ secret, isNew bool, _ error) {
 	path, made := filepath.Join(dir, secretFile), []byte(rand.Text())
 	if stored, err := disk.ReadFile(fsys, path, 1024); err == nil && len(stored) >= len(made) && stored[0] != 0 { // A bad sector reads as zeros.
-		return stored, nil
+		return stored, false, nil
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrTooLong) {
-		return made, err
+		return made, false, err
 	}
-	return made, disk.Replace(fsys, path, func(w io.Writer) error { _, err := w.Write(made); return err })
+	return made, true, disk.Replace(fsys, path, func(w io.Writer) error { _, err := w.Write(made); return err })
 }
 
 func (s secret) sealer(name string) hash.Hash {

@@ -20,6 +20,8 @@ const (
 // Parcel gathers in memory either a run of positions or a run of blocks, for a volume that goes past the disk.
 type Parcel struct {
 	Genesis *protocol.Genesis
+	// Memory is the node's setting, of which a copy takes a share.
+	Memory int64
 	// Room is how many more bytes it takes.
 	Room              int
 	Positions, Blocks archive.Range
@@ -47,7 +49,7 @@ func (p *Parcel) AddPage(page *protocol.Proven, end uint64) error {
 
 // AddCopy takes the first run that a copy proves of some blocks, up to a certificate. See history.Importer for strict.
 func (p *Parcel) AddCopy(source io.Reader, blocks archive.Range, strict bool) error {
-	importer := history.Importer{Genesis: p.Genesis, From: blocks.From, To: math.MaxUint64, Strict: strict, Gaps: 1,
+	importer := history.Importer{Genesis: p.Genesis, From: blocks.From, To: math.MaxUint64, Strict: strict, Gaps: 1, Room: copyMemoryOf(p.Memory).largest,
 		Final: func(*consensus.Block) bool { return false }, Store: func(bundle []byte) error { return p.addBundle(bundle, blocks.To) }}
 	return importer.Import(source)
 }

@@ -88,7 +88,7 @@ type partner struct {
 
 // NewExchange returns an Exchange, which works while Run does.
 func NewExchange(config ExchangeConfig) *Exchange {
-	memory := config.Reports.copyMemory()
+	memory := copyMemoryOf(config.Reports.Memory)
 	x := &Exchange{ExchangeConfig: config, began: time.Now(), partners: make([]partner, config.Reports.genesis.N()),
 		copying: make(chan struct{}, maxCopies), fetching: make(chan struct{}, memory.atOnce), enlarged: make(chan struct{}, 1), memory: memory,
 		limiter: rate.NewLimiter(0, firstCopyWindow*chunkBytes), copyBytes: history.MaxCopyBytes}

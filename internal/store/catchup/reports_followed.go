@@ -18,6 +18,8 @@ const maxGaps = 4
 type Followed struct {
 	*Reports
 	store func(bundle []byte, blocks []history.Block) error
+	// examined is the oldest block, when Earlier last read it.
+	examined uint64
 }
 
 // OpenFollowed is OpenReports for a follower.
@@ -27,7 +29,7 @@ func OpenFollowed(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLo
 	r.loadVolumes(nil)
 	r.top = max(hull(r.held).To, hull(r.damaged).To, 1) - 1
 	feed.SetReports(r)
-	return &Followed{r, r.decodedStorer(0, feed.SecureBundle)}
+	return &Followed{Reports: r, store: r.decodedStorer(0, feed.SecureBundle)}
 }
 
 // Want says that the follower has the feed of some blocks, and returns the holes that are worth filling.
@@ -43,6 +45,26 @@ func (f *Followed) Last() uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return max(hull(f.held).To, 1) - 1
+}
+
+// Earlier takes a block that is not before an entry's own, and returns the one from which to want reports instead.
+// A certificate may be that of any later block. So it goes back in steps, until it holds a block whose parent is older than the entry.
+// Calls must not overlap.
+func (f *Followed) Earlier(first uint64, entry protocol.Entry) uint64 {
+	oldest := f.Held().Hull().From
+	if oldest == f.examined {
+		return first
+	}
+	_ = f.Walk(oldest, oldest, func(b history.Block) error { // After a failure it is asked again.
+		f.examined = oldest
+		if lead := b.Parent.Watermark() - entry.Time.WholeMilliseconds(); lead < 0 {
+			first = oldest
+		} else if oldest <= first {
+			first = oldest - min(oldest-1, uint64(lead/f.genesis.Latest().Params.Tick)+1, mostCopyBlocks)
+		}
+		return nil
+	})
+	return first
 }
 
 // Overdue reports whether the draft has blocks in the older half of the window.
@@ -62,7 +84,7 @@ func (f *Followed) Overdue() bool {
 func (f *Followed) Import(source io.Reader, blocks archive.Range, strict bool) (stored bool, err error) {
 	var importer history.Importer
 	importer = history.Importer{Genesis: f.genesis, From: blocks.From, To: blocks.To - 1, Final: f.precedesHeld, Strict: strict, Gaps: maxGaps,
-		Room: f.copyMemory().largest,
+		Room: copyMemoryOf(f.Memory).largest,
 		Store: func(bundle []byte) error {
 			err := f.store(bundle, importer.Decoded())
 			stored = stored || err == nil

@@ -38,3 +38,28 @@ func TestAFollowerKeepsEveryReportThroughPowerCuts(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerFindsItsFirstBlockThoughACertificateNamesALaterOne(t *testing.T) {
+	p := newPast(40, 5)
+	const own = 12
+	for _, claimed := range []uint64{own, own + 1, 40} {
+		h := newHolder(t, p.Genesis, 0, nil)
+		f, first := OpenFollowed(h.log, h.feed, p.Genesis, func(_, _ uint64) {}), claimed
+		for range 3 {
+			for _, hole := range f.Want(span{From: first, To: 41}) {
+				var data bytes.Buffer
+				out := history.NewCopier(&data)
+				for _, b := range p.blocks[hole.From-1 : hole.To-1] {
+					check(t, out.Write(b))
+				}
+				check(t, out.Close())
+				_, err := f.Import(&data, hole, true)
+				check(t, err)
+			}
+			first = f.Earlier(first, p.pages[own-1].Entries[2])
+		}
+		if err := f.Lacks(own, 40); err != nil || claimed == own && first != own {
+			t.Errorf("under the certificate of block %d it wants blocks from %d on: %v", claimed, first, err)
+		}
+	}
+}

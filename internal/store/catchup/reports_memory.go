@@ -27,8 +27,8 @@ type copyMemory struct {
 	window  int // The pieces on their way, of each.
 }
 
-func (r *Reports) copyMemory() copyMemory {
-	all := int(cmp.Or(r.Memory, usualMemory) / refillParts)
+func copyMemoryOf(memory int64) copyMemory {
+	all := int(cmp.Or(memory, usualMemory) / refillParts)
 	atOnce := max(min(tune.Cores(), all/history.FullRoom), 2)
 	room := max(all/atOnce-copyOverhead, leastRoom)
 	return copyMemory{atOnce: atOnce, room: room, largest: max(all, room), window: min(max(room/16/chunkBytes, firstCopyWindow), copyWindow)}

@@ -70,7 +70,7 @@ func (r *Reports) Fill(ctx context.Context, v *Volume, turns *spare.Turns) error
 	if err := stint.Work(ctx); err != nil {
 		return err
 	}
-	return errors.Join(v.prove(r.missing(), r.copyMemory().room, r.precedesHeld, func(bundle []byte) error { return cmp.Or(store(bundle), stint.Work(ctx)) }), r.sealIfWhole())
+	return errors.Join(v.prove(r.missing(), copyMemoryOf(r.Memory).room, r.precedesHeld, func(bundle []byte) error { return cmp.Or(store(bundle), stint.Work(ctx)) }), r.sealIfWhole())
 }
 
 // prove checks what the volume has of some blocks as if it were a peer's copy.
