@@ -115,7 +115,7 @@ func TestAFlippedBitInAnyFileGivesTheSameResultsOrARefusalByName(t *testing.T) {
 	for _, payload := range [][]byte{granted, revoked, nil} {
 		s := newSums(sound, nil, small)
 		must(0, s.open())
-		must(0, s.feed(int(s.Next())+20, usualCall))
+		must(0, errors.Join(s.feed(int(s.Next())+20, usualCall), s.Sync()))
 		must(s.send(desk, payload))
 		must(0, s.Close())
 	}

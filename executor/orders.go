@@ -99,9 +99,9 @@ type Orders[T any] struct {
 	waiting  *flat.Queue[waiter]
 	early    earlyCancels
 	switches switches
-	// firstCancels has the place in waiting of each doomed taker's first cancel, plus popped. Neither is saved.
-	firstCancels map[flat.Ref]int
-	popped       int
+	// firstCancels has the place in waiting of each doomed taker's first cancel, plus popped. It is by Ref, and neither is saved.
+	firstCancels []uint32
+	popped       uint32
 }
 
 // NewOrders declares the executor's one table of orders. Call it before Open, which reports any mistake.
@@ -109,7 +109,7 @@ func NewOrders[T any](x *Executor, config OrdersConfig[T]) *Orders[T] {
 	config.Limit, config.Delay = cmp.Or(config.Limit, defaultOrders), cmp.Or(config.Delay, defaultDelay)
 	store := x.declare()
 	o := &Orders[T]{
-		x: x, config: config, firstCancels: map[flat.Ref]int{},
+		x: x, config: config,
 		open:     flat.NewPool[Order[T]](store, "executor/orders", config.Limit),
 		accounts: flat.NewMap[protocol.PublicKey, account](store, "executor/accounts", 2*config.Limit+x.config.Keys),
 		waiting:  flat.NewQueue[waiter](store, "executor/takers", 2*maxWaiting),
@@ -238,9 +238,6 @@ func (o *Orders[T]) Close(order *Order[T]) {
 			o.open.At(order.twin).isTwin = false
 			o.byNonce.Add(hash, order.twin)
 		}
-	}
-	if order.doomed {
-		delete(o.firstCancels, order.id)
 	}
 	o.unlist(order)
 	o.dropIfIdle(order.account)

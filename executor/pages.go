@@ -29,21 +29,25 @@ var native = binary.NativeEndian
 
 // pages is a walk through a bbolt file.
 type pages struct {
-	file io.ReaderAt
-	size uint64
-	seen []bool
+	file    io.ReaderAt
+	size    uint64
+	seen    []bool
+	records int
+	// room is for the page that is being read at each depth.
+	room [maxDepth + 2][]byte
 }
 
 // checkPages makes sure that a file's pages form a tree in which each key can be found, and that none of them is listed as free.
-func checkPages(path string) error {
+// It returns how many records they have.
+func checkPages(path string) (records int, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	size, meta := uint64(os.Getpagesize()), readMeta(file, 0)
 	if meta != nil {
@@ -53,13 +57,14 @@ func checkPages(path string) error {
 		meta = other // a power cut may have torn one
 	}
 	if meta == nil || size < pageHead+metaBytes || native.Uint64(meta[40:]) > uint64(info.Size())/size {
-		return ErrDamaged
+		return 0, ErrDamaged
 	}
-	p := pages{file, size, make([]bool, native.Uint64(meta[40:]))}
+	p := pages{file: file, size: size, seen: make([]bool, native.Uint64(meta[40:]))}
 	if err := p.checkFree(native.Uint64(meta[32:])); err != nil {
-		return err
+		return 0, err
 	}
-	return p.checkTree(native.Uint64(meta[16:]), nil, 0)
+	err = p.checkTree(native.Uint64(meta[16:]), nil, 0)
+	return p.records, err
 }
 
 // readMeta returns nil for a meta page that is not sound.
@@ -84,8 +89,8 @@ func (p *pages) claim(id uint64) error {
 }
 
 // read claims a page and its further ones, and returns them.
-func (p *pages) read(id uint64) ([]byte, error) {
-	var all []byte
+func (p *pages) read(id uint64, depth int) ([]byte, error) {
+	all := p.room[depth][:0]
 	for next, last := id, id; next <= last; next++ {
 		if err := p.claim(next); err != nil {
 			return nil, err
@@ -98,11 +103,12 @@ func (p *pages) read(id uint64) ([]byte, error) {
 			return nil, damagedPage(id)
 		}
 	}
+	p.room[depth] = all
 	return all, nil
 }
 
 func (p *pages) checkFree(id uint64) error {
-	page, err := p.read(id)
+	page, err := p.read(id, 0)
 	if err != nil {
 		return err
 	}
@@ -121,7 +127,7 @@ func (p *pages) checkFree(id uint64) error {
 
 // checkTree checks a page and all below it. It must begin with the key first, unless that is nil.
 func (p *pages) checkTree(id uint64, first []byte, depth int) error {
-	page, err := p.read(id)
+	page, err := p.read(id, depth)
 	if err != nil {
 		return err
 	}
@@ -148,6 +154,7 @@ func (p *pages) checkElements(id uint64, page, first []byte, depth int) error {
 		case kind == branchPage:
 			err = p.checkTree(native.Uint64(e[8:]), key, depth+1)
 		case field(0) == 0: // a record, which has its own checksum
+			p.records++
 		case len(value) >= bucketHead && native.Uint64(value) != 0:
 			err = p.checkTree(native.Uint64(value), nil, depth+1)
 		case len(value) >= bucketHead+pageHead && native.Uint16(value[bucketHead+8:]) == leafPage:

@@ -35,8 +35,8 @@ type nameHash [3]uint32
 
 var nameSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func hashName(name string) nameHash {
-	first, second := maphash.String(nameSeeds[0], name), maphash.String(nameSeeds[1], name)
+func hashName(name []byte) nameHash {
+	first, second := maphash.Bytes(nameSeeds[0], name), maphash.Bytes(nameSeeds[1], name)
 	return nameHash{uint32(first), uint32(first >> 32), uint32(second)}
 }
 
@@ -75,7 +75,7 @@ func (s *shelf) open(path string, records map[string][]byte, sum uint32) (count 
 			return 0, err
 		}
 	}
-	if err := checkPages(path); err != nil {
+	if count, err = checkPages(path); err != nil {
 		return 0, err
 	}
 	if err := guarded(func() (err error) {
@@ -87,11 +87,11 @@ func (s *shelf) open(path string, records map[string][]byte, sum uint32) (count 
 	if err := s.put(records); err != nil {
 		return 0, err
 	}
-	s.sums, s.total = map[nameHash]uint32{}, 0
+	s.sums, s.total = make(map[nameHash]uint32, count), 0
 	err = s.view(func(bucket *bbolt.Bucket) error {
 		return bucket.ForEach(func(name, stored []byte) error {
 			record, err := unseal(name, stored)
-			s.note(string(name), record)
+			s.note(name, record)
 			return err
 		})
 	})
@@ -101,8 +101,8 @@ func (s *shelf) open(path string, records map[string][]byte, sum uint32) (count 
 	return len(s.sums), err
 }
 
-func (s *shelf) note(name string, record []byte) {
-	hash, sum := hashName(name), checksum([]byte(name), record)
+func (s *shelf) note(name, record []byte) {
+	hash, sum := hashName(name), checksum(name, record)
 	s.total += sum - s.sums[hash]
 	s.sums[hash] = sum
 }
@@ -110,7 +110,7 @@ func (s *shelf) note(name string, record []byte) {
 // take makes records the shelf's, before they are put in its file. It returns the sum of all.
 func (s *shelf) take(records map[string][]byte) uint32 {
 	for name, record := range records {
-		s.note(name, record)
+		s.note([]byte(name), record)
 	}
 	s.saving = records
 	return s.total
@@ -132,7 +132,7 @@ func (s *shelf) Get(name string) []byte {
 	if record := s.saving[name]; record != nil {
 		return record
 	}
-	sum, has := s.sums[hashName(name)]
+	sum, has := s.sums[hashName([]byte(name))]
 	if !has {
 		return nil
 	}

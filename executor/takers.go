@@ -45,9 +45,15 @@ func (o *Orders[T]) Hold(order *Order[T]) error {
 // doom makes the cancel of a held taker wait behind it, so that a taker cannot back out.
 func (o *Orders[T]) doom(order *Order[T]) {
 	if !order.doomed {
-		order.doomed, o.firstCancels[order.id] = true, o.popped+o.waiting.Len()
+		order.doomed = true
+		o.setFirstCancel(order.id, o.waiting.Len())
 	}
 	o.waiting.Push(waiter{Time: o.x.cause.time, Position: o.x.cause.position, Name: order.Name})
+}
+
+func (o *Orders[T]) setFirstCancel(taker flat.Ref, place int) {
+	o.firstCancels = append(o.firstCancels, make([]uint32, max(int(taker)+1-len(o.firstCancels), 0))...)
+	o.firstCancels[taker] = o.popped + uint32(place)
 }
 
 // findFirstCancels rebuilds firstCancels from the queue.
@@ -56,7 +62,7 @@ func (o *Orders[T]) findFirstCancels() {
 	for i := range o.waiting.Len() {
 		if w := o.waiting.Peek(i); w.Taker == 0 {
 			if taker := doomed[w.Name]; taker != 0 {
-				o.firstCancels[taker] = i
+				o.setFirstCancel(taker, i)
 				delete(doomed, w.Name)
 			}
 		} else if order := o.heldBy(w); order != nil && order.doomed {
@@ -136,8 +142,8 @@ func (o *Orders[T]) release(w waiter) {
 
 // cancelRest cancels what is left of a released taker. It is now a resting order, whose cancel goes before all the takers that still wait.
 func (o *Orders[T]) cancelRest(order *Order[T]) {
-	first := o.waiting.At(o.firstCancels[order.id] - o.popped)
-	if delete(o.firstCancels, order.id); o.x.NewRules() {
+	if o.x.NewRules() {
+		first := o.waiting.At(int(o.firstCancels[order.id] - o.popped))
 		first.Taker, o.x.cause = served, cause{first.Position, first.Time}
 		o.cancel(order)
 	}

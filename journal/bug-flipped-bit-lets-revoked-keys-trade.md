@@ -10,6 +10,6 @@
 
 bbolt's own `Check` was no use: it recurses through the same links, on a goroutine whose panic cannot be caught.
 
-**Cost.** Up to 40 bytes of memory for each record, and a second pass over the file at each start. A link that is damaged into a loop while the venue runs can still crash it. The next start then names the file. `events.log` has no checksum, since nothing reads it back.
+**Cost.** Up to 40 bytes of memory for each record, and a second pass over the file at each start. Opening 2 million records took 580 and 700 ns for each, against 180 to 210 before. A new buffer for each page and a map that grew had made that 1,000. A link that is damaged into a loop while the venue runs can still crash it. The next start then names the file. `events.log` has no checksum, since nothing reads it back.
 
 **Test.** `TestNoFlippedBitOfAPagesHeadChangesTheGrants`, `TestDamageToAnOpenShelfHidesNoRecord`, `TestAFlippedBitInAnyFileGivesTheSameResultsOrARefusalByName` and `FuzzAShelfThatOpensHasItsRecords`.

@@ -8,13 +8,14 @@
 
 **Fix.** What is left of a cancelled taker is cancelled as soon as it is released. In the book, it trades only with orders from before it. The cancel's place in the queue is found through an index that is not saved, so the tables' layout is unchanged.
 
-**What is left.** A bid that comes at 180 ms is taken at 200 ms, so a cancel at 240 ms is late (`TestAHeldQuoteTakesALaterOrderWhenItsOwnDelayEnds`). Of two orders that cross, one must be bound first. Two cures were argued, and both are worse:
+**What is left.** A bid that comes at 180 ms is taken at 200 ms, so a cancel at 240 ms is late (`TestAHeldQuoteTakesALaterOrderWhenItsOwnDelayEnds`). Of two orders that cross, one must be bound first. Three cures were argued, and none was built:
 
 - Hold every order that crosses a held one. Any new quote that meets a waiting taker then cannot be cancelled, which is the usual case.
 - Hold the rest again until the later order's delay has ended. A taker then never trades with a maker that replaces its quote every 100 ms.
+- Rest what is left, and take the later orders off the book for one delay. Both sides could then cancel in time. But any held order could hide new quotes from other takers, and a taker that meets a replaced quote, which is common, would wait twice. This is the one to try next.
 
 A maker that never wants to take needs an order that is refused if it crosses. The book has none.
 
-**Cost.** It is one of [the new rules](changing-a-venues-rules.md). A trader can now withdraw a held order from makers that came after it. Those are protected by its delay as before.
+**Cost.** It is one of [the new rules](changing-a-venues-rules.md). A trader can now withdraw a held order from makers that came after it. Those are protected by its delay as before. With that index as a Go map, the book of 2,000 accounts lost a tenth of its speed. As a slice it took 1.09 to 1.31 million calls a second, against 1.17 to 1.37 million for 0.7.0, in four alternating runs on three busy cores. With 2 million accounts, both varied from 0.5 to 1.1 million, and neither led.
 
 **Test.** `TestNoTakerBeatsACancel` is a seeded property over orders, four delays, lags, `cancel all`, switches and restarts. `TestTheRestOfACancelledTakerIsCancelledOnce` has the tester's case.
