@@ -63,8 +63,21 @@ func (o *outlet) queueGrant(s *Stream, grant *deskapi.Grant) {
 	o.queueAdvised(s, s.session.state.Load())
 }
 
-// withinAllowance reports whether a frame is, and if so charges for it.
+// withinAllowance reports whether a frame is, and if so charges for it. A stream that forwards has many traders, so
+// each has room of its own there for the cancels of what it has sent. No other stream can spend that with a forgery.
 func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
+	within, reprieves := s.metered(f, submit), s.session.door.reprieves
+	switch {
+	case !f.bundled || !submit.Forward:
+	case within:
+		reprieves.Earn(uint64(s.id), s.allowance.meter == nil, protocol.Unit(submit.Bundle))
+	case s.allowance.limit.Load() == 0:
+		return reprieves.Spend(uint64(s.id), submit.Bundle, &f.id)
+	}
+	return within
+}
+
+func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 	a := &s.allowance
 	rate := math.Float32frombits(a.rate.Load())
 	switch {

@@ -2,12 +2,11 @@ package door_test
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/door/admit"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -109,16 +108,72 @@ func TestAConnectionsAllowanceGoesToItsCancelsFirst(t *testing.T) {
 	}
 }
 
-// A door checks no signature first, so it cannot tell a follower's traders from its flood.
+// forwards sends a bundle as a follower does, and reports whether it is admitted.
+func (s *shedder) forwards(w *wire, b protocol.Bundle) bool {
+	w.say(&protocol.SubmitBundle{Forward: true, Bundle: b})
+	w.run()
+	admitted, _ := s.taken()
+	return slices.Contains(admitted, idOf(b))
+}
+
+// rest has an order take a position.
+func (s *shedder) rest(order protocol.Bundle) {
+	s.SealUnits(protocol.Unit(order))
+	s.pass(admit.Interval)
+}
+
 func TestAFloodOnItsConnectionCostsARestingOrderNoCancel(t *testing.T) {
-	s := newShedder(t, flooded)
-	w := s.granted(1)
-	for range 300 {
-		w.send(s.urgent(0, 1, nil))
+	s := newShedder(t, calm)
+	w := s.dial(1)
+	for account := range uint64(20) {
+		order := s.sign(1000+account, 1, nil)
+		if !s.forwards(w, order) {
+			t.Fatal("an order is refused")
+		}
+		s.rest(order)
 	}
-	var seen error
-	if !s.admits(w, s.urgent(1000, 1, nil)) {
-		seen = errors.New("the cancel is refused")
+	s.level = flooded
+	s.pass(2 * protocol.Heartbeat)
+	flooded := 0
+	for account := range uint64(20) {
+		for i := range uint64(300) { // a fresh key, or an account with an order
+			if s.forwards(w, s.urgent(1000*(i%2), 1, nil)) {
+				flooded++
+			}
+		}
+		if account > 0 && !s.forwards(w, s.urgent(1000+account, 1, nil)) {
+			t.Fatalf("cancel %d is refused", account)
+		}
 	}
-	knownbug.Always(t, seen)
+	if open := s.desk.OpenFor(); flooded > 300 || open < time.Second {
+		t.Errorf("%d of the flood are admitted, and takers have gone on for %v", flooded, open)
+	}
+}
+
+func TestARestingOrdersCancelDrawsNoLotWhileTheNodeAdmitsAtAll(t *testing.T) {
+	s := newShedder(t, admit.Level{Usual: 1, Share: 1e-6})
+	for account := range uint64(20) {
+		s.rest(s.sign(1000+account, 1, nil))
+		for try, want := range []bool{true, true, false} {
+			if s.admits(s.dial(1), s.urgent(1000+account, 1, nil)) != want {
+				t.Fatalf("urgent call %d of an account with one order is admitted: %v", try, !want)
+			}
+		}
+	}
+}
+
+func TestTakersWaitOnlyIfAFullDoorTurnsACancelAway(t *testing.T) {
+	for _, urgent := range []bool{false, true} {
+		s := newShedder(t, calm)
+		w := s.dial(1)
+		for w.refused(protocol.CodeBusy) == 0 { // the lane takes nothing meanwhile, so the door's credit runs out
+			w.send(s.sign(0, protocol.MaxBundleCalls, nil))
+		}
+		if urgent {
+			w.send(s.urgent(1000, 1, nil))
+		}
+		if s.pass(2 * admit.Interval); s.desk.OpenFor() == 0 != urgent {
+			t.Errorf("with a cancel among the refused: %v, takers have gone on for %v", urgent, s.desk.OpenFor())
+		}
+	}
 }

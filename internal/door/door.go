@@ -27,6 +27,7 @@ import (
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/door/reprieve"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/tune"
 	"tidewater/internal/wait"
@@ -93,6 +94,7 @@ type Door struct {
 	batches   batches
 	sightings *sightings
 	meters    *meters
+	reprieves *reprieve.Table // of what streams forward
 	turnstile *turnstile
 	outlets   []*outlet
 
@@ -117,7 +119,7 @@ func New(config Config) *Door {
 		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, maxOutlets), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
 	}
 	d.sightings, d.meters, d.turnstile = newSightings(config.Limits.Sightings, secret), newMeters(secret), newTurnstile()
-	d.posts = newPosts(config.Memory, secret)
+	d.posts, d.reprieves = newPosts(config.Memory, secret), reprieve.New()
 	for range loops + 1 {
 		d.trays = append(d.trays, new(tray))
 	}

@@ -19,12 +19,15 @@ const (
 type ration struct {
 	mu     sync.Mutex
 	bucket advice.Bucket
+	// urgent has only the urgent bundles. The client sends all of those, and operators admit little more than the allowance of them.
+	urgent advice.Bucket
 }
 
 // take charges for a frame's items, or reports that they may not go.
 func (r *ration) take(now time.Duration, allowance float32, steady bool, items []deskapi.Item) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.urgent.SetRate(now, float64(allowance))
 	if r.bucket.SetRate(now, float64(allowance)); allowance == 0 {
 		return true
 	}
@@ -37,8 +40,11 @@ func (r *ration) take(now time.Duration, allowance float32, steady bool, items [
 			burst = urgentBurst
 		}
 	}
+	if !steady && !r.bucket.Take(now, float64(weight), burst) || burst == urgentBurst && !r.urgent.Take(now, float64(weight), advice.ResendBurst) {
+		return false
+	}
 	if steady {
 		r.bucket.Force(now, float64(weight))
 	}
-	return steady || r.bucket.Take(now, float64(weight), burst)
+	return true
 }

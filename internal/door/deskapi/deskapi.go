@@ -67,7 +67,7 @@ type Batch struct {
 	// Pending is the age at Sent of the oldest frame that the door has read and not
 	// yet handed over, or zero if there is none.
 	Pending time.Duration
-	// Lapsed says that makers cannot count on the door: it is stopping, or has no lease. It may be only the door that cannot hear.
+	// Lapsed says that makers cannot count on the door: it is stopping, or has no room for a cancel, or no lease. It may be only the door that cannot hear.
 	Lapsed bool
 	// Private says that the door serves only some accounts, beside doors for the rest. The core's end of a link sets it.
 	Private bool

@@ -1,0 +1,127 @@
+// Package reprieve keeps room for cancels. An account's orders earn it places, and a cancel that would be refused for
+// load spends them instead. So no flood can take another account's room, and its own is no more than its orders paid for.
+// See journal/room-for-cancels.md.
+package reprieve
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"math"
+	"slices"
+	"sync"
+
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+const (
+	// placesPerCall covers an order's cancel, and its replacement.
+	placesPerCall = 2
+	// A Table has about a million accounts in 4 MiB, and the IDs of the last few thousand cancels in 32 KiB.
+	buckets, ways, spentIDs = 1 << 16, 16, 1 << 12
+)
+
+type entry struct{ tag, places uint16 }
+
+// Table has the places of the accounts that have ordered most or last. It is safe for concurrent use.
+type Table struct {
+	secret maphash.Seed
+
+	mu      sync.Mutex
+	buckets *[buckets][ways]entry // nil until the first call earns
+	spent   [spentIDs]uint64
+	evicted uint32
+	calls   [protocol.MaxBundleCalls]uint16
+}
+
+// holder is an account within a scope, such as one connection.
+type holder struct {
+	scope   uint64
+	account protocol.PublicKey
+}
+
+// New returns an empty Table.
+func New() *Table { return &Table{secret: maphash.MakeSeed()} }
+
+// Earn takes calls that have got in. An urgent bundle earns only if it may hold a replacement, and only while the node
+// is calm, so that in an overload no reprieve pays for the next.
+func (t *Table) Earn(scope uint64, calm bool, units ...protocol.Unit) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, unit := range units {
+		bundle := unit.Bundle()
+		if bundle == nil {
+			t.add(holder{scope, unit.Tx().Account()}, 1)
+			continue
+		}
+		header := bundle.Header()
+		if advice.Urgent(header.Expiry()) && (!calm || header.CallCount() == 1) {
+			continue
+		}
+		calls := t.calls[:header.AccountCount()]
+		clear(calls)
+		bundle.CountCalls(calls)
+		for account := range bundle.Accounts() {
+			t.add(holder{scope, account}, int(calls[0]))
+			calls = calls[1:]
+		}
+	}
+}
+
+func (t *Table) add(h holder, calls int) {
+	if t.buckets == nil {
+		t.buckets = new([buckets][ways]entry)
+	}
+	bucket, tag := t.locate(h)
+	at := indexOf(bucket, tag)
+	if at < 0 {
+		at = t.evict(bucket)
+		bucket[at] = entry{tag: tag}
+	}
+	bucket[at].places = uint16(min(int(bucket[at].places)+placesPerCall*calls, math.MaxUint16))
+}
+
+func (t *Table) locate(h holder) (bucket *[ways]entry, tag uint16) {
+	hash := maphash.Comparable(t.secret, h)
+	return &t.buckets[hash%buckets], uint16(hash >> 48)
+}
+
+func indexOf(bucket *[ways]entry, tag uint16) int {
+	return slices.IndexFunc(bucket[:], func(e entry) bool { return e.tag == tag && e.places > 0 })
+}
+
+// evict picks a free entry, or the poorer of two. The poorest of all would let accounts that are long gone keep the table.
+func (t *Table) evict(bucket *[ways]entry) int {
+	if free := slices.IndexFunc(bucket[:], func(e entry) bool { return e.places == 0 }); free >= 0 {
+		return free
+	}
+	t.evicted++
+	first, second := int(t.evicted%ways), int((t.evicted+ways/2)%ways)
+	if bucket[second].places < bucket[first].places {
+		return second
+	}
+	return first
+}
+
+// Spend reports whether a bundle is a cancel of short calls, and one of its accounts has a place for each. If so it takes
+// them. A copy gets no second reprieve, or anyone who saw a cancel could use up its account's places. The header must be valid.
+func (t *Table) Spend(scope uint64, bundle protocol.Bundle, id *protocol.ID) bool {
+	if bundle == nil || !advice.Urgent(id.UnitExpiry()) {
+		return false
+	}
+	calls, name := bundle.Header().CallCount(), binary.LittleEndian.Uint64(id[24:])^scope
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.buckets == nil || t.spent[name%spentIDs] == name || advice.WeighBundle(bundle.Header()) > float32(calls) {
+		return false
+	}
+	for account := range bundle.Accounts() {
+		bucket, tag := t.locate(holder{scope, account})
+		if at := indexOf(bucket, tag); at >= 0 && int(bucket[at].places) >= calls {
+			bucket[at].places -= uint16(calls)
+			t.spent[name%spentIDs] = name
+			return true
+		}
+	}
+	return false
+}
