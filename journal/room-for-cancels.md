@@ -33,7 +33,7 @@ A follower also keeps its other urgent bundles within its allowance, however lig
 | Send doors the feed's accounts | It needs a new message and a snapshot for each new link, and forgeries could spend the places. |
 | Check every urgent bundle that is past its allowance | A flood would then cost a door its signatures. |
 
-An earlier count of this kind was removed because it forgot orders from before the overload, from other doors and from followers. This one reads the feed at all times, and is spent only in place of a refusal.
+An earlier count of this kind, since removed, knew no orders from before the overload, from other doors or from followers. This one reads the feed at all times, and is spent only in place of a refusal.
 
 ## Tests
 
