@@ -18,7 +18,7 @@ The same table serves at each point that refuses:
 
 | Where | It learns from | Why |
 |---|---|---|
-| A desk's lots, and a follower's ration | The feed | The order may have gone another way. |
+| A desk's lots, a follower's ration, and the lane's bound on what is forwarded | The feed | The order may have gone another way. |
 | A door's meter | The bundles that this stream has forwarded | A door refuses before it checks, and does not see the feed. A forgery can spend only its own stream's places. |
 
 A follower also keeps its other urgent bundles within its allowance, however light their senders. The operators' loan of 256 calls is then left for cancels whose orders came by another way.

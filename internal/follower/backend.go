@@ -64,7 +64,7 @@ func (f *follower) send(frame *desk.Frame, way route, items []deskapi.Item) {
 	open.Store(int64(len(items)))
 	sender := frame.Client
 	var end func()
-	taken := f.copies.ration.take(f.now(), f.State().Allowance, frame.Steady, items) || frame.Reprieve()
+	taken := f.copies.ration.take(f.now(), f.State().Allowance, frame.Steady, items) || frame.Reprieve != nil && frame.Reprieve()
 	if taken {
 		end, taken = f.copies.outbound.take(f.now(), frame.Source, items)
 	}

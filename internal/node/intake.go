@@ -48,7 +48,7 @@ func (in *Intake) Draft(frames []desk.Frame) desk.Draft {
 			f.Source.Attachment = &pool.Source{Address: f.Source.Address}
 		}
 		s.frames = append(s.frames, replica.Frame{Source: f.Source.Attachment.(*pool.Source), Forward: f.Forward, Confirm: f.Confirm,
-			Items: s.items[from:], Refused: f.Refused, Checked: true, Client: f.Client})
+			Items: s.items[from:], Refused: f.Refused, Checked: true, Client: f.Client, Reprieve: f.Reprieve})
 		d.starts[i+1] = d.starts[i] + int32((len(f.Items)+pool.MaxRun-1)/pool.MaxRun)
 	}
 	d.arrivals = in.Replica.Draft(s.frames)

@@ -34,6 +34,8 @@ type Frame struct {
 	Checked bool
 	// Client may be nil.
 	Client Client
+	// Reprieve, unless nil, reports whether it is a cancel whose account has paid for its room.
+	Reprieve func() bool
 }
 
 // Client is whoever sent a frame. Its methods must not block, and are called from any goroutine.
@@ -51,12 +53,13 @@ type Arrival struct {
 	// Late says that the lane has passed the time at which it was read, so it must not be listed.
 	Late bool
 
-	run     *pool.Run // a draft
-	after   pool.Key  // of a bundle's predecessor, or zero
-	forward bool
-	confirm bool
-	refused []bool
-	client  Client
+	run      *pool.Run // a draft
+	after    pool.Key  // of a bundle's predecessor, or zero
+	forward  bool
+	confirm  bool
+	refused  []bool
+	client   Client
+	reprieve func() bool
 }
 
 // Len returns the number of its transactions.
@@ -71,7 +74,7 @@ func (in *intake) draft(frames []Frame) []Arrival {
 		f := &frames[i]
 		for from := 0; from < len(f.Items); from += pool.MaxRun {
 			to := min(from+pool.MaxRun, len(f.Items))
-			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, confirm: f.Confirm, client: f.Client}
+			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, confirm: f.Confirm, client: f.Client, reprieve: f.Reprieve}
 			if a.run.IsBundle() {
 				if after, linked := a.run.Txs[0].After(); linked {
 					a.after = pool.KeyOf(protocol.Ref(after))

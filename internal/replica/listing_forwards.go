@@ -64,6 +64,7 @@ func (fw *forwards) settle(watermark protocol.Stamp) {
 
 // overfull reports whether a frame may need relays, while too much waits for those already. Only a client's word shows
 // that at once. The others show by what stays lonely. A frame may overdraw either bound, and urgent bundles have a quarter more.
+// A cancel that its account has paid for has room beyond that.
 func (in *intake) overfull(a *Arrival, run *pool.Run, source *pool.Source) bool {
 	var filled float64
 	if a.forward {
@@ -73,7 +74,7 @@ func (in *intake) overfull(a *Arrival, run *pool.Run, source *pool.Source) bool 
 		filled = max(filled, in.outcomes.lonelyWeight(in.own.lonely)/float64(in.own.mostLonely()))
 	}
 	if filled >= 1 && run.IsBundle() && advice.Urgent(run.Txs[0].Expiry()) {
-		return filled >= 1.25
+		return filled >= 1.25 && (a.reprieve == nil || !a.reprieve())
 	}
 	return filled >= 1
 }

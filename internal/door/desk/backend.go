@@ -94,8 +94,8 @@ type Frame struct {
 	// Refused, unless nil, marks those that are final or expired, or were refused for load
 	// or because the node is behind. The node may hold them a moment, in case a peer lists them.
 	Refused []bool
-
-	reprieved bool
+	// Reprieve is nil but for a cancel. A backend that would refuse it for load calls that once, and takes it on true.
+	Reprieve func() bool
 }
 
 // Admitted reports whether the frame's i-th transaction was.

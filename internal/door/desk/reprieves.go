@@ -1,6 +1,9 @@
 package desk
 
-import "tidewater/protocol"
+import (
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
 
 // noteOrdered gives the accounts of some units of the feed their places for cancels.
 func (d *Desk) noteOrdered(units []protocol.Unit) {
@@ -21,7 +24,11 @@ func (j *judge) reprieve(admitting bool) {
 	}
 }
 
-// Reprieve is for a backend that would refuse a frame for load. It reports whether that is a cancel whose account has paid for it.
-func (f *Frame) Reprieve() bool {
-	return f.reprieved || len(f.Items) == 1 && f.Client.line.desk.reprieves.Spend(0, f.Items[0].Body.Bundle(), &f.Items[0].ID)
+// reprieveOf returns Frame.Reprieve for the frame that begins with an item.
+func (j *judge) reprieveOf(i int) func() bool {
+	if j.items[i].Body.Bundle() == nil || !advice.Urgent(j.items[i].Expiry()) {
+		return nil
+	}
+	bundle, id, paid, table := j.items[i].Body.Bundle(), j.items[i].ID, j.reprieved[i], j.desk.reprieves
+	return func() bool { return paid || table.Spend(0, bundle, &id) }
 }
