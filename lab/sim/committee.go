@@ -95,7 +95,11 @@ func (w *world) leaveOldRules() {
 	var approved *protocol.Change
 	w.await(RuleRecovery, settleWithin, func(m *machine) string {
 		p := m.process
-		if m.book.After(w.judge.blocks[w.judge.chain[len(w.judge.chain)-1]]).Admits {
+		admitsAfter := func(height int) bool { return m.book.After(w.judge.blocks[w.judge.chain[height]]).Admits }
+		if last := len(w.judge.chain) - 1; admitsAfter(last) {
+			if p != nil && !admitsAfter(min(int(p.replica.Status().Result.Height), last)) { // the judge sees a seam first
+				return "has yet to reach the new rules"
+			}
 			return m.trouble()
 		}
 		if approved == nil {
