@@ -16,7 +16,7 @@ const MaxPasses = 1 << 18
 
 // Carry gives the client passes, which a network with issuers asks for: see docs/passes.md. Each node is shown an
 // account's pass just before the first call that needs it. To renew one, carry its successor at any time before it
-// expires. The pass that was carried last counts for its account and issuer. If any is invalid, none is carried.
+// expires. The pass that expires last counts for its account and issuer. If any is invalid, none is carried.
 func (c *Client) Carry(passes ...protocol.Pass) error {
 	held := c.passes.table()
 	for _, pass := range passes {
@@ -27,7 +27,9 @@ func (c *Client) Carry(passes ...protocol.Pass) error {
 		}
 	}
 	for _, pass := range passes {
-		held.Add(holdingOf(pass), pass)
+		if known, _ := held.Get(holdingOf(pass)); known.Expiry <= pass.Expiry {
+			held.Add(holdingOf(pass), pass)
+		}
 	}
 	return nil
 }
