@@ -184,13 +184,19 @@ func (s *connection) read(ctx context.Context) (protocol.Frame, error) {
 	frame, err := s.readUnverified(ctx)
 	switch frame := frame.(type) {
 	case *protocol.Receipts:
-		return frame, s.verify(&frame.Proven)
+		if err := s.verify(&frame.Proven); err != nil {
+			return nil, err
+		}
+		return frame, s.link.anchor(s.link.client.ctx, frame.Certificate)
 	case *protocol.BundleReceipts:
 		proven, err := frame.VerifyProof()
 		if err != nil {
 			return nil, forgeryError{err}
 		}
-		return &protocol.Receipts{Proven: *proven}, s.verifyCertificate(proven.Certificate)
+		if err := s.verifyCertificate(proven.Certificate); err != nil {
+			return nil, err
+		}
+		return &protocol.Receipts{Proven: *proven}, s.link.anchor(s.link.client.ctx, proven.Certificate)
 	case *protocol.Never:
 		return frame, s.link.verifyNever(frame)
 	}

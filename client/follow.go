@@ -283,9 +283,24 @@ func (f *feed) await(ctx context.Context, l *link, s braid, pages <-chan pending
 			if verdict.err != nil {
 				return count, verdict.err
 			}
-			f.deliver(verdict.page)
+			run, failure := []*protocol.Proven{verdict.page}, error(nil)
+			if _, doubted := verdict.page.Certificate.Doubted(f.client.genesis); doubted {
+				run, failure = withArrived(verdict.page, pages)
+				asked := time.Now()
+				if err := l.anchorPages(ctx, run); err != nil {
+					return count, err
+				}
+				left, count = left-time.Since(asked), count+len(run)-1
+			}
+			for _, page := range run {
+				if ctx.Err() == nil {
+					f.deliver(page)
+				}
+			}
 			f.slow, f.pruned, f.forged, f.doomed = nodeSet{}, nodeSet{}, nodeSet{}, time.Time{}
-			if f.ease(l, waited) {
+			if failure != nil {
+				return count, failure
+			} else if f.ease(l, waited) {
 				return count, errLineEased
 			} else if err := f.width.review(l, s); err != nil {
 				return count, err
@@ -308,7 +323,10 @@ func (f *feed) deliver(page *protocol.Proven) {
 		f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
 	}
 	if result := &page.Certificate.Result; f.settled != nil && result.Size == f.next {
-		f.settled(page.Certificate)
+		// A path to the seam proves only the tree. The next entry gives the settled time.
+		if _, doubted := page.Certificate.Doubted(f.client.genesis); !doubted {
+			f.settled(page.Certificate)
+		}
 		f.time = max(f.time, result.Time)
 	}
 }

@@ -57,6 +57,9 @@ func (l *link) accountPage(ctx context.Context, account protocol.PublicKey, from
 		if err := l.verifyCertificate(found.Receipt.Certificate); err != nil {
 			return nil, forgeryError{err}
 		}
+		if err := l.anchor(ctx, found.Receipt.Certificate); err != nil {
+			return nil, err
+		}
 	}
 	return page, nil
 }

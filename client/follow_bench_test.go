@@ -20,8 +20,9 @@ import (
 )
 
 var (
-	burstRate = flag.Int("burst", 400_000, "calls a second in BenchmarkLiveFeed's burst")
-	warm      = flag.Bool("warm", false, "BenchmarkReplay's node keeps its pages encoded, and so leaves its cores to the reader")
+	burstRate   = flag.Int("burst", 400_000, "calls a second in BenchmarkLiveFeed's burst")
+	retiredKeys = flag.Bool("retired", false, "the keys that signed BenchmarkReplay's pages have retired")
+	warm        = flag.Bool("warm", false, "BenchmarkReplay's node keeps its pages encoded, and so leaves its cores to the reader")
 )
 
 // mill adds blocks to a network's archive faster than they could be signed, by using bundles many times.
@@ -97,6 +98,9 @@ func BenchmarkReplay(b *testing.B) {
 	m := newMill(b, 1<<15, feedtest.Crowd(rand.New(rand.NewPCG(1, 2)), 3))
 	for range 1000 {
 		m.add(b, 3000)
+	}
+	if *retiredKeys {
+		m.Rotate()
 	}
 	c := m.dial(b, client.Config{Relays: []string{m.URL()}})
 	replay := func() {

@@ -33,7 +33,7 @@ const (
 // transaction will never be ordered.
 func (c *Client) Receipt(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
 	return lookup(ctx, c, "/v1/receipts/"+id.String(), func(l *link, receipt *protocol.Receipt) error {
-		return l.verifyReceipt(receipt, id)
+		return l.verifyReceipt(ctx, receipt, id)
 	})
 }
 
@@ -43,7 +43,7 @@ func (c *Client) Find(ctx context.Context, id protocol.ID) (*protocol.Found, err
 		if err := found.VerifyBody(c.genesis.Network()); err != nil {
 			return err
 		}
-		return l.verifyReceipt(found.Receipt, id)
+		return l.verifyReceipt(ctx, found.Receipt, id)
 	})
 }
 
@@ -70,7 +70,7 @@ func (c *Client) latestCertificate(ctx context.Context, recent func(*protocol.Re
 		if !recent(&certificate.Result) {
 			return errors.New("it is an earlier certificate")
 		}
-		return l.verifyCertificate(certificate)
+		return l.verifyAnchored(ctx, certificate)
 	})
 }
 
@@ -91,14 +91,21 @@ func (c *Client) Expiries(ctx context.Context, node int) (*protocol.Expiries, er
 	return word, nil
 }
 
-func (l *link) verifyReceipt(receipt *protocol.Receipt, id protocol.ID) error {
+func (l *link) verifyReceipt(ctx context.Context, receipt *protocol.Receipt, id protocol.ID) error {
 	if receipt.Entry.ID != id {
 		return errors.New("it is the receipt of another transaction")
 	}
 	if err := receipt.VerifyProof(); err != nil {
 		return err
 	}
-	return l.verifyCertificate(receipt.Certificate)
+	return l.verifyAnchored(ctx, receipt.Certificate)
+}
+
+func (l *link) verifyAnchored(ctx context.Context, certificate *protocol.Certificate) error {
+	if err := l.verifyCertificate(certificate); err != nil {
+		return err
+	}
+	return l.anchor(ctx, certificate)
 }
 
 // lookup returns the first answer to a GET of path that passes verify.

@@ -276,7 +276,7 @@ func TestRetiredKeysCannotContradictAHandover(t *testing.T) {
 	}
 }
 
-// A saved receipt has no path to the seam's root, so this one looks the same.
+// A saved receipt has no path to the seam's root, so offline this one looks the same.
 func TestRetiredKeysCannotForgeAnEarlierBlock(t *testing.T) {
 	l := newLineage()
 	l.succeed(l.rotation(1))

@@ -8,7 +8,9 @@ const TIMEOUT_MS = 15_000;
 
 async function fetchPage(nodes: Nodes, link: Link, account: string, from: number, signal: AbortSignal): Promise<AccountPage> {
   const answer = await longPoll(link, `/v1/calls?account=${account}&from=${from}`, signal, (path) => link.doors.get(path, signal));
-  return nodes.seats.verified(link, () => verifyAccountPage(nodes.genesis, answer, account, "from", from), signal);
+  const page = await nodes.seats.verified(link, () => verifyAccountPage(nodes.genesis, answer, account, "from", from), signal);
+  for (const { receipt } of page.calls) await nodes.seats.anchor(link, receipt.certificate, signal);
+  return page;
 }
 
 export async function* followAccount(nodes: Nodes, account: string, from: number, outer?: AbortSignal): AsyncGenerator<AccountPage, never, undefined> {

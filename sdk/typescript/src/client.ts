@@ -200,12 +200,20 @@ export class Client {
   /** Looks up a receipt. Undefined means that there is none yet, not that there never will be. */
   async receipt(id: string, options: CallOptions = {}): Promise<Receipt | undefined> {
     const path = `/v1/receipts/${json.hex(id, "the ID", 32)}`;
-    return lookUp(this.#nodes, path, (answer) => verifyReceipt(this.genesis, answer, id), options.signal);
+    return lookUp(this.#nodes, path, async (answer, link) => {
+      const receipt = await verifyReceipt(this.genesis, answer, id);
+      await this.#nodes.seats.anchor(link, receipt.certificate, options.signal);
+      return receipt;
+    }, options.signal);
   }
 
   /** Looks up a final transaction, or a call of a bundle, with its receipt. */
   async transaction(id: string, options: CallOptions = {}): Promise<Found | undefined> {
-    return lookUp(this.#nodes, `/v1/transactions/${json.hex(id, "the ID", 32)}`, (answer) => verifyFound(this.genesis, answer, id), options.signal);
+    return lookUp(this.#nodes, `/v1/transactions/${json.hex(id, "the ID", 32)}`, async (answer, link) => {
+      const found = await verifyFound(this.genesis, answer, id);
+      await this.#nodes.seats.anchor(link, found.receipt.certificate, options.signal);
+      return found;
+    }, options.signal);
   }
 
   /**

@@ -167,10 +167,13 @@ class Feed {
           const open = this.#opener(frame);
           if (open) {
             const { latest } = nodes.genesis;
-            const page = await this.#inTime((limit) => nodes.seats.verified(link, open, limit));
+            let page = await this.#inTime((limit) => nodes.seats.verified(link, open, limit));
+            const anchored = nodes.genesis.latest.seam && await nodes.seats.anchor(link, page.certificate, signal);
             signal.throwIfAborted();
-            // The wait for handovers is the node's time.
-            if (nodes.genesis.latest !== latest) pace.count();
+            // A path to the seam proves only the tree. The next entry gives the settled time.
+            if (anchored) page = { ...page, settled: 0 };
+            // The wait for handovers and for that path is the node's time.
+            if (anchored || nodes.genesis.latest !== latest) pace.count();
             this.#advance(page, waitedMs);
             yield page;
             pace.skip();

@@ -8,7 +8,7 @@ const HEAD_START_MS = 500;
 const TIMEOUT_MS = 4000, NO_ANSWER = "no answer in time";
 
 /** Returns the first answer to an HTTP call that `verify` accepts, or undefined if more nodes than can lie have none. */
-export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unknown) => Promise<T>, outer?: AbortSignal): Promise<T | undefined> {
+export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unknown, link: Link) => Promise<T>, outer?: AbortSignal): Promise<T | undefined> {
   const { signal, release } = nodes.scope(outer);
   const timer = setTimeout(release, TIMEOUT_MS);
   // An idle client finds out only by a probe that its door hangs, and moves.
@@ -17,7 +17,7 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
   const ask = async (link: Link) => {
     try {
       const answer = await link.doors.get(path, signal);
-      return await nodes.seats.verified(link, () => verify(answer));
+      return await nodes.seats.verified(link, () => verify(answer, link));
     } catch (error) {
       failures.push(error);
       // The last f operators need not be waited for to learn that there is nothing.

@@ -122,11 +122,8 @@ export function checkBody(entry: Entry, transaction: Transaction | undefined): T
   throw new TidewaterError("bad_proof", `the transaction given for position ${entry.position} is not the one ordered`);
 }
 
-/**
- * Checks a receipt, given as text or as parsed JSON, without the network, and returns the fields that it checked.
- * Pass the ID that you expect: without it, any transaction's receipt will do.
- */
-export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: string): Promise<Receipt> {
+/** @internal Reads a receipt, and verifies nothing. */
+export function parseReceipt(receipt: unknown): Omit<Receipt, "version"> {
   if (receipt instanceof Uint8Array) receipt = new TextDecoder().decode(receipt);
   if (typeof receipt === "string" && utf8(receipt.trim()).length > MAX_RECEIPT_BYTES) json.refuse("the receipt", `at most ${MAX_RECEIPT_BYTES} bytes`);
   const fields = json.document(receipt, "the receipt");
@@ -139,7 +136,15 @@ export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: str
     ref: json.hex(given.ref, "ref", 32),
   };
   const path = json.array(fields.path, "path", MAX_PATH).map((hash) => json.hex(hash, "a hash of the path", 32));
-  const certificate = parseCertificate(fields.certificate);
+  return { entry, path, certificate: parseCertificate(fields.certificate) };
+}
+
+/**
+ * Checks a receipt, given as text or as parsed JSON, without the network, and returns the fields that it checked.
+ * Pass the ID that you expect: without it, any transaction's receipt will do.
+ */
+export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: string): Promise<Receipt> {
+  const { entry, path, certificate } = parseReceipt(receipt);
   if (id !== undefined && json.hex(id, "the ID", 32) !== entry.id) throw new TidewaterError("bad_proof", "the receipt is for another transaction");
   const leaf = leafOf(encodeEntry(entry));
   await verifyRoot(genesis, certificate, foldPath(leaf, certificate.result.size, path.map((hash) => fromHex(hash))));

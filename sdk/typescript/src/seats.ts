@@ -1,9 +1,11 @@
 import { Address } from "./address.js";
+import type { Certificate } from "./certificate.js";
 import type { Committee } from "./committee.js";
 import type { Route } from "./doors.js";
 import { type ErrorCode, messageOf, TidewaterError } from "./errors.js";
 import { get } from "./http.js";
 import type { Link, Nodes } from "./nodes.js";
+import { doubted, Seams } from "./seam.js";
 
 const HANDOVER_MS = 5000;
 /** How often a client with too few operators asks for handovers. */
@@ -14,9 +16,10 @@ export class Seats {
   /** The committee that the links connect to. */
   #committee: Committee;
   #soughtAt = -Infinity;
+  readonly #seams: Seams;
 
   constructor(private readonly nodes: Nodes) {
-    this.#committee = nodes.genesis.latest;
+    [this.#committee, this.#seams] = [nodes.genesis.latest, new Seams(nodes.genesis)];
   }
 
   /**
@@ -36,6 +39,19 @@ export class Seats {
       }
     } finally {
       this.#follow();
+    }
+  }
+
+  /** Has a node show that a verified certificate is in the true history, if retired keys could have forged it. Reports whether they could. */
+  async anchor(link: Link, certificate: Certificate, outer?: AbortSignal): Promise<boolean> {
+    if (!doubted(this.nodes.genesis, certificate)) return false;
+    const { signal, release } = this.nodes.scope(outer), timer = setTimeout(release, HANDOVER_MS);
+    try {
+      await this.#seams.anchor(certificate, (path) => link.doors.get(path, signal));
+      return true;
+    } finally {
+      clearTimeout(timer);
+      release();
     }
   }
 

@@ -328,6 +328,7 @@ export class Sender implements Listener, Swept {
     // The ref of a call is its bundle's ID.
     const wanted = (id: string, ref: string) => this.#pending.has(ref) || this.#wants(id);
     const receipts = await this.nodes.seats.verified(link, () => openReceipts(this.nodes.genesis, proven, wanted));
+    if (receipts.length > 0) await this.nodes.seats.anchor(link, proven.certificate);
     this.outbox.answered(link, receipts.length);
     if (Number(receipts[0]?.entry.time ?? 0) / STAMPS_PER_MS > this.nodes.now() + BREAK_MS) this.nodes.refresh(); // The client's clock is behind.
     const lead = this.#leadMs();

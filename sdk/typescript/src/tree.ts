@@ -67,3 +67,26 @@ export function foldProof(leaves: readonly Leaf[], size: number, proof: readonly
   const root = subtree(0, size);
   return next > 0 && next === leaves.length && used === proof.length ? root : mismatch();
 }
+
+/** A largest full subtree, and the position at which it ends. */
+export interface Peak {
+  readonly hash: Uint8Array;
+  readonly end: number;
+}
+
+/** Returns the peaks of the tree before a position, from left to right. They are the left siblings on its audit path. */
+export function peaksBefore(position: number, size: number, path: readonly Uint8Array[]): Peak[] {
+  const peaks: Peak[] = [];
+  if (position >= size) mismatch();
+  for (let low = 0, high = size, siblings = path.length; high - low > 1;) {
+    const middle = split(low, high), hash = path[--siblings] ?? mismatch();
+    if (position < middle) high = middle;
+    else peaks.push({ hash, end: (low = middle) });
+  }
+  return peaks;
+}
+
+/** Returns the root of a tree that has these peaks, and then one more subtree. */
+export function joinPeaks(peaks: readonly Peak[], last: Uint8Array): Uint8Array {
+  return peaks.reduceRight((right, { hash }) => innerHash(hash, right), last);
+}

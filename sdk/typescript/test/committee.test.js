@@ -6,8 +6,9 @@ import { test } from "node:test";
 import { parseCertificate, verifyCertificate } from "../dist/certificate.js";
 import { Client, Genesis, Key, verifyNever, verifyReceipt } from "../dist/index.js";
 import { Quest } from "../dist/quest.js";
+import { Seams } from "../dist/seam.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
-import { vectors } from "./support/vectors.js";
+import { prefixVectors, vectors } from "./support/vectors.js";
 
 const { genesis: file, handovers, receipts, forged, past_the_seam, contradictions, nevers } = vectors.epochs;
 
@@ -30,6 +31,18 @@ test("retired keys cannot mislead a reader that has pinned", async () => {
   await assert.rejects(verifyReceipt(pinned, past_the_seam), /ended at/);
   await verifyCertificate(pinned, parseCertificate(handovers[0].certificate)); // The seam's own height is still theirs.
   for (const receipt of contradictions) await assert.rejects(verifyReceipt(pinned, receipt), /cannot lead to/);
+});
+
+test("only a true tree leads to the seam", async () => {
+  const pinned = Genesis.parse(prefixVectors.genesis), { receipts: real, forged: fakes } = prefixVectors;
+  const believes = async (receipt, given) => {
+    const { certificate } = await verifyReceipt(pinned, receipt);
+    await new Seams(pinned).anchor(certificate, async (path) => ({ receipt: given[path.split("/").at(-1)] }));
+  };
+  for (const [position, receipt] of real.entries()) {
+    await believes(receipt, real);
+    for (const given of [real, fakes]) await assert.rejects(believes(fakes[position], given), { code: "bad_proof" });
+  }
 });
 
 test("a saved proof of never outlives its keys", async () => {
@@ -83,6 +96,7 @@ test("a client trades and follows while every key rotates and a seat moves", { t
   };
   const idle = await connect(), client = await connect(), submit = async () => client.submit(await client.sign(key, "buy"));
   const before = await submit(), { proxies } = await network.proxied(t);
+  await submit(); // so that `before` is not in its epoch's last tree
   const approved = await approve(network, (operator, seat) => (seat === 0 ? proxies[0].url : operator.client_url));
   let submitted = false;
   const change = network.command(...approved).finally(() => (submitted = true));
@@ -101,6 +115,15 @@ test("a client trades and follows while every key rotates and a seat moves", { t
   }
   assert.deepEqual((await (await connect()).receipt(after.entry.id)).entry, after.entry);
   for await (const page of (await connect()).follow(0)) if (page.next > after.entry.position) break;
+
+  // A node must lead what retired keys have signed to their seam.
+  const reader = await Client.connect(client.genesis, { relays: [proxies[1].url] });
+  t.after(() => reader.close());
+  proxies[1].answer = (status, body) => [status, body.receipt?.entry.position > before.entry.position ? {} : body];
+  await assert.rejects(reader.receipt(before.entry.id), /no path/);
+  await assert.rejects(reader.transaction(before.entry.id), /no path/);
+  proxies[1].answer = (...answer) => answer;
+  assert.deepEqual((await reader.receipt(before.entry.id)).entry, before.entry);
 });
 
 test("a client that was given only the first of two handovers is not stranded where the operators were in between", { timeout: HANG_MS }, async (t) => {

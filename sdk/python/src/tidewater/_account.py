@@ -52,7 +52,10 @@ def open_account_page(genesis: Genesis, answer: Value, account: bytes, start: in
 
 async def _fetch(nodes: Nodes, account: bytes, start: int, link: Link) -> AccountPage:
     answer = await link.doors.get("v1/calls", {"account": account.hex(), "from": str(start)}, _TIMEOUT_S)
-    return await nodes.verified(link, partial(open_account_page, nodes.genesis, answer, account, start))
+    page = await nodes.verified(link, partial(open_account_page, nodes.genesis, answer, account, start))
+    for receipt, _ in page.calls:
+        await nodes.seams.anchor(link, receipt.certificate)
+    return page
 
 
 async def follow_account(nodes: Nodes, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:

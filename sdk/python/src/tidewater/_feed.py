@@ -130,6 +130,7 @@ class Feed:
             if not isinstance(frame, Proof) or (frame.kind == Kind.CAUGHT_UP and (not self._settled or frame.certificate.height <= self._height)):
                 return None
             page = await self._nodes.verified(link, partial(open_page, self._nodes.genesis, frame, self._cursor, self._check_signatures))
+        await self._nodes.seams.anchor(link, page.certificate)
         self._cursor, self._doomed_at = page.next, inf
         self._silent.clear()
         self._lacking.clear()

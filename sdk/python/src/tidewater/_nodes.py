@@ -18,6 +18,7 @@ from ._frames import Head
 from ._genesis import Genesis
 from ._link import Link, Pace
 from ._passes import Passes
+from ._seam import Seams
 
 _REGROUP_MS = 1500  # time for every node that is up to be dialled again and answer
 _JUMP_MS, _JUMP_PATIENCE_MS = 100, 1000  # the least jump of the wall clock, and how long the nodes then have to give their time
@@ -30,7 +31,7 @@ class Nodes:
         self.faulty = 0 if via else genesis.faulty  # nothing is known of named nodes, so each one's word counts
         self._urls = via or genesis.committees[-1].urls
         homes = [parse_url(url, f"via[{index}]") if via else operator_url(url) for index, url in enumerate(self._urls)]
-        self.pace, self.passes = Pace(), Passes(genesis.network)
+        self.pace, self.passes, self.seams = Pace(), Passes(genesis.network), Seams(genesis)
         self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace, self.passes) for home in homes]
         self.closed = False
         self._wall_lead_ms, self._jumped_at = time() * 1000 - stopwatch(), -inf

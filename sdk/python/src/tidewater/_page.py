@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic
 
 from ._bundle import MAX_CALLS, call_id
@@ -12,6 +12,7 @@ from ._errors import bad_proof, malformed
 from ._frames import Kind, Proof
 from ._genesis import Genesis
 from ._receipt import Entry, EntryBeforeEdition8, Receipt, prove, read_entry
+from ._seam import doubted
 from ._settled import entry_code, releases
 from ._unit import Transaction, Unit, read_transaction, read_unit
 
@@ -25,11 +26,12 @@ class Page:
     entries: list[tuple[Entry, Transaction]]
     next: int
     certificate: Certificate
+    _doubted: bool = field(default=False, repr=False)  # a path to the seam proves only the tree, and no settled time
 
     @property
     def settled_ms(self) -> float:
         """The settled time after the last entry, in Unix milliseconds, or 0 if the page does not give one."""
-        return self.certificate.settled_ms if self.next == self.certificate.size else 0
+        return self.certificate.settled_ms if self.next == self.certificate.size and not self._doubted else 0
 
 
 class Delay(Generic[T]):
@@ -77,7 +79,7 @@ def open_page(genesis: Genesis, frame: Proof, start: int, check_signatures: bool
         if certificate.size != start:
             raise bad_proof(f"the pages reach {start}, and not {certificate.size}")
         genesis.check_certificate(certificate)
-        return Page([], start, certificate)
+        return Page([], start, certificate, bool(doubted(genesis, certificate)))
     if frame.kind == Kind.BUNDLE_PAGE:
         rows, proof, units = _read_bundle_page(genesis, reader)
     else:
@@ -92,7 +94,8 @@ def open_page(genesis: Genesis, frame: Proof, start: int, check_signatures: bool
     for unit in units:
         if check_signatures and unit.ref == unit.id:  # in format 1, the ref vouches for the signature
             unit.check_signatures()
-    return Page([(note_edition(genesis, entry, certificate), call) for entry, call in rows], start + len(rows), certificate)
+    rows = [(note_edition(genesis, entry, certificate), call) for entry, call in rows]
+    return Page(rows, start + len(rows), certificate, bool(doubted(genesis, certificate)))
 
 
 def note_edition(genesis: Genesis, entry: Entry, certificate: Certificate) -> Entry:

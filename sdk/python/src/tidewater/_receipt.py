@@ -45,7 +45,7 @@ def read_entry(reader: Reader) -> Entry:
     return Entry._make(_ENTRY.unpack(reader.take(_ENTRY.size)))
 
 
-def _leaf(entry: Entry) -> bytes:
+def leaf_of(entry: Entry) -> bytes:
     return digest(b"\0", _ENTRY.pack(*entry))
 
 
@@ -76,7 +76,7 @@ def prove(genesis: Genesis, certificate: Certificate, entries: Sequence[Entry], 
     positions = [entry.position for entry in entries]
     if max(positions, default=0) >= certificate.size:
         raise bad_proof("a position is past the certificate's size")
-    root, paths = fold_proof(positions, [_leaf(entry) for entry in entries], certificate.size, proof)
+    root, paths = fold_proof(positions, [leaf_of(entry) for entry in entries], certificate.size, proof)
     _check_root(genesis, certificate, root)
     return [Receipt(entry, path, certificate) for entry, path in zip(entries, paths, strict=True)]
 
@@ -86,11 +86,18 @@ def verify_receipt(genesis: Genesis, text: str | bytes, id: bytes | None = None)
     return open_receipt(genesis, parse(text, "the receipt"), id)
 
 
-def open_receipt(genesis: Genesis, receipt: Value, id: bytes | None = None) -> Receipt:
+def parse_receipt(receipt: Value) -> Receipt:
+    """Verifies nothing."""
     file = receipt.versioned()
     fields, path, certificate = file["entry"], file["path"].hashes(64), parse_certificate(file["certificate"])
     entry = Entry(fields["position"].whole(), fields["batch"].whole(), fields["time"].stamp(), fields["id"].hex(), fields["ref"].hex())
+    return Receipt(entry, path, certificate)
+
+
+def open_receipt(genesis: Genesis, value: Value, id: bytes | None = None) -> Receipt:
+    receipt = parse_receipt(value)
+    entry, certificate = receipt.entry, receipt.certificate
     if id is not None and check_id(id) != entry.id:
         raise bad_proof("the receipt is for another transaction")
-    _check_root(genesis, certificate, fold_path(entry.position, _leaf(entry), certificate.size, path))
-    return Receipt(entry, path, certificate)
+    _check_root(genesis, certificate, fold_path(entry.position, leaf_of(entry), certificate.size, receipt.path))
+    return receipt

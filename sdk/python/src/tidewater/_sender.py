@@ -86,7 +86,9 @@ class Sender:
             case Counted():
                 self._marks.settle()
             case Proof(Kind.BUNDLE_RECEIPTS | Kind.RECEIPTS) as proof:
-                self._take_receipts(link, await nodes.verified(link, lambda: open_receipts(nodes.genesis, proof, self._by_id)))
+                if receipts := await nodes.verified(link, lambda: open_receipts(nodes.genesis, proof, self._by_id)):
+                    await nodes.seams.anchor(link, proof.certificate)
+                self._take_receipts(link, receipts)
             case Statement() as statement if any(id in self._by_id for id in statement.ids):
                 await nodes.verified(link, lambda: statement.check(nodes.genesis))
                 self._take_statement(link, statement)

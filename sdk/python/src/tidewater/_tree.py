@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
+from functools import reduce
 from itertools import pairwise
 
 from ._bytes import digest
@@ -43,8 +44,8 @@ def fold_proof(positions: Sequence[int], leaves: Sequence[bytes], size: int, pro
     return root, paths
 
 
-def fold_path(position: int, leaf: bytes, size: int, path: Sequence[bytes]) -> bytes:
-    """Returns the root that an audit path leads to."""
+def _sides(position: int, size: int, path: Sequence[bytes]) -> list[tuple[bool, bytes]]:
+    """Returns an audit path from the leaf up, and for each sibling whether it is on the right."""
     low, high, lefts = 0, size, []
     while high - low > 1:
         middle = _split(low, high)
@@ -52,6 +53,21 @@ def fold_path(position: int, leaf: bytes, size: int, path: Sequence[bytes]) -> b
         low, high = (low, middle) if position < middle else (middle, high)
     if position >= size or len(path) != len(lefts):
         raise bad_proof("the path does not fit its position")
-    for left, sibling in zip(reversed(lefts), path, strict=True):
-        leaf = digest(b"\1", leaf, sibling) if left else digest(b"\1", sibling, leaf)
+    return list(zip(reversed(lefts), path, strict=True))
+
+
+def fold_path(position: int, leaf: bytes, size: int, path: Sequence[bytes]) -> bytes:
+    """Returns the root that an audit path leads to."""
+    for on_the_right, sibling in _sides(position, size, path):
+        leaf = digest(b"\1", leaf, sibling) if on_the_right else digest(b"\1", sibling, leaf)
     return leaf
+
+
+def peaks_before(position: int, size: int, path: Sequence[bytes]) -> list[bytes]:
+    """Returns the largest full subtrees before a position, from left to right. They are the left siblings on its audit path."""
+    return [sibling for on_the_right, sibling in reversed(_sides(position, size, path)) if not on_the_right]
+
+
+def join_peaks(peaks: Sequence[bytes]) -> bytes:
+    """Returns the root of the tree that has them."""
+    return reduce(lambda right, left: digest(b"\1", left, right), reversed(peaks))
