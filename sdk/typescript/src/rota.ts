@@ -1,5 +1,5 @@
 // Chooses the follower at which to read a part of the feed, and waits there.
-import { MAX_WAITING } from "#platform";
+import { leaveToWait } from "#platform";
 import { type ErrorCode, TidewaterError } from "./errors.js";
 import type { Link, Nodes } from "./nodes.js";
 import { Dues } from "./progress.js";
@@ -83,16 +83,10 @@ export class Rota {
   }
 }
 
-/** How many requests wait at each host, for all clients together. The readers beyond `MAX_WAITING` poll. */
-const waiting = new Map<string, number>();
-
-/** Gets a path at which a follower waits for calls. */
+/** Gets a path at which a follower waits for calls. If too many requests wait there, it polls. */
 export async function longPoll<T>(link: Link, path: string, signal: AbortSignal, get: (path: string) => Promise<T>): Promise<T> {
-  const { host } = new URL(link.doors.current.url), count = (change: number) => waiting.set(host, (waiting.get(host) ?? 0) + change);
-  if (waiting.get(host) === MAX_WAITING) {
-    await sleep(POLL_MS, signal);
-    return get(`${path}&wait=false`);
-  }
-  count(1);
-  return get(path).finally(() => count(-1));
+  const release = await leaveToWait(new URL(link.doors.current.url).host);
+  if (release) return get(path).finally(release);
+  await sleep(POLL_MS, signal);
+  return get(`${path}&wait=false`);
 }

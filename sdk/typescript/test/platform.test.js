@@ -4,9 +4,11 @@ import callbackDns from "node:dns";
 import dns from "node:dns/promises";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { Address } from "../dist/address.js";
 import * as node from "../dist/platform/node.js";
 import * as web from "../dist/platform/web.js";
+import { openPage } from "./support/browser.js";
 
 const failureOf = (platform, url) => new Promise((closed) => {
   const socket = platform.openSocket({ door: new Address(url, "a door") }, {
@@ -49,4 +51,20 @@ test("in a browser, a door that failed gets no WebSocket until it has a core", a
   hasCore = true;
   await failureOf(web, "http://door.invalid");
   assert.equal(opened, 2);
+});
+
+test("in Chromium, all tabs share the places at which requests wait", async (t) => {
+  const { page, close } = await openPage(fileURLToPath(new URL("../dist/platform/web.js", import.meta.url)));
+  t.after(close);
+  const [other] = await Promise.all([page.waitForEvent("popup"), page.evaluate(() => void globalThis.open("/"))]);
+  await other.waitForFunction(() => globalThis.app);
+  const take = (tab) => tab.evaluate(async () => (await Promise.all([1, 2].map(() => globalThis.app.leaveToWait("a host")))).filter(Boolean).length);
+  assert.deepEqual([await take(page), await take(other)], [2, 1]);
+});
+
+test("a page that may use no locks keeps its own count", async () => {
+  const releases = await Promise.all([1, 2, 3, 4].map(() => web.leaveToWait("a host")));
+  assert.equal(releases.filter(Boolean).length, 3);
+  releases.find(Boolean)();
+  assert.ok(await web.leaveToWait("a host"));
 });

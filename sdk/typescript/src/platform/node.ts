@@ -59,8 +59,8 @@ export async function resolve(url: string): Promise<string[]> {
   return addressesOf(hostname).catch(() => []);
 }
 
-/** How many requests may wait at one host. */
-export const MAX_WAITING = Infinity;
+/** Returns what ends a request's leave to wait at a host, or nothing if too many wait there. */
+export const leaveToWait: (host: string) => Promise<(() => void) | undefined> = () => Promise.resolve(() => undefined);
 
 export async function request(url: string, headers: Record<string, string>, signal: AbortSignal, ip?: string): Promise<Answer> {
   // Node keeps idle connections by `hostname`, and checks a certificate against the Host header.

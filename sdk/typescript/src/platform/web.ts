@@ -11,8 +11,31 @@ export { bytesToHex as toHex } from "@noble/hashes/utils.js";
 /** A browser looks names up by itself. */
 export const resolve: (url: string) => Promise<string[]> = () => Promise.resolve([]);
 
-/** A browser has six connections to a host, and lookups need some. */
-export const MAX_WAITING = 3;
+/** A browser has six connections to a host, for all its tabs together, and lookups need some. */
+const MAX_WAITING = 3;
+const held = new Set<string>();
+
+/** Takes a lock that the origin's tabs share, if it is free. A page that may use none, as over plain HTTP, always gets it. */
+function tryLock(name: string): Promise<(() => void) | undefined> {
+  return new Promise<(() => void) | undefined>((give, fail) => {
+    navigator.locks.request(name, { ifAvailable: true }, (lock) => new Promise<void>((release) => {
+      give(lock ? release : undefined);
+      if (!lock) release();
+    })).catch(fail);
+  }).catch(() => () => undefined);
+}
+
+export const leaveToWait: (host: string) => Promise<(() => void) | undefined> = async (host) => {
+  for (let place = 0; place < MAX_WAITING; place++) {
+    const name = `tidewater ${host} ${place}`;
+    if (held.has(name)) continue;
+    held.add(name);
+    const release = await tryLock(name);
+    if (release) return () => { held.delete(name); release(); };
+    held.delete(name);
+  }
+  return undefined;
+};
 
 export const request: (url: string, headers: Record<string, string>, signal: AbortSignal, ip?: string) => Promise<Answer> = async (url, headers, signal) => {
   const response = await fetch(url, { headers, signal, redirect: "manual" }), reader = response.body?.getReader();
