@@ -102,7 +102,7 @@ func TestAReplayOfARetiredEpochGivesEveryPositionAndNoSettledTime(t *testing.T) 
 		}
 		next = page.End()
 		return nil
-	}, func(certificate *protocol.Certificate) error { return errDone })
+	}, func(*protocol.Certificate) error { return errDone })
 	if !errors.Is(err, errDone) || next != m.edge.Size() || lookups.Load() == 0 {
 		t.Errorf("it read %d of %d positions, with %d lookups: %v", next, m.edge.Size(), lookups.Load(), err)
 	}

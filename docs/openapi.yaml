@@ -366,6 +366,7 @@ paths:
                 required: [size, closed]
                 properties:
                   size: {$ref: "#/components/schemas/Count"}
+                  relayed: {type: boolean, description: The node has its word from named upstream nodes.}
                   closed:
                     type: array
                     maxItems: 1024

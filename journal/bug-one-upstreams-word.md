@@ -12,6 +12,8 @@ A model tester found it. A follower named five operators in `--via`. The nearest
 
 **Rings.** To demand every word fails where two followers name each other: each waits for the other for good. So a follower with `--via` marks its word as `relayed`, and such words count only while no other upstream answers. Also weighed were a wait after which a trailing word abstains, which is wrong in an overload, and a list of the followers behind each word, which a liar can stuff.
 
+**Old words.** Another tester read that an upstream's last word stood for good once it stopped answering, or named a size that the feed never reached. A liar that was replaced could so join a later one. A word now lapses at the next question: `TestAWordLapsesWhenItsUpstreamGivesNoOther`.
+
 **Left.** Periods are still unsigned. A liar is believed about a call that is pending past its expiry, if no honest operator or follower without `--via` answers beside it. A proof of never is the answer that needs no trust.
 
 **Cost.** With f+1 upstreams or fewer, one can turn `expired` into `timeout`. The final time trails by up to 100 ms more. Until it is upgraded, a follower of 0.7.0 that reads only from this one, and that this one names too, has the same effect.

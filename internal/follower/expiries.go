@@ -19,27 +19,17 @@ const (
 	wordPatience = 6 * time.Second
 )
 
-// word is what an upstream last said of expiries.
-type word struct {
-	protocol.Expiries
-	// silent says that it did not answer the last question.
-	silent bool
-}
-
-// hearExpiries keeps an upstream's latest word, of those whose positions the archive has reached.
+// hearExpiries keeps an upstream's latest word, once the archive has reached its positions, or nil while it does not answer.
+// No word outlasts the next question, since a liar may have been replaced.
 func (f *follower) hearExpiries(ctx context.Context, upstream int) {
-	var last protocol.Expiries
 	for wanted := true; wanted; wanted = wait.Sleep(ctx, expiriesInterval) {
-		said, err := f.client.Expiries(ctx, upstream)
-		if err == nil { // the judge reports on nodes that do not answer
-			last = *said
-		}
-		for f.archive.Size() < last.Size {
-			if !wait.Sleep(ctx, judgeInterval) {
-				return
+		word, _ := f.client.Expiries(ctx, upstream) // the judge reports on nodes that do not answer
+		for waited := time.Duration(0); word != nil && f.archive.Size() < word.Size; waited += judgeInterval {
+			if waited > maxAge || !wait.Sleep(ctx, judgeInterval) {
+				word = &protocol.Expiries{Relayed: word.Relayed}
 			}
 		}
-		f.words[upstream].Store(&word{last, err != nil})
+		f.words[upstream].Store(word)
 	}
 }
 
@@ -47,26 +37,22 @@ func (f *follower) hearExpiries(ctx context.Context, upstream int) {
 // upstreams that answer. Relayed words count only if no other upstream answers, since a ring would wait for itself.
 func (j *judge) vouchedClosed() protocol.Periods {
 	var direct, relayed []protocol.Periods
-	answering, vouchers := 0, j.config.Genesis.F()+1
 	for i := range j.words {
-		switch w := cmp.Or(j.words[i].Load(), &word{}); {
-		case w.Relayed:
-			relayed = append(relayed, w.Closed)
-		case w.silent:
-			direct = append(direct, w.Closed)
+		switch word := j.words[i].Load(); {
+		case word == nil:
+		case word.Relayed:
+			relayed = append(relayed, word.Closed)
 		default:
-			direct, answering = append(direct, w.Closed), answering+1
+			direct = append(direct, word.Closed)
 		}
 	}
-	switch {
+	switch vouchers := j.config.Genesis.F() + 1; {
 	case j.certified == nil:
 		return vouched(slices.Concat(direct, relayed), vouchers)
-	case answering > 0:
-		return vouched(direct, min(vouchers, answering))
-	case len(relayed) > 0:
-		return vouched(relayed, 1)
+	case len(direct) > 0:
+		return vouched(direct, min(vouchers, len(direct)))
 	}
-	return vouched(direct, min(vouchers, len(direct)))
+	return vouched(relayed, 1)
 }
 
 // vouched returns the times that at least so many words have.

@@ -96,26 +96,26 @@ func TestItTakesEnoughWordsToCloseAnExpiry(t *testing.T) {
 
 func TestOneUpstreamClosesNoExpiryThatAnotherLeavesOpen(t *testing.T) {
 	genesis, upTo := doortest.Start(t, nil).Genesis, func(end protocol.Stamp) protocol.Periods { return protocol.Periods{}.Add(0, end) }
-	says := func(end protocol.Stamp, relayed, silent bool) *word {
-		return &word{protocol.Expiries{Closed: upTo(end), Relayed: relayed}, silent}
+	type words = []*protocol.Expiries
+	says := func(end protocol.Stamp, relayed bool) *protocol.Expiries {
+		return &protocol.Expiries{Closed: upTo(end), Relayed: relayed}
 	}
-	liar, honest := says(1000, false, false), says(10, false, false)
+	liar, honest := says(1000, false), says(10, false)
 	for name, c := range map[string]struct {
 		named bool
-		words []*word
+		words words
 		want  protocol.Stamp
 	}{
-		"one operator":                  {false, []*word{liar, nil, nil, nil, nil}, 0},
-		"two operators":                 {false, []*word{liar, nil, nil, honest, nil}, 10},
-		"five named":                    {true, []*word{liar, honest, honest, honest, honest}, 10},
-		"one has yet to answer":         {true, []*word{liar, nil}, 0},
-		"a liar that calls it relayed":  {true, []*word{says(1000, true, false), honest}, 10},
-		"one is down":                   {true, []*word{says(5, false, true), honest}, 10},
-		"both are down":                 {true, []*word{says(1000, false, true), says(10, false, true)}, 10},
-		"one of a ring waits for it":    {true, []*word{says(0, true, false), honest}, 10},
-		"only the ring has an operator": {true, []*word{says(10, true, false), says(5, false, true)}, 10},
+		"one operator":                  {false, words{liar, nil, nil, nil, nil}, 0},
+		"two operators":                 {false, words{liar, nil, nil, honest, nil}, 10},
+		"five named":                    {true, words{liar, honest, honest, honest, honest}, 10},
+		"one has yet to answer":         {true, words{liar, {}}, 0},
+		"a liar that calls it relayed":  {true, words{says(1000, true), honest}, 10},
+		"one is down":                   {true, words{nil, honest}, 10},
+		"one of a ring waits for it":    {true, words{says(0, true), honest}, 10},
+		"only the ring has an operator": {true, words{says(10, true), nil}, 10},
 	} {
-		f := &follower{config: Config{Genesis: genesis}, words: make([]atomic.Pointer[word], len(c.words))}
+		f := &follower{config: Config{Genesis: genesis}, words: make([]atomic.Pointer[protocol.Expiries], len(c.words))}
 		for i, w := range c.words {
 			f.words[i].Store(w)
 		}
@@ -151,5 +151,27 @@ func TestAnUpstreamSetsNoClockAndClosesNothingPastWhatIsSigned(t *testing.T) {
 	}
 	if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(network.Sign(1, 8))); code == protocol.CodeExpired {
 		t.Error("a fresh transaction is called expired")
+	}
+}
+
+func TestAWordLapsesWhenItsUpstreamGivesNoOther(t *testing.T) {
+	for _, next := range []string{"", `{"size": 1000000}`} {
+		var said atomic.Pointer[string]
+		said.Store(new(`{"closed": [{"from": "0", "to": "10"}]}`))
+		network := doortest.Start(t, func(_ *door.Config, inner *desk.Config) {
+			inner.Exports = map[string]desk.Export{"GET 127.0.0.1" + protocol.ExpiriesPath: doortest.Export(func(w http.ResponseWriter, _ *http.Request) {
+				_, _ = w.Write([]byte(*said.Load()))
+			})}
+		})
+		network.KeepSealing()
+		f := start(t, Config{Genesis: network.Genesis})
+		for _, periods := range []int{1, 0} {
+			doortest.Eventually(t, "it closes what is said now", func() bool {
+				var word protocol.Expiries
+				f.ask(t, http.MethodGet, protocol.ExpiriesPath, "", &word)
+				return len(word.Closed) == periods
+			})
+			said.Store(&next)
+		}
 	}
 }

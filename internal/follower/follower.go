@@ -114,7 +114,7 @@ type follower struct {
 	verdict   atomic.Pointer[verdict]
 	copies    copies
 	inquiries *inquiries
-	words     []atomic.Pointer[word] // by upstream: see hearExpiries
+	words     []atomic.Pointer[protocol.Expiries] // by upstream: see hearExpiries
 	forgone   atomic.Pointer[forgone]
 	lack      reportsLack
 	// reconsidered is when refill last asked for the forgone holes.
@@ -174,7 +174,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	f.passes = pass.NewBook(pass.Config{Network: f.config.Genesis.Network(), Operators: f.config.Genesis.N(), Memory: config.Memory,
 		Tell: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
 	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
-	f.words = make([]atomic.Pointer[word], len(f.client.Status()))
+	f.words = make([]atomic.Pointer[protocol.Expiries], len(f.client.Status()))
+	for i := range f.words {
+		f.words[i].Store(new(protocol.Expiries)) // so that the first to answer is not alone
+	}
 
 	config.Logger.Info("following", "from", f.next.Load(), "listen", listener.Addr().String())
 	if err = f.run(running, listener); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
