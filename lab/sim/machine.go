@@ -118,7 +118,7 @@ func (p *process) open() (err error) {
 		return err
 	}
 	config := replica.Config{Genesis: p.genesis, Key: p.ring[0], FindKey: p.findKey, Self: p.operator, Log: p.log,
-		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Rules: p.book}
+		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Rules: p.book, HeldBytes: p.HeldBytes}
 	if p.liar != nil {
 		config.Author = p.liar
 	}

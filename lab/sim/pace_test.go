@@ -16,7 +16,7 @@ import (
 // A market is makers on real Streams, which keep to their allowances. Its machines carry about marketPeak calls a second.
 const (
 	marketSlowness = 16
-	marketPeak     = 12_000
+	marketPeak     = 10_000
 	marketUsual    = marketPeak * 3 / 10
 	marketStep     = marketPeak * 6 / 10
 	marketMakers   = 24
@@ -43,6 +43,7 @@ func playMarket(t *testing.T, seed uint64, forwarders int, script func(*market))
 	t.Helper()
 	s := story(time.Hour)
 	s.Seed, s.Slowness, s.Bundles, s.Delay = seed, marketSlowness, true, 130*ms
+	s.Sliced, s.HeldBytes = true, 1<<20 // half a second of the step, as at full size
 	m := &market{world: newWorld(s, nil), wishes: make([]float64, s.Operators)}
 	outcome := m.guard(func() {
 		m.shedsNothing, m.startsSafely = true, true
@@ -178,14 +179,16 @@ func (c trouble) play(t *testing.T, seed uint64) *market {
 
 var troubles = []trouble{
 	{"step", marketUsual, marketStep, 0, func(*market) {}},
-	{"step-fits", marketUsual, marketPeak / 2, 0, slowed(0.7, 700*ms)},
+	{"step-fits", marketUsual, marketStep, 0, slowed(0.75, 700*ms)},
 	{"third", marketStep, marketStep, 0, slowed(0.33, 300*ms)},
 	{"third-fits", marketStep, marketStep, 0, slowed(0.33, 1500*ms)},
 	{"third-at-step", marketUsual, marketStep, 0, slowed(0.33, 700*ms)},
-	{"sixth-at-step", marketUsual, marketStep, 0, slowed(0.17, 700*ms)},
 	{"half-relays", marketStep, marketStep, 2, slowed(0.5, 3000*ms)},
+	{"reopening", marketStep, marketStep, 3, func(m *market) {
+		m.machines[4].lose()
+		m.after(second, func() { m.machines[3].process.pause(3 * second) })
+	}},
 	{"twice", marketUsual, 2 * marketPeak, 0, func(*market) {}},
-	{"twice-forwarded", marketUsual, 2 * marketPeak, marketMakers, func(*market) {}},
 }
 
 // TestStudyThePace prints a line for each trouble and seed.

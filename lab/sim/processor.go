@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/replica"
@@ -78,6 +79,14 @@ func (p *process) workAt(w worker, cost func() time.Duration, do func()) {
 // spend charges for work whose cost is known only afterwards. The next job waits for it.
 func (p *process) spend(cost time.Duration) { p.processor.owed += cost }
 
+// slice is the most that a job runs at one time, if the scenario is Sliced.
+const slice = 200 * time.Microsecond
+
+// putBack makes the rest of a job a worker's next.
+func (c *processor) putBack(w worker, cost time.Duration, do func()) {
+	c.had[w], c.jobs[w] = max(c.had[w], c.least), slices.Insert(c.jobs[w], 0, job{func() time.Duration { return cost }, do})
+}
+
 func (p *process) nextJob() {
 	c, next := &p.processor, workers
 	for w := range workers {
@@ -92,13 +101,20 @@ func (p *process) nextJob() {
 	j, cost := job{do: func() {}}, time.Duration(0)
 	if next != workers {
 		j, c.jobs[next], c.least = c.jobs[next][0], c.jobs[next][1:], c.had[next]
-		cost = j.cost()
+		if cost = j.cost(); p.Sliced && cost > slice {
+			c.putBack(next, cost-slice, j.do)
+			j.do, cost = func() {}, slice
+		}
 	}
 	took := (c.owed + cost) * time.Duration(p.Slowness*(1+c.rivals))
 	c.owed = 0
 	p.after(took, func() {
 		c.used += took / time.Duration(1+c.rivals)
-		j.do()
+		if j.do(); p.Sliced && c.owed > slice && next != workers {
+			// A block's positions are charged as it is stored, and the order must wait for that.
+			c.putBack(min(next, firstStage+worker(replica.Order)), c.owed, func() {})
+			c.owed = 0
+		}
 		if next != workers {
 			c.had[next] += (cost + c.owed) / next.weight()
 		}

@@ -23,6 +23,10 @@ type Scenario struct {
 	Gap time.Duration
 	// Slowness is how many times slower than a real core each machine is. With zero, work takes no time.
 	Slowness int
+	// Sliced lets other workers, and a change of a machine's speed, interrupt long jobs.
+	Sliced bool
+	// HeldBytes is replica.Config's.
+	HeldBytes int
 	// RetainBytes, unless zero, turns retention on.
 	RetainBytes int64
 	// Cramped gives the doors and desks limits that a few transactions reach, and slow checks.
