@@ -46,3 +46,13 @@ func TestASurgeThatIgnoresItsAllowancesShutsNoDoor(t *testing.T) {
 		t.Errorf("the feed trailed by %v", worst)
 	}
 }
+
+// A call that is signed and then refused leaves a hole in its chain, and a slow operator must still read it.
+func TestClientsStopSigningAsALongStallShutsTheDoors(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(8*second, 0.8)
+	n.pause(MaxLag, 0.8)
+	shut := n.pause(2*second, 0.8)
+	n.require(shut.holes < shut.wanted/5, "the makers hold their calls back", shut)
+}

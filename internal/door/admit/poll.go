@@ -28,7 +28,8 @@ type Wish struct {
 // Machines differ, and so do their wishes. Were each to apply its own, the most generous would decide what is ordered,
 // and the rest would relay it late, which costs more than admitting it. The budget is the median wish, so f liars cannot
 // lower it even with the help of f slow operators, nor raise it past the honest. A slow operator that the quorum needs
-// delays every lane, and so lowers every wish. One that is silent is taken to wish as this one does.
+// delays every lane, and so lowers every wish. Silent ones do not count, so that those who hear the same apply the same.
+// If fewer than 2f+1 are heard, this one's wish makes up that number.
 //
 // A Poll is safe for concurrent use.
 type Poll struct {
@@ -54,11 +55,14 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, 
 	own := &p.wishes[p.self]
 	*own = heard{wish, now + wishLasts}
 	own.Salt = p.salt(now, clock)
-	budgets := make([]float64, len(p.wishes))
-	for i, w := range p.wishes {
-		if budgets[i] = own.Budget; now < w.until {
-			budgets[i] = w.Budget
+	budgets := make([]float64, 0, len(p.wishes))
+	for _, w := range p.wishes {
+		if now < w.until {
+			budgets = append(budgets, w.Budget)
 		}
+	}
+	for len(budgets) <= len(p.wishes)/2 {
+		budgets = append(budgets, own.Budget)
 	}
 	slices.Sort(budgets)
 	agreed := Wish{budgets[len(budgets)/2], own.Salt}

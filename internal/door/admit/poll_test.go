@@ -47,6 +47,29 @@ func TestAnOperatorsOwnLagLowersNoBudget(t *testing.T) {
 	}
 }
 
+func TestOperatorsApplyOneBudgetThoughFAreDead(t *testing.T) {
+	applied := map[float64]bool{}
+	for self := range 16 {
+		p := NewPoll(21, self)
+		for other := range 16 {
+			tell(t, p, 0, Wish{Budget: float64(minRate * (1 + other))}, other)
+		}
+		agreed, _ := p.Agree(0, 0, Wish{Budget: float64(minRate * (1 + self))})
+		applied[agreed.Budget] = true
+	}
+	if len(applied) != 1 {
+		t.Errorf("they apply %v", applied)
+	}
+}
+
+func TestLiarsSetNoBudgetWhereNobodyElseIsHeard(t *testing.T) {
+	p := NewPoll(21, 0)
+	tell(t, p, 0, Wish{Budget: minRate}, 1, 2, 3, 4, 5)
+	if agreed, _ := p.Agree(0, 0, half); agreed != half {
+		t.Errorf("it applies %+v", agreed)
+	}
+}
+
 func TestAWishIsSentWhenItChangesAndBeforeItLapses(t *testing.T) {
 	p := NewPoll(5, 0)
 	sends := func(now time.Duration, wish Wish) bool {
