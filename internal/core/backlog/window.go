@@ -37,6 +37,7 @@ type State struct {
 	Wait, Took time.Duration
 	// Stalled says that entries wait, and that the next block is overdue.
 	Stalled bool
+	Gap     time.Duration
 	// Forwards is not the Window's to set.
 	Forwards Forwards
 }
