@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"os"
 
 	"tidewater/internal/core/backlog"
 	"tidewater/internal/core/ledger"
@@ -22,8 +21,6 @@ const maxWoken = 4096
 
 // A held bundle is stale after staleAfter. Until then it wakes at once, so that a chain that peers list soon needs no more relays.
 const staleAfter = 2 * relayRetry
-
-var xb = os.Getenv("XB")
 
 // gate is the state of that rule.
 type gate struct {
@@ -75,9 +72,6 @@ func (gt *gate) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
 		run.Relay |= gated
 	}
 	gt.counts.OutOfTurn++
-	if after, _ := run.Txs[0].After(); arrival != nil && arrival.client != nil && (xb == "1" && gt.held.bytes > limit/4 || xb == "2" && after.UnitExpiry() < gt.execution.result().Time) {
-		arrival.client.Refuse([]protocol.Refusal{{ID: run.Txs[0].ID, Code: protocol.CodeBusy}})
-	}
 	for b := gt.held.takeExcess(limit); b != nil; b = gt.held.takeExcess(limit) {
 		if b.arrival != nil {
 			b.arrival.turnAway(b.run, protocol.CodeBusy)

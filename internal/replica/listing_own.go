@@ -55,8 +55,7 @@ func (ol *ownLane) mostLonely() int { return ledger.MaxLonely(ol.Genesis) / 2 }
 // backlog returns what admission goes by.
 func (ol *ownLane) backlog() backlog.State {
 	s := ol.window.State()
-	s.Gap = (ol.execution.result().Time - ol.execution.horizon()).Duration()
-	s.Forwards = ol.forwards.Forwards
+	s.HorizonLag, s.Forwards = (ol.execution.result().Time - ol.execution.horizon()).Duration(), ol.forwards.Forwards
 	return s
 }
 

@@ -37,9 +37,9 @@ type State struct {
 	Wait, Took time.Duration
 	// Stalled says that entries wait, and that the next block is overdue.
 	Stalled bool
-	Gap     time.Duration
-	// Forwards is not the Window's to set.
-	Forwards Forwards
+	// The lane adds these. HorizonLag is how far the final horizon trails the watermark.
+	HorizonLag time.Duration
+	Forwards   Forwards
 }
 
 // Forwards is a lane's part in the calls that clients send to one operator only.

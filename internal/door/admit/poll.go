@@ -52,8 +52,6 @@ func NewPoll(n, self int) *Poll { return &Poll{self: self, wishes: make([]heard,
 func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	strained := wish.Budget < 0
-	wish.Budget = math.Abs(wish.Budget)
 	own := &p.wishes[p.self]
 	*own = heard{wish, now + wishLasts}
 	own.Salt = p.salt(now, clock)
@@ -68,9 +66,6 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, 
 	}
 	slices.Sort(budgets)
 	agreed := Wish{budgets[len(budgets)/2], own.Salt}
-	if n := len(p.wishes); strained {
-		agreed.Budget = budgets[max(len(budgets)-(n-n/4), 0)]
-	}
 	if own.Wish == p.told.Wish && now < p.told.until-wishLasts/2 {
 		return agreed, nil
 	}
