@@ -45,6 +45,22 @@ func TestLiarsNeitherMakeNorFillAHole(t *testing.T) {
 	}
 }
 
+// Its Heads are stale, and still say that it is ready. It may be the node that all the others wait for.
+func TestANodeThatIsLateIsNotSentEveryOpenBundleAgain(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.delay = 1800 * time.Millisecond
+	v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {
+		if node == 4 {
+			return protocol.CodeBehind, false
+		}
+		return 0, true
+	}
+	v.run(3*time.Second, 1)
+	if late, prompt := len(v.copies[4]), len(v.copies[0]); late > prompt {
+		t.Errorf("it was sent %d copies, and the others %d each", late, prompt)
+	}
+}
+
 func TestAHoleIsOfferedAgainOnlyWhereItWasRefused(t *testing.T) {
 	v := newVenue(t, 5, near)
 	v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {

@@ -103,8 +103,8 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 // another copy once they are ready. If only a few nodes trail the rest, it
 // leaves them unmarked, because they will have the item from their peers.
 func (s *Sender) turnAway(it *item, from *link) {
-	if it.taken {
-		from.turnedAway = true
+	if it.taken { // a chain keeps its order without the copies, which would only make a slow node slower
+		from.turnedAway = from.turnedAway || it.flight.bundle == nil || it.refusers.count() >= s.enough(it.flight)
 	} else if f := it.flight; !f.roaming && f.refusals != nil && it.refusers.count() >= s.enough(f) {
 		for number, code := range s.refusalsOf(it) {
 			l := s.links[number]
