@@ -75,5 +75,5 @@ func TestAnImpatientSurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 			slow.processor.rivals = 0
 		})
 	}
-	knownbug.Always(t, seen)
+	knownbug.Sometimes(t, seen)
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/client/sender"
 	"tidewater/internal/door/admit"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/lab/scene"
 )
@@ -124,7 +125,7 @@ func (m *market) fits(operator int, share float64, spell, length time.Duration) 
 	fit()
 }
 
-// tally is what became of the calls that were due in some time.
+// marketTally is what became of the calls that were due in some time.
 type marketTally struct {
 	due, ordered, late int // bundles
 	longest            time.Duration
@@ -189,6 +190,17 @@ var troubles = []trouble{
 		m.after(second, func() { m.machines[3].process.pause(3 * second) })
 	}},
 	{"twice", marketUsual, 2 * marketPeak, 0, func(*market) {}},
+}
+
+// What is admitted before the feed trails by two seconds is about five seconds of that machine's work.
+func TestNoCallWaitsFiveSecondsThoughANeededMachineFallsToAThirdInFits(t *testing.T) {
+	t.Parallel()
+	fits := trouble{before: marketStep, during: marketStep, begin: slowed(0.33, 1500*ms)}
+	var seen error
+	if all := fits.play(t, 5).between(0, troubleTo); all.late > 0 {
+		seen = fmt.Errorf("%d bundles waited over 5 s, and one for %v", all.late, all.longest)
+	}
+	knownbug.Sometimes(t, seen)
 }
 
 // TestStudyThePace prints a line for each trouble and seed.

@@ -41,14 +41,14 @@ func straggle(t *testing.T, slowness int, to time.Duration) (longest time.Durati
 	return longest, late
 }
 
-// This passed while admission refused bursts. The slow one spends its time on refusing the surge: see journal/testing-the-governor.md.
+// The lag comes within a few percent of the limit, on either side: see journal/a-bound-through-stalls.md.
 func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 	t.Parallel()
 	var seen error
 	if lag, _ := straggle(t, 7, 11*second); lag > orderWithin {
 		seen = fmt.Errorf("the feed trailed by %v", lag)
 	}
-	knownbug.Always(t, seen)
+	knownbug.Sometimes(t, seen)
 }
 
 // The faults last until the doors have opened again.

@@ -3,6 +3,8 @@ package admit
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/core/backlog"
 )
 
 // Other programs take the processors as a surge begins, so none reads as busy and no queue shows.
@@ -55,4 +57,32 @@ func TestClientsStopSigningAsALongStallShutsTheDoors(t *testing.T) {
 	n.pause(MaxLag, 0.8)
 	shut := n.pause(2*second, 0.8)
 	n.require(shut.holes < shut.wanted/5, "the makers hold their calls back", shut)
+}
+
+// A liar can hold the horizon back for good, so it is awaited only after an outage, and not for long.
+func TestTheBudgetAwaitsTheHorizonOnlyAsTheDoorsReopen(t *testing.T) {
+	t.Parallel()
+	c, now := New(Config{Seed: 1}), time.Duration(0)
+	run := func(length, lag, horizonLag time.Duration) float64 {
+		for end := now + length; now < end; now += Interval {
+			c.Observe(now, Load{Lag: lag, Strain: Strain{Window: backlog.State{Final: capacity * (1 + now.Seconds()), Rate: capacity, HorizonLag: horizonLag}}})
+		}
+		return c.Status().Budget
+	}
+	const usual = second / 2
+	for _, step := range []struct {
+		when                    string
+		length, lag, horizonLag time.Duration
+		held                    bool
+	}{
+		{"with no outage", 3 * second, usual, second, false},
+		{"in an outage", second, 2 * MaxLag, 0, true},
+		{"while the horizon trails", second, usual, second, true},
+		{"once it has come", Interval, usual, 0, false},
+		{"long after the outage", reopenTime, usual, second, false},
+	} {
+		if budget := run(step.length, step.lag, step.horizonLag); (budget == minRate) != step.held {
+			t.Errorf("%s, the budget is %.0f", step.when, budget)
+		}
+	}
 }
