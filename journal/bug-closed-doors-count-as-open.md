@@ -9,4 +9,6 @@
 | Test | `TestADoorThatWaitsForItsLastCallTellsTheDeskThatItIsStopping` | `TestPrivateDoorsCountOnlyBesideAPublicOne`, `TestAReservedDoorIsPrivateUnlessItHasTheOperatorsURL` | `TestACoreSeesForItselfThatADoorCannotHearIt` |
 | Cost | None | A closed network whose doors all have other URLs than its cards must give one of them that URL. | None |
 
+Takers then won 0 of 12 in each of the first two cases. No real door of 0.6.0 was run.
+
 To refuse doors of 0.6.0 was no option, since they speak the same version of the link as those of 0.7.0, and greet alike. A stopping door of 0.7.0 keeps the first fault until it is upgraded.

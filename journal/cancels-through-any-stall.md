@@ -55,7 +55,7 @@ No agreed rule changes, since a later mark is always true.
 
 Its first draws spread lifetimes and delays evenly up to 30 and 10 s. They passed 400 seeds, but caught almost nothing with a part removed, since a long delay hides every fault. It now favours short ones.
 
-On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with hung dials.
+On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with hung dials. With makers in TypeScript and Python too, they won 0 of 64: in pauses of 600 ms with a lifetime of 100 ms, and with dials that hung through stalls of 0.7 and 5.1 s.
 
 `TestAMarkThatWaitedForAHungDoorIsDropped` let a second go by between two passes, which is now a stall. Its passes are 150 ms apart, and its assertions are the same.
 
@@ -68,4 +68,4 @@ On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with 
 
 ## What is left
 
-A maker whose connections die in silence during a stall that is no break gets only the time of listening. So does one that stays cut off for over about 2 s after a break. That is the first argument above.
+A maker whose connections die in silence during a stall that is no break gets only the time of listening. So does one that stays cut off for over about 2 s after a break. That is the first argument above. `TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall` shows it, and is expected to fail.

@@ -2,11 +2,13 @@ package door_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -176,4 +178,20 @@ func TestTakersWaitOnlyIfAFullDoorTurnsACancelAway(t *testing.T) {
 			t.Errorf("with a cancel among the refused: %v, takers have gone on for %v", urgent, s.desk.OpenFor())
 		}
 	}
+}
+
+// In an overload a replacement earns no room, or a flood could live on its own reprieves.
+func TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom(t *testing.T) {
+	s := newShedder(t, admit.Level{Usual: 1e-6, Share: 1e-6})
+	s.rest(s.sign(1000, 1, nil))
+	first := s.urgent(1000, 2, nil)
+	if !s.admits(s.dial(1), first) {
+		t.Fatal("the first replacement is refused")
+	}
+	s.rest(first)
+	var seen error
+	if !s.admits(s.dial(1), s.urgent(1000, 1, nil)) {
+		seen = errors.New("the cancel of the new quote is refused")
+	}
+	knownbug.Always(t, seen)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/client/sender"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -79,8 +80,8 @@ func (r race) String() string {
 	return fmt.Sprintf("seed %d, %s for %v, %s, cancel at %v, lifetime %v, delay %v, %v away", r.seed, r.stall, r.length, r.mishap, r.into.Round(ms), r.lifetime, r.delay, r.away)
 }
 
-// run returns how long after the stall the cancel was ordered and takers went on, and fails if one of them passed it.
-func (r race) run(t *testing.T) (ordered, resumed time.Duration) {
+// run returns how long after the stall the cancel was ordered and takers went on, and an error if one of them passed it.
+func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 	t.Helper()
 	s := story(r.length + 40*second)
 	s.Seed, s.Tick, s.Delay = r.seed, 50*ms, 40*ms
@@ -132,7 +133,7 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration) {
 			}
 			for at := position + 1; at <= cancel.Position; at++ {
 				if protocol.Releases(new(w.judge.sequence[at]).Settled(), entry.Time, r.delay) {
-					t.Errorf("%v: a taker of %v after the cancel's sending went first", r, (entry.Time - sent).Duration())
+					beaten = fmt.Errorf("%v: a taker of %v after the cancel's sending went first", r, (entry.Time - sent).Duration())
 					return
 				}
 			}
@@ -141,7 +142,7 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration) {
 	if outcome.Violation != nil {
 		t.Errorf("%v: %v", r, outcome.Violation)
 	}
-	return ordered, resumed
+	return ordered, resumed, beaten
 }
 
 func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t *testing.T) {
@@ -154,10 +155,21 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := drawRace(seed + 1)
-			ordered, resumed := r.run(t)
+			ordered, resumed, beaten := r.run(t)
+			if beaten != nil {
+				t.Error(beaten)
+			}
 			t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
 		})
 	}
+}
+
+// The operators see nothing of such a maker, and so cannot tell it from one that has no cancel.
+func TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall(t *testing.T) {
+	t.Parallel()
+	r := race{seed: 1, stall: "all pause", mishap: "its connections and dials hang", length: 600 * ms, lifetime: 2 * second, delay: 200 * ms, away: 10 * ms}
+	_, _, beaten := r.run(t)
+	knownbug.Always(t, beaten)
 }
 
 // A late cancel or a lost connection holds takers only beside a stall, which no client can bring about.
