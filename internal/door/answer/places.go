@@ -23,6 +23,9 @@ type Places struct {
 	What string
 	// Permit, unless nil, waits for leave to work, which an answer holds whenever it is not waiting for its reader.
 	Permit func(ctx context.Context, address uint32) (end func(), _ error)
+	// Relayed says that answers come from another process. One that has yet to begin then counts as slow, so
+	// the call that has waited longest makes room, and prompt ones always get through.
+	Relayed bool
 
 	mu    sync.Mutex
 	taken []*place
@@ -46,8 +49,9 @@ type place struct {
 	endPermit func()
 
 	// These are under the lock.
-	waited  time.Duration
-	writing time.Time // zero between writes
+	waited        time.Duration
+	writing       time.Time // zero between writes
+	begun, ousted bool
 }
 
 // Guard gives each call a place, or refuses it.
@@ -62,7 +66,9 @@ func (p *Places) Guard(handler http.Handler) http.Handler {
 		}
 		defer p.leave(own)
 		defer own.rest()
-		handler.ServeHTTP(own, r.WithContext(own.ctx))
+		if handler.ServeHTTP(own, r.WithContext(own.ctx)); !own.begin() {
+			Error(w, p.full())
+		}
 	})
 }
 
@@ -133,7 +139,7 @@ func (p *Places) countAside(change int) int {
 
 // Linger gives a place to a call whose caller may have gone, and so counts as slow. ousted is closed once it has no place.
 func (p *Places) Linger(w http.ResponseWriter, r *http.Request) (ousted <-chan struct{}, leave func()) {
-	own := &place{ResponseWriter: w, places: p, address: deskapi.AddressOf(r), waited: Timeout}
+	own := &place{ResponseWriter: w, places: p, address: deskapi.AddressOf(r), waited: Timeout, begun: true}
 	if own.ctx, own.oust = context.WithCancel(context.WithoutCancel(r.Context())); !p.enter(own) {
 		own.oust()
 	}
@@ -154,8 +160,10 @@ func (p *Places) enter(newcomer *place) bool {
 		if at < 0 {
 			return false
 		}
-		p.taken[at].oust()
-		_ = http.NewResponseController(p.taken[at].ResponseWriter).SetWriteDeadline(time.Now()) // if it fails, the write has one already
+		p.taken[at].ousted = true
+		if p.taken[at].oust(); p.taken[at].begun {
+			_ = http.NewResponseController(p.taken[at].ResponseWriter).SetWriteDeadline(time.Now()) // if it fails, the write has one already
+		}
 		p.taken = slices.Delete(p.taken, at, at+1)
 	}
 	p.taken = append(p.taken, newcomer)
@@ -175,7 +183,7 @@ func (p *place) setWaited(waited time.Duration) {
 }
 
 func (p *place) slow() bool {
-	return p.waited > SlowReader || !p.writing.IsZero() && p.waited+time.Since(p.writing) > SlowReader
+	return p.places.Relayed && !p.begun || p.waited > SlowReader || !p.writing.IsZero() && p.waited+time.Since(p.writing) > SlowReader
 }
 
 func (p *place) rest() {
@@ -185,9 +193,24 @@ func (p *place) rest() {
 	}
 }
 
+// begin reports whether the answer has begun or may. One that was ousted before that gets a refusal instead.
+func (p *place) begin() bool {
+	p.places.mu.Lock()
+	defer p.places.mu.Unlock()
+	p.begun = p.begun || !p.ousted
+	return p.begun
+}
+
+func (p *place) WriteHeader(status int) {
+	if p.begin() {
+		p.ResponseWriter.WriteHeader(status)
+	}
+}
+
 // Write gives each write its own deadline.
 func (p *place) Write(b []byte) (n int, err error) {
 	p.rest()
+	p.begin()
 	p.places.mu.Lock()
 	if p.writing, err = time.Now(), p.ctx.Err(); err == nil {
 		_ = http.NewResponseController(p.ResponseWriter).SetWriteDeadline(p.writing.Add(Timeout))

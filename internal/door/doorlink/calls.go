@@ -37,7 +37,8 @@ func (d *Dialer) Calls() *Calls {
 			return plain{secure}, nil
 		},
 	}
-	c.placed = (&answer.Places{Limit: maxCalls, What: "answers of its core"}).Guard(http.HandlerFunc(c.pass))
+	c.placed = (&answer.Places{Limit: maxCalls, What: "answers of its core", Relayed: true}).Guard(&c.proxy)
+	c.probes = (&answer.Places{Limit: maxProbes, What: "answers to health checks", Relayed: true}).Guard(http.HandlerFunc(c.probe))
 	c.proxy = httputil.ReverseProxy{
 		Transport: c.transport,
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -65,24 +66,25 @@ type Calls struct {
 	dialer    *Dialer
 	transport *http.Transport
 	placed    http.Handler
+	probes    http.Handler
 	proxy     httputil.ReverseProxy
 }
 
 func (c *Calls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if c.dialer.Down() != nil {
+	switch {
+	case c.dialer.Down() != nil:
 		answer.Error(w, errNoCore)
-		return
+	case strings.HasPrefix(r.URL.Path, "/health/"):
+		c.probes.ServeHTTP(w, r)
+	default:
+		c.placed.ServeHTTP(w, r)
 	}
-	c.placed.ServeHTTP(w, r)
 }
 
-func (c *Calls) pass(w http.ResponseWriter, r *http.Request) {
-	if strings.HasPrefix(r.URL.Path, "/health/") { // or a balancer would wait for as long as the link's last ping
-		ctx, cancel := context.WithTimeout(r.Context(), 2*quietAfter)
-		defer cancel()
-		r = r.WithContext(ctx)
-	}
-	c.proxy.ServeHTTP(w, r)
+func (c *Calls) probe(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), 2*quietAfter) // or a balancer would wait for as long as the link's last ping
+	defer cancel()
+	c.proxy.ServeHTTP(w, r.WithContext(ctx))
 }
 
 // Close drops the connection, once no call is under way.

@@ -46,6 +46,8 @@ const (
 	// each of them holds at the door for a client that does not read.
 	maxCalls   = 512
 	callWindow = 128 << 10
+	// maxProbes bounds the health checks beside those.
+	maxProbes = 64
 	// maxOptional is the length of a message that may be skipped, in bytes.
 	maxOptional = 64 << 10
 )

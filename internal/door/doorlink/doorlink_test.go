@@ -501,6 +501,45 @@ func TestCallsPassAndStuckOnesHoldUpNothing(t *testing.T) {
 	eventually(t, "the door says that it is behind", func() bool { return strings.Contains(ask(), protocol.CodeBehind.String()) })
 }
 
+func TestCallsThatWaitAtTheCoreKeepNoOtherOut(t *testing.T) {
+	var waiting atomic.Int64
+	core := startCore(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/waits" {
+			waiting.Add(1)
+			<-r.Context().Done()
+		}
+		fmt.Fprint(w, "served")
+	})
+	door := startDoor(t, core)
+	calls := door.Calls()
+	defer calls.Close()
+	ctx, hangUp := context.WithCancel(t.Context())
+	ask := func(path string, address int) string {
+		answer, request := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)
+		request.Header.Set(deskapi.AddressHeader, fmt.Sprint(address))
+		calls.ServeHTTP(answer, request)
+		return answer.Body.String()
+	}
+	eventually(t, "the door is linked", door.linked)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer hangUp()
+	ended := make(chan string, maxCalls)
+	for address := range maxCalls {
+		callers.Go(func() { ended <- ask("/waits", address) })
+	}
+	eventually(t, "all places are taken", func() bool { return waiting.Load() == maxCalls })
+	if answer := ask("/health/serving", maxCalls); answer != "served" || len(ended) > 0 {
+		t.Fatalf("a health check got %q, and ousted %d", answer, len(ended))
+	}
+	if answer := ask("/v1/clock", maxCalls); answer != "served" {
+		t.Fatalf("a lookup got %q", answer)
+	}
+	if answer := <-ended; !strings.Contains(answer, `"limit"`) {
+		t.Errorf("the call that made room got %q", answer)
+	}
+}
+
 // deaf is a client that reads nothing.
 type deaf struct {
 	http.ResponseWriter

@@ -276,6 +276,33 @@ func TestAReaderThatFellBehindCostsOperatorsNothing(t *testing.T) {
 	})
 }
 
+// A crowd that waited with long answers would hold them all at once.
+func TestAReaderWithALongAnswerWaitsForNoFurtherTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.BundleCalls, n.PayloadBytes = 0, 12_000
+		follower := n.follower(n.seats(-1))
+		follower.answers = queue(1)
+		n.running.Go(func() {
+			for range 4 {
+				time.Sleep(200 * time.Millisecond)
+				n.seal(10)
+			}
+		})
+		for r := (&reading{selector: protocol.ByTopic(0)}); r.next < 40; {
+			must(0, n.ask(t.Context(), follower, r))
+		}
+		end, r, answered := must(follower.answers.Await(t.Context(), 2)), &reading{selector: protocol.ByTopic(0)}, make(chan error, 1)
+		go func() { answered <- n.ask(t.Context(), follower, r) }()
+		synctest.Wait()
+		time.AfterFunc(time.Millisecond, end)
+		defer must(follower.answers.Await(t.Context(), 2))()
+		if synctest.Wait(); len(answered) == 0 || r.next != 40 {
+			t.Errorf("after one turn, %d answers have come, up to position %d", len(answered), r.next)
+		}
+	})
+}
+
 func TestLargeCallsComeInShortAnswersAndSections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)

@@ -19,6 +19,8 @@ import (
 const (
 	// AnswerBytes is the size from which an answer takes no further call. Clients take twice that.
 	AnswerBytes = 512 << 10
+	// waitingBytes is the most that an answer holds while it waits, for a section or for a turn.
+	waitingBytes = 32 << 10
 	// idleTime is how long an answer that proves only absence is held for more.
 	idleTime = time.Second
 	// followerBuilders is the most sections of the past that a follower makes at once.
@@ -100,7 +102,7 @@ func (k *Keeper) behind() error {
 	return nil
 }
 
-// collect returns the next excerpts after room for their count, and what ended them. Once it has a selected call, it
+// collect returns the next excerpts after room for their count, and what ended them. Once it has a selected call or is long, it
 // takes only sections that are ready. It keeps no index that it has passed, since the shelves may have let that go.
 func (k *Keeper) collect(caller context.Context, party uint32, q query) (body []byte, count int, _ error) {
 	ctx, enough := context.WithTimeout(caller, protocol.SelectionWait)
@@ -114,6 +116,12 @@ func (k *Keeper) collect(caller context.Context, party uint32, q query) (body []
 		}
 	}
 	body = make([]byte, 4)
+	var endTurn func()
+	defer func() {
+		if endTurn != nil {
+			endTurn()
+		}
+	}()
 	for next, bytes := q.from, 0; count < protocol.MaxExcerpts && len(body) < AnswerBytes && bytes < k.shelves.limit; count++ {
 		index, err := k.signedAt(ctx, party, next)
 		if err != nil {
@@ -124,13 +132,18 @@ func (k *Keeper) collect(caller context.Context, party uint32, q query) (body []
 		} else if count == 0 {
 			defer time.AfterFunc(idleTime, enough).Stop()
 		}
-		end, err := k.answers.Await(caller, party)
-		if err != nil {
-			return body, count, err
+		if endTurn == nil {
+			if endTurn, err = k.answers.Await(caller, party); err != nil {
+				return body, count, err
+			}
 		}
 		body, next = index.AppendExcerpt(body, q.selector, next, index.votes, AnswerBytes)
-		bytes += index.Size()
-		end()
+		if bytes += index.Size(); len(body) > waitingBytes {
+			enough()
+		} else {
+			endTurn()
+			endTurn = nil
+		}
 	}
 	return body, count, nil
 }
