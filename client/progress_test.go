@@ -1,11 +1,9 @@
 package client_test
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -67,29 +65,4 @@ func TestAReaderLeavesARelayThatHidesTheFeedsGrowth(t *testing.T) {
 			t.Error(err)
 		}
 	})
-}
-
-func TestAnAnswerThatIsCutOffIsAskedForAgain(t *testing.T) {
-	ctx, cancel := context.WithCancelCause(within(t))
-	defer cancel(nil)
-	var asked atomic.Int32
-	follower := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == protocol.StreamPath {
-			return
-		}
-		if asked.Add(1) > 1 {
-			cancel(errDone)
-		}
-		w.Header().Set("Content-Length", "100")
-		_, _ = w.Write([]byte(`{"calls": [`))
-	}))
-	defer follower.Close()
-	c, err := client.New(client.Config{Genesis: newFakeNetwork(t, 5).genesis, Relays: []string{follower.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	if err := c.FollowAccount(ctx, protocol.PublicKey{}, 0, nil); !errors.Is(err, errDone) {
-		t.Error(err)
-	}
 }

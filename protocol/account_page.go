@@ -16,10 +16,10 @@ const (
 )
 
 // AccountPage is one account's calls in a part of the feed. Each call is proven.
-// Nothing proves that the follower left none out.
+// Only a Selection proves that the follower left none out.
 type AccountPage struct {
 	Calls []Found `json:"calls"`
-	// Next is the position at which to go on, on the follower's word.
+	// Next is the position at which to go on.
 	Next uint64 `json:"next"`
 }
 

@@ -103,7 +103,18 @@ class ProxiedTest(NetworkCase):
         receipts = await self.stream.submit(Call(KEY, "other"), Call(key, "one"), Call(KEY, "other"))
         start, operator = receipts[1].entry.position, self.genesis.committees[0].urls[0]
         follower = self.enterContext(self.network.follower("--from", str(start)))
-        async with Client.connect(self.genesis, via=[operator, follower], timeout_ms=HANG_S * 1000) as reader:
+        proxy = Proxy(await self.enterAsyncContext(ClientSession()), follower)
+
+        async def omit(request: web.BaseRequest) -> web.StreamResponse:
+            if request.path == "/v1/calls":
+                return web.json_response({"calls": [], "next": int(request.query["from"]) + 1})
+            return await proxy.serve(request)
+
+        liar = str((await self.enterAsyncContext(RawTestServer(omit))).make_url(""))
+        async with Client.connect(self.genesis, via=[liar], timeout_ms=HANG_S * 1000) as reader:
+            with self.assertRaisesRegex(TidewaterError, "^bad_proof.*leaves out"):
+                await anext(reader.follow_account(key.public, start))
+        async with Client.connect(self.genesis, via=[operator, liar, follower], timeout_ms=HANG_S * 1000) as reader:
             calls: list[tuple[object, bytes]] = []
             async with aclosing(reader.follow_account(key.public, start)) as pages:
                 while len(calls) < 2:

@@ -236,8 +236,8 @@ export class Client {
 
   /**
    * Yields one account's calls with their receipts from a position on, in order and once each. `relays` must be followers.
-   * Every call is verified, but nothing proves that a follower left none out: `select` proves that. In return it passes
-   * over the past far faster. A page may have no calls, and only move `next`. It fails as `select` does.
+   * It proves that none is missing as `select` does, at the same cost, and fails as `select` does. A page may have no
+   * calls, and only move `next`.
    */
   followAccount(account: Uint8Array | string, from = 0, options: CallOptions = {}): AsyncGenerator<AccountPage, never, undefined> {
     const followers = this.#followers(), name = json.hex(account instanceof Uint8Array ? toHex(account) : account, "the account", 32);

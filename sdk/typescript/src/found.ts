@@ -15,10 +15,10 @@ export interface Found {
   receipt: Receipt;
 }
 
-/** One account's calls in a part of the feed. Each is proven. Nothing proves that the follower left none out. */
+/** One account's calls in a part of the feed. Each is proven. */
 export interface AccountPage {
   calls: Found[];
-  /** The position at which to go on, on the follower's word. */
+  /** The position at which to go on. */
   next: number;
 }
 

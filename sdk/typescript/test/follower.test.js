@@ -46,10 +46,12 @@ test("the feed filtered by account", { timeout: HANG_MS }, async (t) => {
   await stream.submit({ signer: key, payload: "last" });
   await read([follower], entry.position, 1);
   const [one, two, stranger] = await Promise.all([1, 2, entry.position].map(async (at) => (await fetch(`${follower}/v1/positions/${at}`)).json()));
-  for (const calls of [[two, one], [one, one], [stranger], [{ ...two, receipt: one.receipt }]]) {
+  for (const calls of [[two, one], [one, one], [stranger], [two], [], [{ ...two, receipt: one.receipt }]]) {
     liar.answer = () => [200, { calls, next: 99 }];
     await assert.rejects(read([liar.url], 1, 1), { code: "bad_proof" });
   }
+  liar.answer = (status, page) => [status, { ...page, calls: page.calls?.filter(({ receipt }) => receipt.entry.position !== 2) }];
+  assert.deepEqual((await read([liar.url, follower], 1, 2)).slice(0, 2), [receipts[1].entry, receipts[2].entry]);
 
   const idle = await Client.connect(genesis, { relays: [follower] }), waiting = idle.followAccount(key.publicKey, 99).next();
   idle.close();

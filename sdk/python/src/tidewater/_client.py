@@ -127,8 +127,8 @@ class Client:
     def follow_account(self, account: bytes, start: int) -> AsyncGenerator[AccountPage, None]:
         """Reads one account's calls with their receipts from a position, in order and once each. `via` must be followers.
 
-        Every call is verified, but nothing proves that a follower left none out: `select` proves that. In return it
-        passes over the past far faster. A page may have no calls, and only move `next`. It fails as `select` does.
+        It proves that none is missing as `select` does, at the same cost, and fails as `select` does. A page may have
+        no calls, and only move `next`.
         """
         followers = self._followers()
         if not isinstance(account, bytes) or len(account) != 32:
