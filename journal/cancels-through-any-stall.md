@@ -53,6 +53,8 @@ No agreed rule changes, since a later mark is always true.
 | Clients dial nothing beside a hung dial | 5 of 60 |
 | A cancel has no least lifetime | 0 of 60, and 2 of 60 with an earlier draw |
 
+Over 600 seeds, a taker won once, as the last paragraph says. Takers went on within 7.5 s of each stall's end.
+
 Its first draws spread lifetimes and delays evenly up to 30 and 10 s. They passed 400 seeds, but caught almost nothing with a part removed, since a long delay hides every fault. It now favours short ones.
 
 On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with hung dials. With makers in TypeScript and Python too, they won 0 of 64: in pauses of 600 ms with a lifetime of 100 ms, and with dials that hung through stalls of 0.7 and 5.1 s.
@@ -69,3 +71,5 @@ On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with 
 ## What is left
 
 A maker whose connections die in silence during a stall that is no break gets only the time of listening. So does one that stays cut off for over about 2 s after a break. That is the first argument above. `TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall` shows it, and is expected to fail.
+
+A cancel that is still on its way can lose to a taker which has served its delay, and becomes final meanwhile. In seed 269 the maker was 199 ms away, and sent 20 ms before a pause of 252 ms ended. The pause cost the cancel nothing, but the taker's block and the next came together. The promise counts from the sending, so this breaks it. The seeded test reports that one case as a known bug, and `TestACancelThatIsOnItsWayAsAStallEndsGoesFirst` has the seed. Dating each mark later by as far as its block moved the watermark should cure it. That would make every taker wait up to 200 ms more on a quiet feed, and was not tried.

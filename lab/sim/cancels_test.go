@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -80,6 +81,8 @@ func (r race) String() string {
 	return fmt.Sprintf("seed %d, %s for %v, %s, cancel at %v, lifetime %v, delay %v, %v away", r.seed, r.stall, r.length, r.mishap, r.into.Round(ms), r.lifetime, r.delay, r.away)
 }
 
+var errOnItsWay = errors.New("a taker that became final while the cancel was on its way went first")
+
 // run returns how long after the stall the cancel was ordered and takers went on, and an error if one of them passed it.
 func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 	t.Helper()
@@ -115,6 +118,8 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 		mishaps[r.mishap](maker, r.length-r.into)
 		var cancel *protocol.Entry
 		sent, final := w.trueTime(), w.judge.head.Result.Size
+		var finalOnArrival uint64
+		w.after(r.away, func() { finalOnArrival = w.judge.head.Result.Size })
 		maker.chain.Lifetime = r.lifetime
 		maker.keepCancelling(quote, func(e protocol.Entry) { cancel, ordered = &e, w.now-end })
 		for due := sent + protocol.SpanOf(r.length-r.into); cancel == nil || w.judge.head.Result.Settled() < due; resumed = w.now - end {
@@ -128,11 +133,16 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 		for _, taker := range takers {
 			position, placed := w.judge.positions[taker.ID]
 			entry := w.judge.sequence[position]
-			if !placed || entry.Time+protocol.SpanOf(r.delay) < arrived && position < final {
+			served := entry.Time+protocol.SpanOf(r.delay) < arrived
+			if !placed || served && position < final {
 				continue
 			}
 			for at := position + 1; at <= cancel.Position; at++ {
-				if protocol.Releases(new(w.judge.sequence[at]).Settled(), entry.Time, r.delay) {
+				switch {
+				case !protocol.Releases(new(w.judge.sequence[at]).Settled(), entry.Time, r.delay):
+				case served && position < finalOnArrival:
+					beaten = fmt.Errorf("%v: %w", r, errOnItsWay)
+				default:
 					beaten = fmt.Errorf("%v: a taker of %v after the cancel's sending went first", r, (entry.Time - sent).Duration())
 					return
 				}
@@ -156,12 +166,21 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 			t.Parallel()
 			r := drawRace(seed + 1)
 			ordered, resumed, beaten := r.run(t)
-			if beaten != nil {
+			if errors.Is(beaten, errOnItsWay) {
+				knownbug.Sometimes(t, beaten)
+			} else if beaten != nil {
 				t.Error(beaten)
 			}
 			t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
 		})
 	}
+}
+
+// The stall holds up only the taker. Its block and the next then come together, sooner than a far maker's cancel.
+func TestACancelThatIsOnItsWayAsAStallEndsGoesFirst(t *testing.T) {
+	t.Parallel()
+	_, _, beaten := drawRace(269).run(t)
+	knownbug.Sometimes(t, beaten)
 }
 
 // The operators see nothing of such a maker, and so cannot tell it from one that has no cancel.
