@@ -28,4 +28,4 @@ With 4 GiB and eight cores, four copies now run at once in place of eight. That 
 
 ## What is left
 
-An upload to a bucket, and the parcel that mends one, still have a fixed 32 MiB each.
+The parcel that mends a bucket still has a fixed 32 MiB.

@@ -39,7 +39,8 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	g, genesisErr := c.load()
 	certificate, tlsErr := config.ReadCertificate(c.TLSCert, c.TLSKey)
 	retain, retainErr := config.ParseRetain(c.Retain)
-	place, bucketErr := c.Place()
+	memory := config.FollowerMemory()
+	place, bucketErr := c.Place(memory)
 	proxies, proxiesErr := config.ParseProxies(c.TrustedProxies)
 	logger, logErr := config.NewLogger(out.err, c.LogLevel, c.LogFormat)
 	if err := errors.Join(genesisErr, tlsErr, retainErr, bucketErr, proxiesErr, logErr); err != nil {
@@ -49,7 +50,6 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 		return fmt.Appendf(nil, "genesis = %q\ndata_dir = %q\nlisten = %q\nretain = %q\nbucket = %q\n", c.Genesis, c.DataDir, c.Listen, c.Retain, c.Bucket), nil
 	}
 	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate, bucket: place}, func(ctx context.Context) error {
-		memory := config.FollowerMemory()
 		tune.Limit(memory)
 		return c.serve(ctx, follower.Config{
 			Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: certificate.Config(), Upstreams: c.Via, From: c.From, RetainBytes: retain, Logger: logger,

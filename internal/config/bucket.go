@@ -20,7 +20,7 @@ type BucketSettings struct {
 }
 
 // Place checks the settings and sends nothing. It returns nil if there is no bucket.
-func (s BucketSettings) Place() (bucket.Place, error) {
+func (s BucketSettings) Place(memory int64) (bucket.Place, error) {
 	switch {
 	case s == BucketSettings{}:
 		return nil, nil
@@ -29,7 +29,7 @@ func (s BucketSettings) Place() (bucket.Place, error) {
 	case s.BucketKey == "":
 		return nil, errors.New("bucket_key: it is not set, and no key is sought anywhere else")
 	}
-	place, err := s3.New(s3.Config{URL: s.Bucket, Region: s.BucketRegion, Key: s.readKey})
+	place, err := s3.New(s3.Config{URL: s.Bucket, Region: s.BucketRegion, Key: s.readKey, Memory: memory})
 	if err != nil {
 		return nil, fmt.Errorf("bucket: %w", err)
 	}

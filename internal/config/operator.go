@@ -65,13 +65,13 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o.Issuers = &IssuersFile{path: cmp.Or(s.Issuers, s.usualIssuers), named: s.Issuers != ""}
 	_, issuersErr := o.Issuers.read()
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
-	o.Bucket, bucketErr = s.Place()
 	o.Logger, logErr = NewLogger(logs, s.LogLevel, s.LogFormat)
 	usual := int64(operatorMemory)
 	if s.DoorListen != "" {
 		usual = coreMemory
 	}
 	o.Memory, memoryErr = parseMemory(s.Memory, usual, minOperatorMemory)
+	o.Bucket, bucketErr = s.Place(o.Memory)
 	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, bucketErr, ratesErr, issuersErr, memoryErr, logErr, proxiesErr, s.checkDoors()); err != nil {
 		return nil, err
 	}

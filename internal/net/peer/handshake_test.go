@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,7 +31,9 @@ func TestImpostorIsRefusedInEitherRole(t *testing.T) {
 		n := newNetwork(t)
 		honest := n.start(roles[0], func(c *Config) { c.DeadAfter = 500 * time.Millisecond })
 		// Operator 4 claims another's number, but has only its own key.
-		impostor, err := New(Config{Genesis: n.genesis, Key: n.keys[roles[1]], Listener: n.listeners[roles[1]], Handle: func(int, Class, []byte) {}})
+		var refusals atomic.Int64
+		impostor, err := New(Config{Disconnected: func(int, Class) { refusals.Add(1) },
+			Genesis: n.genesis, Key: n.keys[roles[1]], Listener: n.listeners[roles[1]], Handle: func(int, Class, []byte) {}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -41,10 +44,14 @@ func TestImpostorIsRefusedInEitherRole(t *testing.T) {
 		done := make(chan struct{})
 		go func() { impostor.Run(ctx); close(done) }()
 		eventually(t, "the key is refused", honest.logged("not the one in the genesis file"))
+		eventually(t, "an impostor that calls has called again", func() bool { return roles[1] > roles[0] || refusals.Load() > 2*Classes })
 		cancel()
 		<-done
 		if honest.connected.Load() != 0 {
 			t.Errorf("operator %d accepted the impostor", roles[0])
+		}
+		if made := impostor.Stats(roles[0], Urgent).Connections; made != 0 { // as at a leaver, whom an alert would take for a second process
+			t.Errorf("the refused end counts %d connections", made)
 		}
 	}
 }

@@ -53,7 +53,6 @@ func newLink(m *Mesh, peer int, class Class) *link {
 func (l *link) run(ctx context.Context) {
 	for s := l.next(ctx); s != nil; {
 		began := time.Now()
-		l.connections.Add(1)
 		l.log(slog.LevelInfo, "peer connected")
 		l.session.Store(s)
 		err := s.run(ctx)

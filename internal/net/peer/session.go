@@ -105,9 +105,11 @@ func (s *session) read() error {
 	var header [headerSize]byte
 	var field [numberSize]byte
 	originals, pongHold := s.inlet.open(), time.Duration(0)
-	for {
+	for first := true; ; first = false {
 		if _, err := io.ReadFull(s.secure, header[:]); err != nil {
 			return err
+		} else if first { // A caller's handshake ends before the peer has judged its key.
+			l.connections.Add(1)
 		}
 		kind, size, err := parseHeader(header, l.limits.Message)
 		if err != nil {

@@ -118,6 +118,7 @@ func (a *Archive) volumeBytes() int64 {
 // fill puts into the draft what is wanted of a page. A failure is not the source's fault, and is left for Maintain.
 func (a *Archive) fill(page *Page) {
 	defer a.enterDraft()()
+	lacked := len(a.Missing()) > 0 // Pages that come after retention has enough wait for sealIfStalled.
 	for _, hole := range a.wanted(page) {
 		_ = a.write(true, func(d *draft) {
 			d.add(page, hole, func(r Range, t *table) {
@@ -127,7 +128,7 @@ func (a *Archive) fill(page *Page) {
 			})
 		})
 	}
-	if a.draft != nil && a.draft.hasPositions() && len(a.Missing()) == 0 {
+	if lacked && a.draft != nil && a.draft.hasPositions() && len(a.Missing()) == 0 {
 		_ = a.sealDraft()
 	}
 }

@@ -240,3 +240,12 @@ func FuzzSummary(f *testing.F) {
 		}
 	})
 }
+
+func TestPagesThatComeAfterRetentionHasEnoughShareVolumes(t *testing.T) {
+	const retain = 1 << 20
+	r, fsys := backfilled(t, 400, Options{RetainBytes: retain})
+	check(t, r.Maintain())
+	if volumes := int64(len(volumeNames(fsys))); r.Unsealed() > 0 || volumes > 2+r.log.Size()/r.volumeBytes() {
+		t.Errorf("it has %d volumes for %d bytes, and %d positions are not sealed", volumes, r.log.Size(), r.Unsealed())
+	}
+}

@@ -147,6 +147,7 @@ func (b *Bucket) Run(ctx context.Context, node Node) {
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { wait.Every(ctx, chunksIdle, b.chunks.forgetIfIdle) })
 	for job, step := range map[string]func() (more bool, err error){
 		"upload": func() (bool, error) {
 			if node.Fetching() { // Volumes would be as small as the parts that come.

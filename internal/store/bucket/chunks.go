@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -19,6 +20,8 @@ const (
 	largeChunk = 1 << 20
 	// The cache has up to 64 MiB. With little memory it still has a chunk for each reader.
 	cachedChunks, leastCachedChunks = 64, 16
+	// It is emptied once nobody has read for chunksIdle.
+	chunksIdle = 5 * time.Second
 )
 
 // chunk is a part of an object.
@@ -32,6 +35,7 @@ type chunks struct {
 	place    Place
 	cache    *lru.Cache[chunk, []byte]
 	received atomic.Uint64
+	used     atomic.Bool // since the last call of forgetIfIdle
 }
 
 func newChunks(place Place, memory int64) *chunks {
@@ -50,6 +54,7 @@ func (c *chunks) fetch(ctx context.Context, part chunk) ([]byte, error) {
 }
 
 func (c *chunks) get(ctx context.Context, part chunk) ([]byte, error) {
+	c.used.Store(true)
 	if data, ok := c.cache.Get(part); ok {
 		return data, ctx.Err()
 	}
@@ -65,6 +70,13 @@ func (c *chunks) forget(name string) {
 		if part.name == name {
 			c.cache.Remove(part)
 		}
+	}
+}
+
+// forgetIfIdle gives the memory back, since admission goes by what is alive.
+func (c *chunks) forgetIfIdle() {
+	if !c.used.Swap(false) {
+		c.cache.Purge()
 	}
 }
 

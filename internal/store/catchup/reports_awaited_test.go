@@ -35,3 +35,29 @@ func TestAHolderIsAwaitedUntilASlowFirstCopyEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestALiarThatAsksAndNeverReadsKeepsNobodyAwaitedForLong(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, nil)}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks))
+		}
+		h := holders[0]
+		for _, b := range blocks {
+			logBlock(h.log, b, false)
+		}
+		h.reopen(0)
+		h.surveysFrom, h.tamper = time.Now().Add(time.Second), delayData(t.Context(), 2*time.Second)
+		exchangeAmong(t, holders...)
+		for id := range uint64(6) {
+			check(t, h.exchange.Handle(4, copyMessage(kindGetCopy, id, 1, 60)))
+			if time.Sleep(2500 * time.Millisecond); id == 0 && !h.exchange.Awaited() {
+				t.Error("the liar was not put off")
+			}
+		}
+		if h.exchange.Awaited() {
+			t.Error("it is still awaited after 15 s")
+		}
+	})
+}

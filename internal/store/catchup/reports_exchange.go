@@ -67,8 +67,6 @@ type Exchange struct {
 	mu       sync.Mutex
 	partners []partner
 	lastID   uint64
-	putOff   time.Time // When a peer was last told that the survey is not done.
-	asked    time.Time // When a copy was last being made for a peer.
 	verdicts
 }
 
@@ -77,6 +75,7 @@ type partner struct {
 	requests chan *upload
 	upload   *upload
 	download *download
+	waiter   waiter
 
 	// refused is what it has said that it lacks, and pruned the part left out on purpose.
 	refused, pruned []span

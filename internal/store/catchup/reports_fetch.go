@@ -149,10 +149,17 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d, stint: spare.Stint{Turns: x.Turns, Party: uint32(peer)}, window: firstCopyWindow}
 	defer in.close()
 	var storeErr error
+	served := func() {
+		if !d.mends.sparse {
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			x.served(time.Since(x.began), d.blocks)
+		}
+	}
 	var importer history.Importer
 	store := x.Reports.decodedStorer(0, x.Reports.feed.StoreBundle)
 	importer = history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
-		Room: x.memory.room, Enlarge: in.enlarge,
+		Room: x.memory.room, Enlarge: in.enlarge, OnProof: served,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
 			if d.mends.sparse {
@@ -160,9 +167,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 				return storeErr
 			}
 			if storeErr = store(bundle, importer.Decoded()); storeErr == nil {
-				x.mu.Lock()
-				defer x.mu.Unlock()
-				x.served(time.Since(x.began), d.blocks)
+				served()
 			}
 			return storeErr
 		}}

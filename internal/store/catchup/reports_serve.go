@@ -65,7 +65,7 @@ func (x *Exchange) serve(ctx context.Context, peer int) {
 				code = protocol.CodeBusy
 			} else if code == protocol.CodeBehind {
 				x.mu.Lock()
-				x.putOff = time.Now()
+				x.partners[peer].waiter = waiter{putOff: time.Now(), lastSign: time.Now()}
 				x.mu.Unlock()
 			}
 			x.Send(peer, append(copyMessage(kindCopyEnd, u.id, lacks.From, lacks.To), byte(code)))
@@ -73,13 +73,36 @@ func (x *Exchange) serve(ctx context.Context, peer int) {
 	}
 }
 
+// awaitLimit leaves time to be ready within 30 s of a start, though liars hold the slots for copies.
+const awaitLimit = 22 * time.Second
+
+// waiter is a peer that asked during the survey.
+type waiter struct {
+	putOff time.Time
+	// lastSign is when it was put off, or when its first copy after that was last being prepared.
+	lastSign time.Time
+	answered bool // That copy has begun to leave, or has ended.
+}
+
 // Awaited reports whether a peer that asked during the survey may not know yet what this operator holds.
-// Such a peer can call reports lost, and be ready, though the only copy is here. It knows at its first
-// bundle, so this lasts while copies are being made, but no longer than one may take.
+// Such a peer can call reports lost, and be ready, though the only copy is here. It has giveUpAfter
+// to ask again and read the start of a copy, and the time that this operator takes to begin that. So no peer can make this last.
 func (x *Exchange) Awaited() bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return time.Since(x.putOff) < giveUpAfter || time.Since(x.putOff) < copyLimit && time.Since(x.asked) < giveUpAfter
+	return slices.ContainsFunc(x.partners, func(p partner) bool {
+		return time.Since(p.waiter.putOff) < awaitLimit && time.Since(p.waiter.lastSign) < giveUpAfter
+	})
+}
+
+// noteCopying is told that a copy for a peer is being prepared, or no longer is.
+func (x *Exchange) noteCopying(peer int, answered bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	w := &x.partners[peer].waiter
+	if w.answered = w.answered || answered; !w.answered {
+		w.lastSign = time.Now()
+	}
 }
 
 // copy sends the blocks asked for, up to the first hole, and on to a certificate.
@@ -87,12 +110,11 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	var beating sync.WaitGroup
 	defer beating.Wait()
 	defer u.cancel()
+	defer x.noteCopying(peer, true)
 	beating.Go(func() {
 		wait.Every(u.ctx, copyPatience/5, func() {
 			x.Send(peer, copyMessage(kindCopyData, u.id))
-			x.mu.Lock()
-			defer x.mu.Unlock()
-			x.asked = time.Now()
+			x.noteCopying(peer, false)
 		})
 	})
 	if !take(u.ctx, x.copying) {
@@ -143,6 +165,7 @@ type sender struct {
 
 func (s *sender) Write(b []byte) (int, error) {
 	s.stint.Pause()
+	s.noteCopying(s.peer, true)
 	for part := range slices.Chunk(b, chunkBytes) {
 		select {
 		case <-s.room:

@@ -106,6 +106,8 @@ type Importer struct {
 	// Final says whether a block is known to be final. It is asked of the last one, if
 	// the copy ends with no certificate.
 	Final func(*consensus.Block) bool
+	// OnProof, if set, is told when the copy proves its first block.
+	OnProof func()
 	// Strict makes Import stop with ErrSparse.
 	Strict bool
 	// Gaps is how many times the copy may pass over blocks.
@@ -214,6 +216,9 @@ func (m *Importer) Unproven() uint64 {
 
 func (m *Importer) prove() {
 	if _ = m.writer.Flush(); m.buffer.Len() <= MaxCopyBytes {
+		if m.proven == 0 && m.OnProof != nil {
+			m.OnProof()
+		}
 		m.proven, m.provenBytes = min(m.last.Height, m.To), m.buffer.Len()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"path"
 	"regexp"
@@ -25,8 +26,9 @@ import (
 
 const (
 	// S3 takes up to 10,000 parts, of at least 5 MiB.
-	partBytes   = 8 << 20
-	partsAtOnce = 4
+	partBytes = 8 << 20
+	// An upload holds one part for each memoryPerPart, and at most partsAtOnce.
+	partsAtOnce, memoryPerPart = 4, 256 << 20
 	// tries is how often one request is made. The library backs off between them, and the caller's retries come on top.
 	tries = 3
 )
@@ -42,12 +44,15 @@ type Config struct {
 	Region string
 	// Key is called for each request, so a new one needs no restart.
 	Key func() (Key, error)
+	// Memory is the node's setting, or zero for plenty.
+	Memory int64
 }
 
 // Place is a prefix in a bucket.
 type Place struct {
 	client         *minio.Core
 	bucket, prefix string
+	parts          uint // at once
 }
 
 // New checks a Config, and sends nothing. Its errors do not quote the URL, in which someone may have put a secret.
@@ -75,7 +80,7 @@ func New(config Config) (*Place, error) {
 		return nil, errors.New("its host is neither a name nor an IP address")
 	}
 	client.SetS3EnableDualstack(false)
-	return &Place{client, name, prefix}, nil
+	return &Place{client, name, prefix, uint(min(max(cmp.Or(config.Memory, math.MaxInt64)/memoryPerPart, 1), partsAtOnce))}, nil
 }
 
 // List implements bucket.Place.
@@ -125,7 +130,7 @@ func (p *Place) Put(ctx context.Context, name string, write func(io.Writer) erro
 		writer.Close()
 	})
 	_, err := p.client.Client.PutObject(ctx, p.bucket, p.prefix+name, reader, -1, minio.PutObjectOptions{
-		PartSize: partBytes, NumThreads: partsAtOnce, ConcurrentStreamParts: true, SendContentMd5: true, DisableContentSha256: true})
+		PartSize: partBytes, NumThreads: p.parts, ConcurrentStreamParts: true, SendContentMd5: true, DisableContentSha256: true})
 	return explain(err)
 }
 
