@@ -53,7 +53,7 @@ No agreed rule changes, since a later mark is always true.
 | Clients dial nothing beside a hung dial | 5 of 60 |
 | A cancel has no least lifetime | 0 of 60, and 2 of 60 with an earlier draw |
 
-Over 600 seeds, a taker won once, as the last paragraph says. Takers went on within 7.5 s of each stall's end.
+Over 1,500 seeds a taker won once, as the last paragraph says. In the first 600, takers went on within 7.5 s of each stall's end.
 
 Its first draws spread lifetimes and delays evenly up to 30 and 10 s. They passed 400 seeds, but caught almost nothing with a part removed, since a long delay hides every fault. It now favours short ones.
 
