@@ -4,6 +4,7 @@
 //
 //	Following <-> Searching <-> Fetching -> Settling -> Restoring -> Following
 //
+// A step may skip phases, and all but Restoring fall back to Searching.
 // Three rules shape it:
 //
 //  1. A vote is a promise to keep. No checkpoint is restored while the ledger can
@@ -97,7 +98,7 @@ type Offer struct {
 	Time   protocol.Stamp
 	// Vouched says that f+1 peers offer it, and Own that it is the one on this operator's disk.
 	Vouched, Own bool
-	// Progress is when a part of it last came.
+	// Progress is when a part of it, or a proof, last came.
 	Progress time.Duration
 	// Whole says that it is here with its window, and Proved that no proof of a pledged block is still awaited.
 	Whole, Proved bool
@@ -156,14 +157,16 @@ func (m *Machine) Step(f Facts) {
 
 // towards returns the phase in which to go on with a search.
 func (m *Machine) towards(f Facts) Phase {
-	switch o := f.Offer; {
+	o := f.Offer
+	coming := f.Now-o.Progress < stuckAfter
+	switch {
 	case o.Height <= f.Published.Height, o.Height <= f.Pledged && f.Working: // its own log may lead there
 		return Searching
 	case o.Whole && o.Proved && !f.Working:
 		return Restoring
-	case o.Whole:
+	case o.Whole && (f.Working || coming):
 		return Settling
-	case (o.Vouched || o.Own) && o.Height > f.Sealed && f.Now-o.Progress < stuckAfter && f.Now-max(m.headMoved, m.began) < haltPatience:
+	case (o.Vouched || o.Own) && o.Height > f.Sealed && coming && f.Now-max(m.headMoved, m.began) < haltPatience:
 		return Fetching
 	}
 	return Searching

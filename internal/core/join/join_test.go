@@ -74,6 +74,7 @@ func TestEachOfferLeadsToOnePhaseFromAnyOfASearch(t *testing.T) {
 		"it is whole, and not vouched": {func(f *Facts) { whole(f); f.Offer.Vouched = false }, Restoring},
 		"pledged blocks are under way": {func(f *Facts) { whole(f); f.Working = true }, Settling},
 		"their proofs are":             {func(f *Facts) { f.Offer.Whole = true }, Settling},
+		"their proofs do not come":     {func(f *Facts) { f.Offer.Whole, f.Offer.Progress = true, 0 }, Searching},
 	} {
 		for _, from := range []Phase{Searching, Fetching, Settling} {
 			m, f := searching(), offered()

@@ -153,11 +153,12 @@ func (j *join) target(now time.Duration, s *scheduler) (t Target) {
 	default:
 		return t
 	}
-	if t.Progress = max(t.Progress, j.window.progress); j.decoded != nil && j.window.whole() {
+	t.Progress, t.Whole, t.Proved = max(t.Progress, j.window.progress), j.done(), j.proofs.over(s)
+	switch {
+	case t.Whole:
+		t.Joined, t.Progress = j.result(), max(t.Progress, j.proofs.progress)
+	case j.decoded != nil && j.window.whole():
 		t.Progress = now // it awaits the next by choice
-	}
-	if t.Whole, t.Proved = j.done(), j.proofs.over(now, s); t.Whole {
-		t.Joined = j.result()
 	}
 	return t
 }
@@ -179,13 +180,12 @@ func (j *join) result() *Joined {
 
 // advance moves the join on, and returns the jobs to run.
 func (j *join) advance(now time.Duration, s *scheduler) []job {
-	if j.done() {
+	if j.ask(now, s); j.done() {
 		return []job{j.proofs}
 	}
-	j.ask(now, s)
 	best, support := j.best(now, s)
 	trusted := support > j.config.Genesis.F()
-	if j.own != nil && j.reviewOwn(now, best, trusted) {
+	if j.own != nil && j.reviewOwn(s, best) {
 		return []job{j.window}
 	}
 	if j.checkpoint != nil {
@@ -214,12 +214,12 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 	return []job{j.checkpoint, j.proofs, j.window}
 }
 
-// reviewOwn reports whether to go on with the node's own checkpoint. To leave it for a later one gives up
-// the blocks in its log, so an honest peer must have had the chance to supply the window.
-func (j *join) reviewOwn(now time.Duration, best *offer, trusted bool) bool {
-	height := j.own.Block.Height
-	later := best != nil && best.height() > height && (trusted || j.window.heard.Len() >= j.config.Genesis.Quorum()-1)
-	if j.finished = j.window.whole(); height < j.lowest || !j.finished && later && now-j.window.progress >= patience {
+// reviewOwn reports whether to go on with the node's own checkpoint. To leave it for a later one
+// gives up the blocks in its log, so silence is no reason: the peers must say that they lack the window.
+func (j *join) reviewOwn(s *scheduler, best *offer) bool {
+	height, lacking := j.own.Block.Height, j.window.wanted()
+	later := best != nil && best.height() > height
+	if j.finished = len(lacking) == 0; height < j.lowest || later && len(s.denied(j.window, lacking)) > 0 {
 		j.own, j.finished = nil, false
 	}
 	return j.own != nil

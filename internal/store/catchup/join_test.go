@@ -39,32 +39,33 @@ func TestBackfillGoesOnWhileNothingIsOnOffer(t *testing.T) {
 	w.backfill(10 * time.Second)
 }
 
-func TestTheOwnCheckpointIsLeftOnlyOnceHonestPeersHaveNotSuppliedItsWindow(t *testing.T) {
-	for name, c := range map[string]struct {
-		up            int
-		withhold, own bool
-	}{"all supply it": {4, false, true}, "all withhold it": {4, true, false}, "only a liar is up": {1, true, true}} {
+func TestTheOwnCheckpointIsLeftOnlyOnceAllButFPeersLackItsWindow(t *testing.T) {
+	const lacks, silent = 'l', '-' // any other supplies it
+	for peers, want := range map[string]struct{ own, whole bool }{"ls--": {true, true}, "lll-": {false, true}, "ll--": {true, false}, "l---": {true, false}} {
 		s := small
 		s.n, s.windowSteps = 5, 20
 		w := newNetwork(t, s, 1, archive.Options{})
 		w.pass(7 * time.Second)
 		own := &ledger.Checkpoint{Block: &consensus.Block{Height: 10}, Size: w.sizes[9]}
-		joiner := w.nodes[0]
-		joiner.tamper = func(to int, m message) (message, time.Duration) {
-			if get, ok := m.(*getEntries); to > c.up || ok && c.withhold && get.From < own.Size {
-				return nil, 0
+		for i, peer := range peers {
+			w.nodes[1+i].tamper = func(_ int, m message) (message, time.Duration) {
+				if e, ok := m.(*entries); ok && peer == lacks && e.span().From < own.Size {
+					return &refusal{e.id, protocol.CodePruned, span{To: own.Size}}, 0
+				} else if peer == silent {
+					return nil, 0
+				}
+				return m, 0
 			}
-			return m, 0
 		}
-		joiner.Recover(w.now, own)
-		w.pass(2 * patience)
-		if target := joiner.Target(w.now); target.Own != c.own || target.Height == 0 || c.own && target.Whole == c.withhold {
-			t.Errorf("%s: its target is %+v", name, target.Offer)
+		w.nodes[0].Recover(w.now, own)
+		w.pass(2 * stallAfter)
+		if target := w.nodes[0].Target(w.now); target.Own != want.own || target.Whole != want.whole {
+			t.Errorf("with the peers %q, its target is %+v", peers, target.Offer)
 		}
 	}
 }
 
-func TestAJoinBringsTheProofsThatPeersHaveAndWaitsLittleForTheRest(t *testing.T) {
+func TestAJoinBringsTheProofsThatPeersHaveAndGivesUpThoseThatTheyLack(t *testing.T) {
 	for name, l := range map[string]lie{"honest": nil, "only offers": lies["only offers"], "bad entries": lies["bad entries"]} {
 		w := newNetwork(t, small, 1, archive.Options{})
 		if l != nil {
@@ -80,4 +81,23 @@ func TestAJoinBringsTheProofsThatPeersHaveAndWaitsLittleForTheRest(t *testing.T)
 			t.Errorf("%s: it has %d proofs", name, len(proved))
 		}
 	}
+}
+
+func TestAProofIsNotGivenUpBecausePeersAreSilent(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	w.pass(15 * time.Second)
+	joiner := w.nodes[0]
+	joiner.tamper = func(_ int, m message) (message, time.Duration) {
+		if get, ok := m.(*getEntries); ok && get.From == 7 {
+			return nil, 0
+		}
+		return m, 0
+	}
+	joiner.Join(w.now, 1)
+	joiner.Expect(w.now, Outlook{Unproven: []uint64{7}})
+	if w.pass(2 * stallAfter); !joiner.Target(w.now).Whole || joiner.Target(w.now).Proved {
+		t.Errorf("its target is %+v", joiner.Target(w.now).Offer)
+	}
+	joiner.tamper = nil
+	w.run(lostAfter, func() bool { return joiner.Target(w.now).Proved })
 }

@@ -34,11 +34,10 @@ func (p *proofs) wanted() (spans []span) {
 	return spans
 }
 
-// over reports whether no more are worth waiting for. The peers may have pruned them long ago.
-func (p *proofs) over(now time.Duration, s *scheduler) bool {
+// over reports whether each has come, or all but f peers say that they lack it. They may have pruned it long ago.
+func (p *proofs) over(s *scheduler) bool {
 	wanted := p.wanted()
-	mayHave := func(peer int) bool { return p.offeredBy(peer) && len(s.sources[peer].mayHave(now, p, wanted)) > 0 }
-	return now-p.progress >= patience || !slices.ContainsFunc(s.order, mayHave)
+	return count(s.denied(p, wanted)) == count(wanted)
 }
 
 func (p *proofs) offeredBy(peer int) bool { return p.window.offeredBy(peer) }

@@ -94,13 +94,14 @@ type scheduler struct {
 	shrunk  func(uint64) uint64
 	sources []source
 	order   []int // The peers.
+	faulty  int
 	lastID  uint64
 	waits   []time.Duration // Of the latest answers.
 }
 
 func newScheduler(config Config) *scheduler {
 	n := config.Genesis.N()
-	s := &scheduler{send: config.Send, shrunk: config.shrunk, sources: make([]source, n), lastID: config.Nonce}
+	s := &scheduler{send: config.Send, shrunk: config.shrunk, sources: make([]source, n), faulty: config.Genesis.F(), lastID: config.Nonce}
 	// Each node starts with a different peer, so that those who return together spread out.
 	for i := 1; i < n; i++ {
 		peer := (config.Self + i) % n
@@ -248,6 +249,15 @@ func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
 	}
 	p.lacks = slices.DeleteFunc(p.lacks, func(old lack) bool { return old.job == l.job && l.From <= old.From && old.To <= l.To })
 	p.lacks = append(p.lacks[max(0, len(p.lacks)+1-maxLacks):], l)
+}
+
+// denied returns those of a job's units that all but f peers have lately said that they lack.
+func (s *scheduler) denied(j job, units []span) []span {
+	var lacking [][]span
+	for _, peer := range s.order {
+		lacking = append(lacking, without(units, s.sources[peer].mayHave(0, j, units))) // at time 0 none has lapsed
+	}
+	return common(lacking, len(lacking)-s.faulty)
 }
 
 // ban stops asking a peer that sent something false.
