@@ -14,7 +14,7 @@ A model tester found it. A follower named five operators in `--via`. The nearest
 
 **Old words.** Another tester read that an upstream's last word stood for good once it stopped answering, or named a size that the feed never reached. A liar that was replaced could so join a later one. A word now lapses at the next question: `TestAWordLapsesWhenItsUpstreamGivesNoOther`.
 
-**Left.** Periods are still unsigned. A liar is believed about a call that is pending past its expiry, if no honest operator or follower without `--via` answers beside it. A proof of never is the answer that needs no trust.
+**Left.** Periods are still unsigned. A liar is believed about a call that is pending past its expiry, if no honest operator or follower without `--via` answers beside it: `TestALiarClosesNoExpiryThatAFollowerWithUpstreamsLeavesOpen`. A proof of never is the answer that needs no trust.
 
 **Cost.** With f+1 upstreams or fewer, one can turn `expired` into `timeout`. The final time trails by up to 100 ms more. Until it is upgraded, a follower of 0.7.0 that reads only from this one, and that this one names too, has the same effect.
 

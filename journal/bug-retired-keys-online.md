@@ -20,6 +20,6 @@ TypeScript and Python wait one round trip for each page of 256 kB. Far lines wer
 
 **It fails safe.** A node that has yet to reach the seam, or has a hole at one of those positions, proves nothing, and the reader moves on. The path proves the tree and not the certificate's other fields. So a doubted certificate gives no settled time, and the next entry gives it.
 
-**Left.** A saved receipt has no such path. A follower's refill and bucket, and an operator's catching up, do not use the client and make no such check. Their readers do.
+**Left.** A saved receipt has no such path. A node's reads of its bucket, and an operator's catching up, do not use the client and make no such check. Their readers do.
 
 **Tests.** `TestRetiredKeysForgeNothingForAReaderThatKnowsTheHandover`, `TestOnlyATrueTreeLeadsToTheSeam`, TypeScript's `committee.test.js` and Python's `test_seam.py`. The vectors are in `protocol/testdata/prefixes.json`.
