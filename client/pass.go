@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -38,13 +40,14 @@ func holdingOf(pass protocol.Pass) sender.Holding {
 	return sender.Holding{Issuer: pass.Issuer, Account: pass.Account}
 }
 
-// Issuers returns those that most of the connected nodes name, or nil if none is connected. The list is empty if
-// calls need no passes. It is not signed.
+// Issuers returns those that at least half of the ready nodes name, or nil if none is ready. A node that is
+// not ready may not have heard of any. The list is empty if calls need no passes. It is not signed.
 func (c *Client) Issuers() *protocol.Issuers {
 	var lists []*protocol.Issuers
 	c.mu.Lock()
-	for _, l := range c.links {
-		if l.connection != nil {
+	c.sender.Refresh(time.Now())
+	for i, l := range c.links {
+		if l.connection != nil && c.sender.Node(i).Head.Ready {
 			lists = append(lists, l.connection.shown.Issuers())
 		}
 	}
@@ -52,7 +55,21 @@ func (c *Client) Issuers() *protocol.Issuers {
 	if len(lists) == 0 {
 		return nil
 	}
-	return protocol.MedianIssuers(lists)
+	return protocol.CommonIssuers(lists, (len(lists)+1)/2)
+}
+
+// Reserved returns the reserved rates that one node applies. They are not signed.
+func (c *Client) Reserved(ctx context.Context, node int) (*protocol.Reserved, error) {
+	if node < 0 || node >= len(c.links) {
+		return nil, fmt.Errorf("there is no node %d", node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	list := new(protocol.Reserved)
+	if err := c.links[node].get(ctx, protocol.ReservedPath, list); err != nil {
+		return nil, err
+	}
+	return list, nil
 }
 
 // carried has a client's passes. The zero value has none, and costs nothing.

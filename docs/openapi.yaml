@@ -401,6 +401,22 @@ paths:
                         total: {$ref: "#/components/schemas/Quota"}
                         url: {type: string, description: Where to get a pass. It may be empty.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/reserved:
+    get:
+      operationId: getReserved
+      summary: Get the reserved rates that this node applies
+      description: Among issuers, each counts as a pass. Followers learn them here. The answer is not signed.
+      responses:
+        "200":
+          description: Calls a second, by account.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rates]
+                properties:
+                  rates: {type: object, additionalProperties: {type: number}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/genesis:
     get:
       operationId: getGenesis

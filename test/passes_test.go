@@ -168,3 +168,22 @@ func TestPassesCoverTheirAccountsByEveryWayIn(t *testing.T) {
 	refused(direct, account, protocol.CodeNoPass)
 	failWith(t, "does not name the pass's issuer", n.dir, "pass", "check", "account.pass")
 }
+
+func TestAForwardedPassReachesPeersThatHaveRestarted(t *testing.T) {
+	t.Parallel()
+	issuer := protocol.GenerateKey()
+	n := startNetworkWith(t, localnet.Options{Operators: 5}, func(local *localnet.Network) {
+		(&network{Network: local}).writeIssuers(t, issuersText(issuer), 0, 1, 2, 3, 4)
+	})
+	c := dial(t, n.Genesis, n.Genesis.Operators[0].ClientURL)
+	must(t, c.Carry(protocol.SignPass(n.Genesis.Network(), issuer, account.Public(), protocol.Quota{Calls: 10_000, Bytes: 10 << 20}, c.Now()+3600*protocol.Second)))
+	must(t, sendMany(t, c, account, pastFree, 20*time.Second))
+	for operator := 1; operator < 5; operator++ {
+		n.Kill(operator)
+		must(t, n.Start(operator))
+	}
+	for operator := range 5 {
+		must(t, n.WaitReady(within(t), operator))
+	}
+	must(t, sendMany(t, c, account, pastFree, 20*time.Second))
+}

@@ -9,11 +9,6 @@ import (
 )
 
 // Bounds on the accounts with a reserved rate, and on each rate.
-const (
-	maxReserved     = 10_000
-	maxReservedRate = 1_000_000
-)
-
 // readRates reads a TOML file with a line "PUBLIC_KEY = RATE" for each account.
 func readRates(path string) (map[protocol.PublicKey]float32, error) {
 	if path == "" {
@@ -27,8 +22,8 @@ func readRates(path string) (map[protocol.PublicKey]float32, error) {
 	if err := toml.Unmarshal(text, &lines); err != nil {
 		return nil, fmt.Errorf("reserved_rates: each line of %s must be PUBLIC_KEY = WHOLE_NUMBER: %w", path, err)
 	}
-	if len(lines) > maxReserved {
-		return nil, fmt.Errorf("reserved_rates: %s names %d accounts, and the most is %d", path, len(lines), maxReserved)
+	if len(lines) > protocol.MaxReserved {
+		return nil, fmt.Errorf("reserved_rates: %s names %d accounts, and the most is %d", path, len(lines), protocol.MaxReserved)
 	}
 	rates := map[protocol.PublicKey]float32{}
 	for name, rate := range lines {
@@ -36,8 +31,8 @@ func readRates(path string) (map[protocol.PublicKey]float32, error) {
 		if err := account.UnmarshalText([]byte(name)); err != nil {
 			return nil, fmt.Errorf("reserved_rates: %s: %q: %w", path, name, err)
 		}
-		if rate < 1 || rate > maxReservedRate {
-			return nil, fmt.Errorf("reserved_rates: %s: the rate of %s is %d, not from 1 to %d", path, name, rate, maxReservedRate)
+		if rate < 1 || rate > protocol.MaxReservedRate {
+			return nil, fmt.Errorf("reserved_rates: %s: the rate of %s is %d, not from 1 to %d", path, name, rate, protocol.MaxReservedRate)
 		}
 		rates[account] = float32(rate)
 	}

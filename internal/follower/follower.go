@@ -172,7 +172,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer f.client.Close()
 	f.passes = pass.NewBook(pass.Config{Network: f.config.Genesis.Network(), Operators: f.config.Genesis.N(), Memory: config.Memory,
-		Tell: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
+		Carry: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
 	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
 	f.words = make([]atomic.Pointer[protocol.Expiries], len(f.client.Status()))
 	for i := range f.words {
@@ -226,6 +226,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	for upstream := range f.words {
 		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
 	}
+	group.Go(func() error { f.hearReserved(ctx); return nil })
 	every(syncInterval, f.sync)
 	group.Go(func() error { return newJudge(f).run(ctx) })
 	last := f.next.Load()

@@ -26,8 +26,7 @@ type passes struct {
 
 func newPasses(n *node) *passes {
 	p := &passes{node: n, poll: pass.NewPoll(n.Genesis.N(), n.self), failures: rate.Sometimes{Interval: time.Minute}, dissent: rate.Sometimes{Interval: time.Minute}}
-	p.book = pass.NewBook(pass.Config{Network: n.Genesis.Network(), Operators: n.Genesis.N(), Reserved: n.ReservedRates, Memory: n.Memory,
-		Tell: func(told protocol.Pass) { n.mesh.Broadcast(peer.Lane, told.Append([]byte{replica.TagPass})) }})
+	p.book = pass.NewBook(pass.Config{Network: n.Genesis.Network(), Operators: n.Genesis.N(), Reserved: n.ReservedRates, Memory: n.Memory, Peers: p})
 	p.read()
 	return p
 }
@@ -67,10 +66,28 @@ func (p *passes) note(operator int, list *protocol.Issuers) {
 	}
 }
 
+// Tell implements pass.Peers. What finds no link is told again once one opens.
+func (p *passes) Tell(to int, told protocol.Pass) {
+	p.node.mesh.Send(to, peer.Lane, told.Append([]byte{replica.TagPass}))
+}
+
+// Ask implements pass.Peers.
+func (p *passes) Ask(to int, accounts []protocol.PublicKey) {
+	p.node.mesh.Send(to, peer.Lane, pass.AppendQuestion([]byte{replica.TagWantPass}, accounts))
+}
+
 // hear takes a peer's message.
 func (p *passes) hear(from int, message []byte) error {
 	r := protocol.NewReader(message[1:])
-	if message[0] == replica.TagIssuers {
+	switch message[0] {
+	case replica.TagWantPass:
+		accounts := pass.ReadQuestion(r)
+		if err := r.Finish(); err != nil {
+			return fmt.Errorf("a question about passes: %w", err)
+		}
+		p.book.Answer(from, accounts)
+		return nil
+	case replica.TagIssuers:
 		list := r.Issuers()
 		if err := r.Finish(); err != nil {
 			return fmt.Errorf("a list of issuers: %w", err)

@@ -17,7 +17,7 @@ import (
 func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
 	var err error
 	switch {
-	case len(message) > 0 && class == peer.Lane && (message[0] == replica.TagIssuers || message[0] == replica.TagPass):
+	case len(message) > 0 && class == peer.Lane && (message[0] == replica.TagIssuers || message[0] == replica.TagPass || message[0] == replica.TagWantPass):
 		err = n.passes.hear(from, message)
 	case len(message) > 0 && message[0] >= mutual.FirstOptional && message[0] != replica.TagLease && message[0] != replica.TagRelay && message[0] != replica.TagWish: // of a later release
 	case len(message) == 0 || replica.ClassOf(message[0]) != class:
@@ -64,6 +64,7 @@ func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	}
 	if class == peer.Lane {
 		env{n}.Send(operator, class, n.passes.ownList())
+		n.passes.book.Forgot(operator)
 	}
 	n.lobby.enter(ctx, operator, class, 0, func() { postTo(ctx, n.eventsOf(class), n.replica.Connected(operator, class)) })
 }

@@ -60,19 +60,30 @@ func (fm *forms) exclusive(a *Arrival, source *pool.Source) bool {
 	return a.forward || source.Credit < probation || fm.now.Since < source.PartialUntil
 }
 
+// formFor charges the rations only for what the lane will list of a frame. The rest has been paid for by nobody.
 func (fm *forms) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
-	now := fm.now.Since
+	now, fresh, bytes := fm.now.Since, 0, 0
+	for i, tx := range run.Txs {
+		if a.admitted(i) && unlisted(tx) {
+			fresh, bytes = fresh+1, bytes+len(tx.Body)
+		}
+	}
+	stubs := run.StubBytes() * fresh / len(run.Txs)
+	if a.refused == nil && fm.own.listsWhole(run, fresh, a.Stamp) {
+		bytes, stubs = run.BodyBytes(), run.StubBytes()
+	}
 	switch partial := now < source.PartialUntil; {
-	case a.forward && fm.mayPush(run) && fm.forward.Take(forwardRate, now, run.BodyBytes()),
-		partial && fm.mayPush(run) && fm.push.Take(pushRate, now, run.BodyBytes()):
-		fm.pushes.Push(push{fm.own.writer.Height(), run.BodyBytes()})
-		fm.pushed += run.BodyBytes()
+	case fresh == 0:
+	case a.forward && fm.mayPush(bytes) && fm.forward.Take(forwardRate, now, bytes),
+		partial && fm.mayPush(bytes) && fm.push.Take(pushRate, now, bytes):
+		fm.pushes.Push(push{fm.own.writer.Height(), bytes})
+		fm.pushed += bytes
 		fm.sharePasses(run)
 		return pool.Bodies
 	case a.forward, partial, now < source.TrustedFrom:
-		return fm.refsWithin(&fm.refs, run)
+		return fm.refsWithin(&fm.refs, stubs)
 	case source.Credit < probation, now < fm.waryUntil && source.Credit < waryProbation:
-		return fm.refsWithin(&fm.probation, run)
+		return fm.refsWithin(&fm.probation, stubs)
 	}
 	return pool.Short
 }
@@ -94,8 +105,8 @@ func (fm *forms) credit(source *pool.Source, listed int) {
 	source.Credit = min(source.Credit+listed, maxCredit)
 }
 
-// mayPush reports whether the slowest link has room for a run's bodies, after those that went with earlier segments.
-func (fm *forms) mayPush(run *pool.Run) bool {
+// mayPush reports whether the slowest link has room for so many bytes of bodies, after those that went with earlier segments.
+func (fm *forms) mayPush(bytes int) bool {
 	for fm.pushes.First() != nil && fm.pushes.First().after < fm.lanes.Backed() {
 		fm.pushed -= fm.pushes.Pop().bytes
 	}
@@ -105,11 +116,11 @@ func (fm *forms) mayPush(run *pool.Run) bool {
 			limit = min(limit, bodyRooms*fm.exchange.linkRoom(to))
 		}
 	}
-	return fm.pushed+run.BodyBytes() <= limit
+	return fm.pushed+bytes <= limit
 }
 
-func (fm *forms) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
-	if ration.Take(refsRate, fm.now.Since, run.StubBytes()) {
+func (fm *forms) refsWithin(ration *budget.Ration, bytes int) pool.Form {
+	if ration.Take(refsRate, fm.now.Since, bytes) {
 		return pool.Stubs
 	}
 	return pool.Short

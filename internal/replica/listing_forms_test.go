@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,5 +32,21 @@ func TestAConnectionThatPeersDoNotHearIsNeverTakenOnTrust(t *testing.T) {
 		if lacked && short > 0 || !lacked && short < int((length-trial)/gap)-probation {
 			t.Errorf("with its being lacked %v, %d of %d went by their short names", lacked, short, len(runs))
 		}
+	}
+}
+
+func TestWhatIsNotListedLeavesTheRoomForForwardedBodies(t *testing.T) {
+	b, source := newBench(t).ready(), new(pool.Source)
+	formOf := func(nth, payload int, refused []bool) pool.Form {
+		run := b.pool.Adopt(pool.Draft(b.unsigned(nth, 16, payload).Items...))
+		return b.listing.formFor(&Arrival{forward: true, refused: refused}, run, source)
+	}
+	for nth := range 200 {
+		refused := slices.Repeat([]bool{true}, 16)
+		refused[0] = nth%20 != 0 // some frames have one call that is admitted
+		formOf(nth, 4000, refused)
+	}
+	if form := formOf(200, 1000, nil); form != pool.Bodies {
+		t.Errorf("a forwarded frame goes in form %v", form)
 	}
 }

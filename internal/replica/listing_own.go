@@ -95,7 +95,7 @@ func (ol *ownLane) listInTurn(run *pool.Run, stamp protocol.Stamp, form pool.For
 			fresh = append(fresh, tx)
 		}
 	}
-	if !skipped && len(fresh) < len(run.Txs) && 2*len(fresh) > len(run.Txs) && ol.harmless(run, stamp) {
+	if !skipped && ol.listsWhole(run, len(fresh), stamp) {
 		ol.enter(run, stamp, form)
 	} else {
 		ol.enterPart(run, fresh, stamp, form)
@@ -103,6 +103,11 @@ func (ol *ownLane) listInTurn(run *pool.Run, stamp protocol.Stamp, form pool.For
 	run.SetListed(!skipped)
 	ol.counts.Listed += uint64(len(fresh))
 	return len(fresh)
+}
+
+// listsWhole reports whether a run of which only so many transactions need listing goes in one entry all the same.
+func (ol *ownLane) listsWhole(run *pool.Run, fresh int, stamp protocol.Stamp) bool {
+	return fresh < len(run.Txs) && 2*fresh > len(run.Txs) && ol.harmless(run, stamp)
 }
 
 // enterPart enters some of a run's transactions.

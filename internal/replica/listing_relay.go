@@ -277,7 +277,7 @@ func (rl *relay) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip 
 	form := pool.Short
 	// What is left of a run with a forgery is tried at every pass, and must not use up the ration.
 	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && rl.mayRelay(tx, few) }) {
-		form = rl.forms.refsWithin(&rl.forms.refs, run)
+		form = rl.forms.refsWithin(&rl.forms.refs, run.StubBytes())
 	}
 	rl.take(run, stamp, form, skip)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/core/pool"
@@ -48,12 +49,14 @@ func (vt *vetting) pay(run *pool.Run, txs int, unchecked bool) bool {
 type Passes interface {
 	Vouch(lane int, body protocol.Unit, ref protocol.Ref) bool
 	Vouched(ref protocol.Ref) bool
+	// Excuses reports whether an honest lane could have listed a unit that Vouch has declined.
+	Excuses(lane int, body protocol.Unit) bool
 	// Share tells the peers of a unit's passes.
 	Share(body protocol.Unit)
 }
 
-// For spamMemory after a lane has listed what nothing covers, bodies are fetched on its word only at spamFetches, so
-// that a liar's spam costs little. Clients can make an honest lane do that. What it forwards needs no fetch, and goes on.
+// For spamMemory after a lane has listed more that nothing covers than an honest one could, bodies are fetched on its
+// word only at spamFetches, so that a liar's spam costs little. What it forwards needs no fetch, and goes on.
 const spamMemory = 5 * time.Second
 
 var spamFetches = budget.Rate{PerSecond: 200, Burst: 200}
@@ -85,7 +88,7 @@ func (vt *vetting) declines(run *pool.Run, cost int) bool {
 			declined = false
 		}
 	}
-	if declined {
+	if declined && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && !vt.Passes.Excuses(lister, tx.Body) }) {
 		for l := range run.Listers.All() {
 			vt.spam[l].until = vt.now.Since + spamMemory
 			vt.exchange.noteWaste(l, spamWaste*cost)

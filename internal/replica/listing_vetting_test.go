@@ -11,12 +11,15 @@ import (
 // covering pays for the units that it names, and notes all that it is asked to.
 type covering struct {
 	refs, asked []protocol.Ref
+	excuses     bool
 }
 
 func (c *covering) Vouch(_ int, _ protocol.Unit, ref protocol.Ref) bool {
 	c.asked = append(c.asked, ref)
 	return c.Vouched(ref)
 }
+
+func (c *covering) Excuses(int, protocol.Unit) bool { return c.excuses }
 
 func (*covering) Share(protocol.Unit) {}
 
@@ -79,5 +82,21 @@ func TestLittleIsFetchedOnTheWordOfALaneThatListsSpam(t *testing.T) {
 	}
 	if b.hear(1, pool.Bodies, pool.Draft(b.frame)); !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
 		t.Error("what it forwards for a holder is not relayed")
+	}
+}
+
+func TestALaneIsNotBlamedForWhatAnHonestOneCouldList(t *testing.T) {
+	b := newBench(t).ready()
+	b.Passes = &covering{excuses: true}
+	b.hear(1, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, 2)))
+	run := madeUp(1)
+	run.Listers.Add(1)
+	for calls := 0; calls < 10*spamFetches.Burst; calls += run.Calls() {
+		if !b.listing.affordable(run) {
+			t.Fatalf("only %d calls are fetched for it", calls)
+		}
+	}
+	if len(b.listed()) > 0 {
+		t.Error("what nothing covers is relayed")
 	}
 }

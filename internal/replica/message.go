@@ -29,8 +29,9 @@ const (
 	TagLease     = 129 // of agreement too; the number is that of 0.6.0
 	TagWish      = 130 // of admission; the node's own too
 	TagRelay     = 135 // of agreement too; 0.7.0 ignores it
-	TagIssuers   = 140 // these two are the node's own as well
+	TagIssuers   = 140 // these three are the node's own as well
 	TagPass      = 141
+	TagWantPass  = 142 // 0.7.0 ignores it
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.

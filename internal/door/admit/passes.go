@@ -61,12 +61,15 @@ func (u *uncovered) note(v pass.Verdict, account uint64, weight float32, now tim
 
 // charge has the passes or the free part pay for a frame's open units, and refuses the rest.
 func (c *Controller) charge(items []deskapi.Item, claims []claim, codes []protocol.Code, f *Frame) {
-	for c.config.Passes.Enforced() && len(claims) > 0 {
+	enforced := c.config.Passes.Enforced()
+	for (enforced || f.Forwarded) && len(claims) > 0 {
 		first, count, weight := &claims[0], 0, float32(0)
 		for ; count < len(claims) && claims[count].item == first.item; count++ {
 			weight += claims[count].weight
 		}
-		if item := &items[first.item]; first.open {
+		if item := &items[first.item]; first.open && !enforced {
+			c.config.Passes.Share(item.Body) // the next node may need them already
+		} else if first.open {
 			v := c.config.Passes.Take(pass.Offer{Body: item.Body, Ref: item.Ref, From: &f.From.Source, Forwarded: f.Forwarded, Repeat: !first.owed})
 			codes[first.item] = v.Code
 			f.From.uncovered.note(v, first.account, weight, c.accounts.last)

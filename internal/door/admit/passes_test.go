@@ -111,3 +111,17 @@ func TestInAnOverloadALightHolderHasAsMuchOfItsPassAsABusyOne(t *testing.T) {
 		light.expect(t, "a light holder", 3.9, 4.1, 0)
 	}
 }
+
+func TestAForwardedCallTakesItsPassAlongDuringTheNotice(t *testing.T) {
+	carried, quota := 0, protocol.Quota{Calls: 1e6, Bytes: 1e9}
+	book := pass.NewBook(pass.Config{Operators: 5, Memory: 256 << 20, Carry: func(protocol.Pass) { carried++ }})
+	book.Advance(protocol.Second)
+	book.SetIssuers(&protocol.Issuers{Free: protocol.LeastFree, List: []protocol.Issuer{{Total: quota}}})
+	book.Learn(protocol.Pass{Account: body(1, 200).Account(), Quota: quota, Expiry: 100 * protocol.Second})
+	b := newBench(open)
+	b.Controller = New(Config{Seed: 1, Passes: book})
+	b.Judge(b.now, b.frame(1, body(1, 200)), []Frame{{From: new(Connection), End: 1, Forwarded: true}}, make([]protocol.Code, 1))
+	if book.Enforced() || carried != 1 {
+		t.Errorf("its pass was carried %d times, and passes are enforced: %v", carried, book.Enforced())
+	}
+}

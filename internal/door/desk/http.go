@@ -28,6 +28,9 @@ func (d *Desk) Handler() http.Handler {
 		issuers := d.passes.Issuers()
 		return protocol.Issuers{Free: issuers.Free, List: append([]protocol.Issuer{}, issuers.List...)}, nil
 	}))
+	mux.Handle("GET "+protocol.ReservedPath, d.feedCalls.Guard(answer.Call(func(*http.Request) (any, error) { // it can be as long as a page
+		return protocol.Reserved{Rates: d.passes.Reserved()}, nil
+	})))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
 	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", d.Lookup(d.getHandover))
 	mux.Handle("GET /v1/status", answer.Call(d.getStatus))

@@ -8,12 +8,14 @@
 package pass
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/net/budget"
 	"tidewater/internal/tune"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
@@ -22,9 +24,7 @@ import (
 const (
 	// When a network names its first issuer, clients have notice to show their passes.
 	notice = time.Second
-	// A pass that forwarded calls use is told on again after retell, for the nodes that have restarted.
-	retell = 10 * time.Second
-	// maxHolders is how many passes are sure to be kept, at about 170 bytes each. Up to twice as many are.
+	// maxHolders is how many passes are sure to be kept, at about 200 bytes each. Up to twice as many are.
 	maxHolders = 1 << 19
 	takenCells = 1 << 22
 )
@@ -35,8 +35,10 @@ type Config struct {
 	Operators int
 	// Reserved has accounts' reserved rates. Each counts as a pass that never expires.
 	Reserved map[protocol.PublicKey]float32
-	// Tell is given the passes of calls that other nodes get only from this one.
-	Tell func(protocol.Pass)
+	// Peers is an operator's way to the others. A follower has Carry in its place.
+	Peers Peers
+	// Carry is given the passes of each unit that a follower sends on.
+	Carry func(protocol.Pass)
 	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
 	Memory int64
 }
@@ -58,7 +60,10 @@ type Book struct {
 	reserved map[uint64]*holder
 	taken    taken
 	free     *free
-	lanes    [protocol.MaxOperators]Source
+	peers    [protocol.MaxOperators]peer
+	round    uint32 // counts the times that a peer may have lost what it was told
+	askedAll budget.Meter
+	doubts   recent[[]doubt]
 	charges  []charge
 	calls    [protocol.MaxBundleCalls]uint16
 }
@@ -77,18 +82,43 @@ type holder struct {
 	expiry    protocol.Stamp
 	signature protocol.Signature
 	meter
+	used    usage // what fed stands for
 	offered load
-	told    time.Duration
+	// declined is when n times the quota will have paid for what other lanes list, and this node had no room for.
+	declined time.Duration
+	told     uint32 // the round in which the peers last were, or zero
 }
 
 // NewBook returns one with no issuers.
 func NewBook(config Config) *Book {
-	b := &Book{config: config, seed: maphash.MakeSeed(), reserved: map[uint64]*holder{}}
+	b := &Book{config: config, seed: maphash.MakeSeed(), round: 1, doubts: recent[[]doubt]{limit: maxDoubted}}
 	b.issuers.Store(new(protocol.Issuers))
-	for account, rate := range config.Reserved {
-		b.reserved[b.hash(account)] = &holder{quota: protocol.Quota{Calls: uint32(rate), Bytes: uint32(rate) * advice.UsualBytes}}
-	}
+	b.SetReserved(config.Reserved)
 	return b
+}
+
+// Reserved returns the reserved rates, which nobody changes.
+func (b *Book) Reserved() map[protocol.PublicKey]float32 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.config.Reserved
+}
+
+// SetReserved replaces the reserved rates. An account that stays keeps what it has spent.
+func (b *Book) SetReserved(rates map[protocol.PublicKey]float32) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if rates == nil {
+		rates = map[protocol.PublicKey]float32{}
+	}
+	reserved := make(map[uint64]*holder, len(rates))
+	for account, rate := range rates {
+		name := b.hash(account)
+		h := cmp.Or(b.reserved[name], new(holder))
+		h.quota = protocol.Quota{Calls: uint32(rate), Bytes: uint32(rate) * advice.UsualBytes}
+		reserved[name] = h
+	}
+	b.config.Reserved, b.reserved = rates, reserved
 }
 
 func (b *Book) hash(name [32]byte) uint64 { return maphash.Comparable(b.seed, name) }
@@ -172,7 +202,7 @@ func (b *Book) Wants(p *protocol.Pass) bool {
 }
 
 // Learn takes verified passes. Of an account's passes from one issuer, the last to expire counts, so an old one cannot be
-// replayed against it. A new one inherits what was spent.
+// replayed against it. A new one inherits what was spent, and may turn out to have paid for what another owes.
 func (b *Book) Learn(passes ...protocol.Pass) {
 	if len(passes) == 0 {
 		return
@@ -191,8 +221,9 @@ func (b *Book) Learn(passes ...protocol.Pass) {
 			h = book.holders.put(account, new(holder))
 		}
 		if h.expiry < p.Expiry {
-			h.raise(b.now, h.quota, p.Quota)
+			h.raise(b.now, p.Quota)
 			h.quota, h.expiry, h.signature, h.told = p.Quota, p.Expiry, p.Signature, 0
+			b.reassign(account, h)
 		}
 	}
 }

@@ -31,7 +31,9 @@ type network struct {
 	random  *rand.Rand
 	now     protocol.Stamp
 	sources map[[3]int]*Source
-	told    []protocol.Pass
+	told    []protocol.Pass // to operator 1
+	mail    []func()        // arrives at the next step
+	cut     bool            // so mail is lost
 
 	ordered      map[protocol.Ref]bool
 	coming       map[protocol.Stamp][]protocol.Unit
@@ -51,8 +53,8 @@ func newNetwork(t *testing.T, honest int, reserved map[protocol.PublicKey]float3
 	t.Parallel()
 	n := &network{T: t, random: rand.New(rand.NewPCG(5, 9)), now: start, sources: map[[3]int]*Source{},
 		ordered: map[protocol.Ref]bool{}, coming: map[protocol.Stamp][]protocol.Unit{}}
-	for range honest {
-		b := NewBook(Config{Operators: 21, Reserved: reserved, Memory: 256 << 20, Tell: func(p protocol.Pass) { n.told = append(n.told, p) }})
+	for self := range honest {
+		b := NewBook(Config{Operators: 21, Reserved: reserved, Memory: 256 << 20, Peers: links{n, self}})
 		b.SetIssuers(issuersOf(ample, issuerA, issuerB))
 		b.Advance(n.now)
 		n.books = append(n.books, b)
@@ -64,6 +66,7 @@ func newNetwork(t *testing.T, honest int, reserved map[protocol.PublicKey]float3
 func (n *network) play(seconds int, each func()) {
 	for range time.Duration(seconds) * time.Second / step {
 		each()
+		n.deliver()
 		n.now += protocol.SpanOf(step)
 		for _, b := range n.books {
 			b.Advance(n.now)
@@ -344,21 +347,6 @@ func TestAStolenIssuersKeyHarmsOnlyItsOwnHoldersUntilItIsRemoved(t *testing.T) {
 	n.expect(0, "the other's", n.big(other))
 }
 
-func TestOnlyThePassesOfForwardedCallsAreToldAndSeldom(t *testing.T) {
-	n := newNetwork(t, 1, nil)
-	n.issue(issuerA, account(1), ample, time.Hour)
-	forwarded := n.issue(issuerA, account(2), ample, time.Hour)
-	n.play(15, func() {
-		n.send(0, 0, n.unit(1, false, account(1)))
-		o := n.unit(1, false, account(2))
-		o.Forwarded = true
-		n.send(0, 0, o)
-	})
-	if !slices.Equal(n.told, []protocol.Pass{forwarded, forwarded}) {
-		t.Errorf("it told %v", n.told)
-	}
-}
-
 func TestClientsHaveNoticeOfAFirstIssuer(t *testing.T) {
 	n := newNetwork(t, 1, nil)
 	book := n.books[0]
@@ -490,10 +478,12 @@ func TestAPassOwesNothingForWhatTheFreePartTook(t *testing.T) {
 func TestALargerPassRepaysADebtAtItsOwnRate(t *testing.T) {
 	n, holder := newNetwork(t, 1, nil), account(1)
 	n.issue(issuerA, holder, protocol.Quota{Calls: 2, Bytes: 1000}, time.Hour)
-	n.order(n.big(holder)) // by other operators
+	for range 5 {
+		n.order(n.big(holder)) // by other operators
+	}
 	n.play(1, func() {})
 	n.issue(issuerA, holder, protocol.Quota{Calls: 200, Bytes: 100_000}, 2*time.Hour)
-	n.expect(protocol.CodeOverPass, "one that owes a second's worth", n.big(holder))
+	n.expect(protocol.CodeOverPass, "one that still owes at the new rate", n.big(holder))
 	n.play(2, func() {})
 	n.expect(0, "one that has repaid it", n.big(holder))
 }

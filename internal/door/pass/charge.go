@@ -55,24 +55,19 @@ func (b *Book) findCharges(body protocol.Unit, at time.Duration) (known bool) {
 	return known
 }
 
-// divide shares a unit's calls among b.charges, as far as their meters have room. Each account pays for its own calls if it can.
-// The first pass with room for the rest pays for those, since its key has signed them too. It returns how many calls are left, and why.
-func (b *Book) divide(body protocol.Unit, room func(m *meter, cost time.Duration) bool) (left int, code protocol.Code) {
-	left, code = body.Calls(), protocol.CodeOverPass
+// divide shares a unit's calls among b.charges, as far as they have room for so many more. Each account pays for its own calls if it can.
+// The first pass with room for the rest pays for those, since its key has signed them too. It returns how many calls are left.
+func (b *Book) divide(body protocol.Unit, room func(c *charge, calls int) bool) (left int) {
+	left = body.Calls()
 	for _, book := range b.books {
 		book.due = 0
 	}
 	pays := func(c *charge, calls int) bool {
-		if !room(&c.holder.meter, costOf(c.holder.quota, c.calls+calls, body)) {
+		if !room(c, calls) {
 			return false
 		}
-		if book := c.issuer; book != nil {
-			due := book.due + costOf(book.Total, calls, body)
-			if !room(&book.meter, due) {
-				code = protocol.CodeOverIssuer
-				return false
-			}
-			book.due = due
+		if c.issuer != nil {
+			c.issuer.due += costOf(c.issuer.Total, calls, body)
 		}
 		c.calls, left = c.calls+calls, left-calls
 		return true
@@ -84,13 +79,10 @@ func (b *Book) divide(body protocol.Unit, room func(m *meter, cost time.Duration
 			paid = &c.account
 		}
 	}
-	for i := 0; left > 0; i++ {
-		if i == len(b.charges) {
-			return left, code
-		}
+	for i := 0; left > 0 && i < len(b.charges); i++ {
 		pays(&b.charges[i], left)
 	}
-	return 0, 0
+	return left
 }
 
 // payers yields the charges that have calls.
@@ -106,5 +98,13 @@ func (b *Book) payers() iter.Seq[*charge] {
 
 // costOf returns the cost of some of a unit's calls, which share its bytes equally.
 func costOf(quota protocol.Quota, calls int, body protocol.Unit) time.Duration {
-	return quota.Cost(float64(calls), float64(len(body)*calls)/float64(body.Calls()))
+	return usageOf(calls, body).cost(quota)
+}
+
+// accountsOf returns those that have signed a unit.
+func accountsOf(body protocol.Unit) []protocol.PublicKey {
+	if bundle := body.Bundle(); bundle != nil {
+		return slices.Collect(bundle.Accounts())
+	}
+	return []protocol.PublicKey{body.Tx().Account()}
 }

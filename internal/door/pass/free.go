@@ -14,6 +14,7 @@ import (
 //
 // It is shared equally among the classes that want it, within a class among addresses, and within an address
 // among connections. Frames draw the same lots at every node, so that a call which is sent to all is taken by all.
+// A flood can therefore find the winners at one node and send only those to the rest, so what each has won is counted too.
 
 // class keeps apart what a flood of fresh keys cannot pass for.
 type class int
@@ -35,6 +36,8 @@ const (
 	// Each class may run further ahead than the one before, so a flood's first moments leave room for cancels.
 	freeBurst, classBurst = time.Second, time.Second / 4
 	addressSlots          = 1 << 12
+	// What wins by lot may pass a share by so much. All shares together then still leave the meter time to recover.
+	luck = 1.1
 )
 
 func classOf(relayed, known, hurried bool) class {
@@ -55,7 +58,7 @@ func classOf(relayed, known, hurried bool) class {
 type Source struct {
 	// Address stands for where it comes from.
 	Address uint32
-	offered *[classes]load // nil until it needs the free part
+	loads   *[classes]struct{ offered, won load } // nil until it needs the free part
 }
 
 type free struct {
@@ -68,6 +71,8 @@ type free struct {
 	// A unit adds its part of its source's load to a count, which so comes to the number of sources.
 	offered, addresses [classes]load
 	sources            [classes][addressSlots]load
+	won                [classes]load
+	wonAt              [classes][addressSlots]load
 }
 
 // A follower divides its free part by one more than the refusals from upstream, which fade over spurnedFades seconds.
@@ -96,22 +101,33 @@ func (b *Book) SetSalt(salt uint64) {
 // take reports whether a unit has won and been paid for. It adds to the verdict.
 func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) {
 	cost := time.Duration(f.operators) * f.quota.Cost(float64(o.Body.Calls()), float64(len(o.Body)))
-	if o.From.offered == nil {
-		o.From.offered = new([classes]load)
+	if o.From.loads == nil {
+		o.From.loads = new([classes]struct{ offered, won load })
 	}
+	from, slot := &o.From.loads[c], o.From.Address%addressSlots
 	ahead := freeBurst + time.Duration(c)*classBurst
 	seconds := min(cost, ahead).Seconds()
-	own := o.From.offered[c].add(now, seconds)
-	sources := max(f.sources[c][o.From.Address%addressSlots].add(now, seconds/own), 1)
+	own := from.offered.add(now, seconds)
+	sources := max(f.sources[c][slot].add(now, seconds/own), 1)
 	addresses := max(f.addresses[c].add(now, seconds/own/sources), 1)
 	offered := f.offered[c].add(now, seconds)
-	share := f.classShare(now)
-	if offered > share {
-		share /= sources * addresses
+	ofClass := f.classShare(now)
+	ofAddress, share := ofClass, ofClass
+	if offered > ofClass {
+		ofAddress, share = ofClass/addresses, ofClass/addresses/sources
 	}
-	// The lot changes with each second before the expiry, so a cancel that is sent again draws again.
-	if won = (own <= share || f.lot(&o.Ref, (o.expiry().Duration()-now)/time.Second) < share/own) && f.meter.affords(now, cost, ahead); won {
+	if won = own <= share; !won {
+		within := func(l *load, share float64) bool { return l.add(now, 0) <= luck*share }
+		// The lot changes with each second before the expiry, so a cancel that is sent again draws again.
+		won = within(&f.won[c], ofClass) && within(&f.wonAt[c][slot], ofAddress) && within(&from.won, share) &&
+			f.lot(&o.Ref, (o.expiry().Duration()-now)/time.Second) < share/own
+		ahead = freeBurst // or its long bundles would shut out the classes before it
+	}
+	if won = won && f.meter.affords(now, cost, ahead); won {
 		f.meter.taken += cost
+		for _, l := range []*load{&f.won[c], &f.wonAt[c][slot], &from.won} {
+			l.add(now, seconds)
+		}
 	}
 	v.Cost, v.Load, v.Share = cost.Seconds(), own, share
 	return won

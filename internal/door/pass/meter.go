@@ -32,14 +32,16 @@ func (m *meter) affords(now, cost, ahead time.Duration) bool {
 // fedBy returns what fed becomes if the feed gains a cost. What the quota left unused before from is forfeit.
 func (m *meter) fedBy(from, cost time.Duration) time.Duration { return max(m.fed, from) + cost }
 
-// raise is for a new quota. A larger one repays sooner what the old one owes.
-func (m *meter) raise(now time.Duration, from, to protocol.Quota) {
-	part := min(to.Cost(float64(from.Calls), float64(from.Bytes)).Seconds(), 1)
-	for _, paid := range []*time.Duration{&m.taken, &m.fed} {
-		if *paid > now {
-			*paid = now + time.Duration(part*float64(*paid-now))
-		}
+// raise is for a holder's next quota. A larger one repays sooner what the old one owes. The
+// feed's calls may have come under it all along, so it has the credit of all their time.
+func (h *holder) raise(now time.Duration, to protocol.Quota) {
+	if to == h.quota {
+		return
 	}
+	if part := to.Cost(float64(h.quota.Calls), float64(h.quota.Bytes)).Seconds(); part < 1 && h.taken > now {
+		h.taken = now + time.Duration(part*float64(h.taken-now))
+	}
+	h.fed = min(h.fed, h.used.since+h.used.cost(to))
 }
 
 // load is a sum that fades over a second, and so a rate.

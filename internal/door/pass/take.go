@@ -2,7 +2,6 @@ package pass
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -35,23 +34,12 @@ type Verdict struct {
 // Take decides on a client's unit, and charges for it if it is taken.
 func (b *Book) Take(o Offer) Verdict {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	verdict := b.take(o, false)
-	b.mu.Unlock()
 	if o.Forwarded && verdict.Code == 0 {
-		b.Share(o.Body)
+		b.share(o.Body)
 	}
 	return verdict
-}
-
-// Vouch is Take for a well-signed unit that f or fewer lanes list, on the word of one. It says yes if calls need no passes.
-func (b *Book) Vouch(lane int, body protocol.Unit, ref protocol.Ref) bool {
-	if !b.Enforced() {
-		return true
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.lanes[lane].Address = uint32(lane)
-	return b.take(Offer{Body: body, Ref: ref, From: &b.lanes[lane]}, true).Code == 0
 }
 
 // Vouched reports whether a unit has been taken, or calls need no passes.
@@ -90,31 +78,22 @@ func (b *Book) take(o Offer, relayed bool) (v Verdict) {
 	return v
 }
 
-// Share gives Config.Tell the passes of a unit's accounts, unless it has lately had them. One that has expired still earns a class of the free part.
-func (b *Book) Share(body protocol.Unit) {
-	if len(b.Issuers().List) == 0 {
-		return
-	}
-	var untold []protocol.Pass
-	b.mu.Lock()
-	b.findCharges(body, 0)
-	for _, c := range b.charges {
-		if h := c.holder; c.issuer != nil && (b.now-h.told).Abs() > retell {
-			h.told, untold = b.now, append(untold, protocol.Pass{Network: [8]byte(b.config.Network[:]), Issuer: c.issuer.Key, Account: c.account,
-				Quota: h.quota, Expiry: h.expiry, Signature: h.signature})
-		}
-	}
-	b.mu.Unlock()
-	for _, p := range untold {
-		b.config.Tell(p)
-	}
-}
-
 // pay charges all of a unit to b.charges, or none of it.
 func (b *Book) pay(o Offer, ahead time.Duration) (code protocol.Code, cover float64) {
-	_, code = b.divide(o.Body, func(m *meter, cost time.Duration) bool { return m.affords(b.now, cost, ahead) })
-	if code != 0 {
-		b.divide(o.Body, func(*meter, time.Duration) bool { return true }) // to count what it asks of them
+	limit := protocol.CodeOverPass
+	left := b.divide(o.Body, func(c *charge, calls int) bool {
+		if !c.holder.affords(b.now, costOf(c.holder.quota, c.calls+calls, o.Body), ahead) {
+			return false
+		}
+		if c.issuer != nil && !c.issuer.affords(b.now, c.issuer.due+costOf(c.issuer.Total, calls, o.Body), ahead) {
+			limit = protocol.CodeOverIssuer
+			return false
+		}
+		return true
+	})
+	if left > 0 {
+		code = limit
+		b.divide(o.Body, func(*charge, int) bool { return true }) // to count what it asks of them
 	}
 	cover = math.Inf(1)
 	for c := range b.payers() {
@@ -130,50 +109,6 @@ func (b *Book) pay(o Offer, ahead time.Duration) (code protocol.Code, cover floa
 		}
 	}
 	return code, cover
-}
-
-// Ordered takes the units that the feed has gained, and the agreed time of the last.
-func (b *Book) Ordered(at protocol.Stamp, units []protocol.Unit) {
-	const locked = 256 // units at a time, so that nobody waits long
-	if !b.Enforced() {
-		return
-	}
-	for part := range slices.Chunk(units, locked) {
-		b.mu.Lock()
-		for _, body := range part {
-			b.feed(at.Duration(), body)
-		}
-		b.mu.Unlock()
-	}
-}
-
-// feed charges a unit's passes. What none has room for is a debt of the one that can repay it soonest, unless the free part has paid.
-func (b *Book) feed(at time.Duration, body protocol.Unit) {
-	if b.findCharges(body, at); len(b.charges) == 0 {
-		return
-	}
-	from := at - lumps - b.stall
-	if left, _ := b.divide(body, func(m *meter, cost time.Duration) bool { return m.fedBy(from, cost) <= at }); left > 0 {
-		if _, ref := body.Names(b.config.Network); b.taken.has(freed(b.hash(ref))) {
-			return
-		}
-		debtor, soonest := 0, time.Duration(math.MaxInt64)
-		for i, c := range b.charges {
-			repaid := c.holder.fedBy(from, costOf(c.holder.quota, c.calls+left, body))
-			if c.issuer != nil {
-				repaid = max(repaid, c.issuer.fedBy(from, c.issuer.due+costOf(c.issuer.Total, left, body)))
-			}
-			if repaid < soonest {
-				debtor, soonest = i, repaid
-			}
-		}
-		b.charges[debtor].calls += left
-	}
-	for c := range b.payers() {
-		if c.holder.fed = c.holder.fedBy(from, costOf(c.holder.quota, c.calls, body)); c.issuer != nil {
-			c.issuer.fed = c.issuer.fedBy(from, costOf(c.issuer.Total, c.calls, body))
-		}
-	}
 }
 
 // freed returns a unit's second name, under which it is kept if the free part took it in place of a pass.
