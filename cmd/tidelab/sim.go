@@ -21,6 +21,7 @@ type simCommand struct {
 	Seeds   uint64 `default:"1" help:"How many seeds to run. One alone also prints all that happens."`
 	Workers int    `help:"How many seeds to run at once. The default is one for each core."`
 	Seams   bool   `help:"Also change the committee, up to three times in each run."`
+	Plain   bool   `help:"Scale no threshold and aim no crash, as in the tests that name a seed."`
 }
 
 // simTotals sums up runs.
@@ -37,14 +38,21 @@ type timedSeed struct {
 	seed uint64
 }
 
-func (c *simCommand) Run(ctx context.Context) error {
-	totals := &simTotals{seen: map[string]int{}}
+func (c *simCommand) draw(seed uint64) sim.Scenario {
 	draw := sim.Draw
 	if c.Seams {
 		draw = sim.DrawSeams
 	}
+	if c.Plain {
+		return draw(seed)
+	}
+	return sim.Stretch(draw(seed))
+}
+
+func (c *simCommand) Run(ctx context.Context) error {
+	totals := &simTotals{seen: map[string]int{}}
 	if c.Seeds == 1 {
-		scenario := draw(c.Seed)
+		scenario := c.draw(c.Seed)
 		fmt.Println(scenario)
 		outcome := sim.Run(scenario, os.Stdout)
 		if totals.add(c.Seed, outcome); outcome.Violation != nil {
@@ -69,7 +77,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 				if i >= c.Seeds {
 					return
 				}
-				totals.add(c.Seed+i, sim.Run(draw(c.Seed+i), nil))
+				totals.add(c.Seed+i, sim.Run(c.draw(c.Seed+i), nil))
 			}
 		})
 	}

@@ -12,6 +12,9 @@ import (
 // bundleTag starts what an account signs for a bundle.
 const bundleTag = "tidewater1:tx2\x00\x00"
 
+// longestPayloads bounds those of one bundle together.
+const longestPayloads = 48 << 10
+
 // bundlers is the clients that make their bundles by hand, and keep to no rule that the bytes do not enforce.
 type bundlers struct {
 	*world
@@ -54,7 +57,7 @@ func (w *world) signBundle(after protocol.ID, life time.Duration, count, payload
 }
 
 func (b *bundlers) sign(after protocol.ID, life time.Duration, count int) pool.Item {
-	item := b.signBundle(after, life, count, b.random.IntN(1+400/count), b.accounts[b.random.IntN(len(b.accounts)):]...)
+	item := b.signBundle(after, life, count, min(b.payload(1+400/count), longestPayloads/count), b.accounts[b.random.IntN(len(b.accounts)):]...)
 	b.made = append(b.made, item)
 	return item
 }

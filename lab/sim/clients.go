@@ -122,7 +122,15 @@ func (w *world) resign(old pool.Item) pool.Item {
 	return w.newItem(body.Tx(), true)
 }
 
-func (w *world) fresh(life time.Duration) pool.Item { return w.freshOf(life, 1+w.random.IntN(200)) }
+func (w *world) fresh(life time.Duration) pool.Item { return w.freshOf(life, w.payload(200)+1) }
+
+// payload draws a length below a usual limit or, if the Scale has one, mostly near that.
+func (w *world) payload(usual int) int {
+	if most := w.Scale.Payload; most > 0 && !w.oneIn(4) {
+		return most - 1 - w.random.IntN(2)*w.random.IntN(most)
+	}
+	return w.random.IntN(usual)
+}
 
 func (w *world) freshOf(life time.Duration, payload int) pool.Item {
 	return w.signed(w.clients.key, life, payload)

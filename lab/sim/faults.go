@@ -22,22 +22,29 @@ type backup struct {
 	at   time.Duration
 }
 
+func (w *world) emptyBackup() *backup { return &backup{disk: disk.NewMemory(w.random.Uint64())} }
+
 func (w *world) schedule(f Fault) {
 	f.For = min(f.For, w.Storm-f.At)
 	for _, operator := range f.Who {
-		m, old := w.machines[operator], &backup{disk: disk.NewMemory(w.random.Uint64())}
+		m, old := w.machines[operator], w.emptyBackup()
 		if f.Kind == OldDisk {
 			w.after(max(f.At-f.Amount, 0), func() { *old = backup{m.disk.Copy(), w.now} })
 		}
-		w.after(f.At, func() {
-			if f.Kind.makesFaulty() && !w.mayBeFaulty(m) {
-				return
-			}
-			w.say("%v: %s for %v", m, f.Kind, f.For)
-			w.see(string(f.Kind))
-			m.suffer(f, old)
-		})
+		w.after(f.At, func() { m.befall(f, old) })
 	}
+}
+
+// befall has the machine suffer a fault, unless that would make more than f faulty.
+func (m *machine) befall(f Fault, old *backup) {
+	if f.Kind.makesFaulty() && !m.mayBeFaulty(m) {
+		return
+	}
+	m.say("%v: %s for %v", m, f.Kind, f.For)
+	if m.see(string(f.Kind)); f.Kind.disturbs() {
+		m.judge.disturbedUntil = max(m.judge.disturbedUntil, m.now+f.For+f.Amount)
+	}
+	m.suffer(f, old)
 }
 
 // mayBeFaulty reports whether no more than f would be faulty if m were.
@@ -100,6 +107,8 @@ func (m *machine) suffer(f Fault, old *backup) {
 		m.judge.swapped(m, old.at)
 	case Damage:
 		m.damage(f.For)
+	case Death:
+		m.lose()
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -30,6 +31,7 @@ type machine struct {
 	disk            *disk.Memory
 	process         *process // nil while it is down
 	keyNote         keyNote
+	debts           debts
 	downUntil       time.Duration
 
 	wallAhead time.Duration
@@ -114,11 +116,14 @@ func (p *process) open() (err error) {
 	if err = p.openCommittees(logger); err != nil {
 		return err
 	}
-	if p.archive, err = archive.Open(p.log, p.genesis, archive.Options{RetainBytes: p.RetainBytes, RecentBytes: 2 << 10, TableEntries: 32, CachedTables: 4}); err != nil {
+	if p.archive, err = archive.Open(p.log, p.genesis, archive.Options{RetainBytes: p.RetainBytes, RecentBytes: cmp.Or(p.Scale.RecentBytes, 2<<10),
+		TableEntries: 32, CachedTables: 4, Shrink: p.Scale.Shrink}); err != nil {
 		return err
 	}
 	config := replica.Config{Genesis: p.genesis, Key: p.ring[0], FindKey: p.findKey, Self: p.operator, Log: p.log,
 		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Rules: p.book, HeldBytes: p.HeldBytes}
+	config.Shrink, config.BusyCalls, config.UnprovenCalls = uint64(p.Scale.Shrink), p.Scale.BusyCalls, p.Scale.UnprovenCalls
+	config.RetainTxs, config.UnsyncedBytes = p.Scale.RetainTxs, p.Scale.UnsyncedBytes
 	if p.liar != nil {
 		config.Author = p.liar
 	}

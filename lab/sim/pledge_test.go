@@ -9,19 +9,6 @@ import (
 	"tidewater/internal/store/archive"
 )
 
-const (
-	tagCatchup                   = 10
-	kindGetChunk, kindGetEntries = 3, 5
-)
-
-func asksForEntries(message []byte) bool {
-	return message[0] == tagCatchup && message[2] == kindGetEntries
-}
-
-func asksForBodies(message []byte) bool {
-	return asksForEntries(message) && message[len(message)-1] == 1
-}
-
 func busyStory(storm time.Duration) Scenario {
 	s := story(storm)
 	s.Hasty, s.Gap = true, 20*ms

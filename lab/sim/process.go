@@ -44,6 +44,9 @@ type process struct {
 
 	shelf  shelf
 	judged uint64 // the judge has read the feed up to here
+	// heightAtStart is that of its archive's head, and offersRead has the checkpoints whose windows the judge has read from it.
+	heightAtStart uint64
+	offersRead    []uint64
 	// rejoining holds until a process on a swapped disk is through its start-up exchange.
 	rejoining bool
 	relapsing bool
@@ -73,6 +76,9 @@ func (p *process) every(interval time.Duration, do func()) {
 
 func (p *process) start() {
 	p.rejoining = p.stale
+	if head := p.archive.Head(); head != nil {
+		p.heightAtStart = head.Result.Height
+	}
 	p.openDoor()
 	p.post(p.replica.Start)
 	if len(p.Changes) > 0 {
@@ -132,7 +138,10 @@ func (p *process) pass() {
 	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {
 		p.check()
 	}
-	p.spend(p.costOfPass(arrivals, before, p.replica.Counts()))
+	after := p.replica.Counts()
+	if p.spend(p.costOfPass(arrivals, before, after)); after.Joins > before.Joins {
+		p.aimer.cue(p, Jumps)
+	}
 	p.door.Flush()
 	if p.rejoining && !p.dead {
 		if status := p.replica.Status().Consensus; !status.Starting {
@@ -202,6 +211,7 @@ func (p *process) Send(to int, class peer.Class, message []byte) {
 	}
 	if sent {
 		p.judge.sent(p.machine, message)
+		p.aimer.sent(p, message)
 	} else {
 		p.judge.unsent(p.machine, message)
 	}
@@ -251,8 +261,9 @@ func (p *process) Go(stage replica.Stage, work func() replica.Event) {
 }
 
 func (p *process) runStage(stage replica.Stage, work func() replica.Event) {
-	before := p.archive.Size()
+	before, head := p.archive.Size(), p.archive.Head()
 	p.post(work())
+	p.aimer.staged(p, stage, head)
 	if stage != replica.Store || p.dead {
 		return
 	}

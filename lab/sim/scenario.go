@@ -51,6 +51,8 @@ type Scenario struct {
 	Storm   time.Duration
 	Faults  []Fault
 	Changes []Change
+	Aims    []Aim
+	Scale   Scale
 }
 
 // Kind is a kind of fault.
@@ -82,10 +84,16 @@ const (
 	OldDisk    Kind = "old disk"    // restarts from a backup that is Amount old
 	EmptyDisk  Kind = "empty disk"
 	Damage     Kind = "damage" // bits of synced data flip
+	Death      Kind = "death"  // for good
 )
 
 func (k Kind) makesFaulty() bool {
-	return slices.Contains([]Kind{WrongClock, Suspend, OldDisk, EmptyDisk, Damage}, k)
+	return slices.Contains([]Kind{WrongClock, Suspend, OldDisk, EmptyDisk, Damage, Death}, k)
+}
+
+// disturbs reports whether the fault can hold up operators that run and are not faulty.
+func (k Kind) disturbs() bool {
+	return !k.makesFaulty() && !slices.Contains([]Kind{PowerCut, Kill, Stop, Pause, Relapse}, k)
 }
 
 // Fault befalls some operators for a while.
@@ -114,6 +122,12 @@ func (s Scenario) String() string {
 	}
 	for _, c := range s.Changes {
 		fmt.Fprintf(&b, "\n  %v", c)
+	}
+	for _, a := range s.Aims {
+		fmt.Fprintf(&b, "\n  %v", a)
+	}
+	if s.Scale != (Scale{}) {
+		fmt.Fprintf(&b, "\n  %v", s.Scale)
 	}
 	return b.String()
 }

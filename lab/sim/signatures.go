@@ -42,6 +42,7 @@ func newSigned() signed {
 func (j *judge) swapped(m *machine, at time.Duration) {
 	s := &j.signers[m.operator]
 	s.swaps++
+	m.debts = debts{}
 	s.mustBeExposed = !m.twin && !m.damaged && j.finalFrontier(m.operator) > protocol.StampOf(epoch.Add(at+2*time.Second))
 }
 
@@ -70,6 +71,12 @@ func (j *judge) sent(m *machine, message []byte) {
 		in := protocol.NewReader(message[1:])
 		if packed := lane.ReadPacked(in, j.genesis); in.Err() == nil {
 			j.segment(packed)
+		}
+	case tagCatchup:
+		for _, checkpoint := range offersIn(message) {
+			if m.sound() {
+				j.offered(m.process, checkpoint)
+			}
 		}
 	case replica.TagConsensus:
 		decoded, err := consensus.Decode(message[1:])
@@ -179,6 +186,9 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		}
 		if !repeated && m.process != nil {
 			j.committed(m.process, vote.Block)
+			if j.promised(m.process, vote.Commit); vote.Result.HasCheckpoint() {
+				j.aimer.cue(m.process, CommitsCheckpoint)
+			}
 		}
 		if past.commits[rank] = vote.Commit; rank.Above(past.committed) {
 			past.committed = rank

@@ -76,6 +76,7 @@ type world struct {
 	clients  clients
 	bundlers *bundlers
 	crowd    *crowd // nil unless there is a surge
+	aimer    aimer
 	judge    judge
 	outcome  Outcome
 }
@@ -129,11 +130,13 @@ func (w *world) guard(play func()) (outcome Outcome) {
 func (w *world) play() {
 	w.begin()
 	w.judge.timeWaits()
+	w.judge.watchesHalts = true
 	w.finish()
 }
 
 func (w *world) finish() {
 	w.runUntil(w.Storm)
+	w.aimer.finish()
 	w.calm()
 	w.quiet()
 	w.judge.conclude()
@@ -156,6 +159,7 @@ func (w *world) begin() {
 	}
 	w.openNetwork()
 	w.openJudge()
+	w.aimer = aimer{world: w, left: w.Aims}
 	w.openClients()
 	if slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == Surge }) {
 		w.openCrowd()
@@ -193,6 +197,8 @@ func (w *world) runUntil(end time.Duration) {
 		default:
 			next.do()
 		}
+		w.judge.stepped(next.in)
+		w.aimer.stepped(next.in)
 	}
 }
 
