@@ -35,6 +35,8 @@ const (
 	Anybody   Target = "some"
 	// TheFirst is whoever gave the first aim's cue, and so may know what nobody else does. Others follow, up to f.
 	TheFirst Target = "the first, and up to f"
+	// NotTheFirst is f others, so that the quorum needs that one.
+	NotTheFirst Target = "f others than the first"
 )
 
 // Aim is a fault that waits for a cue. Each of a scenario's aims waits for the one before it.
@@ -120,10 +122,10 @@ func (a *aimer) stepped(p *process) {
 	}
 }
 
-// finish strikes with the aims at TheFirst whose cues never came.
+// finish strikes with the losses whose cues never came.
 func (a *aimer) finish() {
 	for _, aim := range a.left {
-		if aim.Target == TheFirst && a.first != nil {
+		if aim.Kind.makesFaulty() && a.first != nil {
 			a.strike(aim, a.first)
 		}
 	}
@@ -131,7 +133,7 @@ func (a *aimer) finish() {
 }
 
 func (a *aimer) strike(aim Aim, cued *machine) {
-	if aim.Target == TheFirst {
+	if aim.Target == TheFirst || aim.Target == NotTheFirst {
 		cued = a.first
 	}
 	who := []int{cued.operator}
@@ -149,6 +151,8 @@ func (a *aimer) strike(aim Aim, cued *machine) {
 		who = who[a.random.IntN(2):][:1+a.random.IntN(a.Operators-1)]
 	case TheFirst:
 		who = who[:a.genesis.F()]
+	case NotTheFirst:
+		who = who[1:][:a.genesis.F()]
 	case Everybody:
 	}
 	for _, operator := range who {

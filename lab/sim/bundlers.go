@@ -13,7 +13,7 @@ import (
 const bundleTag = "tidewater1:tx2\x00\x00"
 
 // longestPayloads bounds those of one bundle together.
-const longestPayloads = 48 << 10
+const longestPayloads = 128 << 10
 
 // bundlers is the clients that make their bundles by hand, and keep to no rule that the bytes do not enforce.
 type bundlers struct {

@@ -123,7 +123,7 @@ func (p *process) open() (err error) {
 	config := replica.Config{Genesis: p.genesis, Key: p.ring[0], FindKey: p.findKey, Self: p.operator, Log: p.log,
 		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Rules: p.book, HeldBytes: p.HeldBytes}
 	config.Shrink, config.BusyCalls, config.UnprovenCalls = uint64(p.Scale.Shrink), p.Scale.BusyCalls, p.Scale.UnprovenCalls
-	config.RetainTxs, config.UnsyncedBytes = p.Scale.RetainTxs, p.Scale.UnsyncedBytes
+	config.RetainTxs, config.UnsyncedBytes, config.LingerBytes = p.Scale.RetainTxs, p.Scale.UnsyncedBytes, p.Scale.LingerBytes
 	if p.liar != nil {
 		config.Author = p.liar
 	}

@@ -96,7 +96,7 @@ func Run(s Scenario, trace io.Writer) Outcome {
 func newWorld(s Scenario, trace io.Writer) *world {
 	w := &world{Scenario: s, random: rand.New(rand.NewPCG(s.Seed, 1)), trace: trace, outcome: Outcome{Seen: map[string]int{}}}
 	draft := protocol.Genesis{Name: "simulation", Leaders: w.random.Perm(s.Operators),
-		Params: protocol.Params{Tick: protocol.SpanOf(s.Tick), MaxExpiry: protocol.SpanOf(s.MaxExpiry)}}
+		Params: protocol.Params{Tick: protocol.SpanOf(s.Tick), MaxExpiry: protocol.SpanOf(s.MaxExpiry), MaxPayload: s.Scale.Payload}}
 	for i := range s.Operators {
 		w.keys = append(w.keys, protocol.KeyFromSeed([32]byte{1, byte(i)}))
 		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint("operator-", i), Key: w.keys[i].Public()})

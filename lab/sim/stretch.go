@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"tidewater/protocol"
 )
 
 // Scale brings within a small run's reach the code that waits for a high rate or a large size.
@@ -13,7 +15,7 @@ type Scale struct {
 	// Shrink is that of replica.Config and archive.Options.
 	Shrink int
 	// These are replica.Config's.
-	BusyCalls, UnprovenCalls, RetainTxs, UnsyncedBytes int
+	BusyCalls, UnprovenCalls, RetainTxs, UnsyncedBytes, LingerBytes int
 	// RecentBytes is archive.Options's, in place of the simulator's usual 2 KiB.
 	RecentBytes int
 	// Payload is the most bytes in a call of the ordinary clients, in place of a few hundred.
@@ -28,15 +30,19 @@ func (s Scale) String() string {
 // Stretch adds to a drawn scenario a Scale and, in most, some Aims. It draws with dice of its own, so the rest stays as it was.
 func Stretch(s Scenario) Scenario {
 	d := dice{rand.New(rand.NewPCG(s.Seed, 4))}
-	s.Scale = Scale{Shrink: pick(d, 0, 16, 64, 64, 64, 1024), BusyCalls: pick(d, 0, 1, 1, 1, 8), UnprovenCalls: pick(d, 0, 0, 4, 64),
-		RetainTxs: pick(d, 0, 0, 1, 32), UnsyncedBytes: pick(d, 0, 0, 0, 64<<10), RecentBytes: pick(d, 0, 0, 0, 1<<20)}
+	s.Scale = Scale{Shrink: pick(d, 0, 16, 32, 32, 64, 1024), BusyCalls: pick(d, 0, 1, 1, 1, 8), UnprovenCalls: pick(d, 0, 0, 4, 64),
+		RetainTxs: pick(d, 0, 0, 1, 32), UnsyncedBytes: pick(d, 0, 0, 0, 64<<10), LingerBytes: pick(d, 0, 0, 0, 4<<10),
+		RecentBytes: pick(d, 0, 0, 0, 1<<20)}
 	if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == Surge }) {
 		return s.withoutLimitsOnLoad()
 	}
 	if d.IntN(3) == 0 {
-		s.Scale.Payload = pick(d, 1000, 4096, 4096, 4096)
-		s.RetainBytes *= 8
+		if s.Scale.Payload = pick(d, 1000, 4096, protocol.MaxPayload, protocol.MaxPayload); s.Gap < 100*ms {
+			s.Scale.Payload = min(s.Scale.Payload, 4096) // more would be a surge
+		}
+		s.RetainBytes *= int64(s.Scale.Payload / 500)
 	}
+	s.HeldBytes = pick(d, 0, 0, 0, 64<<10)
 	if d.IntN(4) > 0 {
 		s.delay(max(leastAimedStorm-s.Storm, 0))
 		s.Aims = d.aims()
@@ -73,14 +79,14 @@ var (
 func (d dice) aims() []Aim {
 	first := d.crash(pick(d, checkpointCues...))
 	if first.After = d.millis(1000, 4500); d.IntN(2) == 0 { // long enough away to have to join
-		first.Target, first.For, first.Spread = Itself, d.millis(2500, 7000), 0
+		first.Target, first.For, first.Spread = Itself, d.millis(2500, 9000), 0
 	}
 	aims := []Aim{first}
 	for range d.IntN(3) {
 		aims = append(aims, d.crash(pick(d, pick(d, joinCues...), pick(d, joinCues...), pick(d, checkpointCues...))))
 	}
 	loss := d.crash(pick(d, joinCues...))
-	loss.Kind, loss.Target = pick(d, Death, EmptyDisk), TheFirst
+	loss.Kind, loss.Target = pick(d, Death, Death, EmptyDisk), pick(d, TheFirst, NotTheFirst)
 	return append(aims, loss)
 }
 
