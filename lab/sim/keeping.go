@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
 
@@ -21,6 +22,7 @@ type debts struct {
 
 // keeping is what the judge remembers for these rules.
 type keeping struct {
+	debts map[*disk.Memory]*debts
 	// sizes has the feed's size after each block that an honest operator has committed.
 	sizes map[protocol.Hash]uint64
 	// windows has, by height, the first position of a call that is live at a checkpoint.
@@ -35,8 +37,22 @@ type keeping struct {
 	watchesHalts              bool
 }
 
+func newKeeping() keeping {
+	return keeping{debts: map[*disk.Memory]*debts{}, sizes: map[protocol.Hash]uint64{}, windows: map[uint64]uint64{}}
+}
+
 // sound reports whether the machine's disk and program are as its operator left them.
 func (m *machine) sound() bool { return !m.twin && !m.lost && !m.damaged }
+
+// started gives a process the debts of its disk.
+func (j *judge) started(p *process) {
+	if j.debts[p.disk] == nil {
+		j.debts[p.disk] = new(debts)
+	}
+	if p.debts = j.debts[p.disk]; p.archive.Head() != nil {
+		p.heightAtStart = p.archive.Head().Result.Height
+	}
+}
 
 // promised notes an operator's first commit of a block.
 func (j *judge) promised(p *process, vote protocol.Commit) {
@@ -63,7 +79,7 @@ func (j *judge) checkKept(p *process) {
 	if head == nil || head.Result.Height <= p.heightAtStart {
 		return // it may be filling in, from its log, what a crash took from its archive
 	}
-	d := &p.debts
+	d := p.debts
 	for len(d.votes) > 0 && d.votes[0].Result.Height <= head.Result.Height && d.votes[0].Result.Height < uint64(len(j.chain)) {
 		vote := d.votes[0]
 		if d.votes = d.votes[1:]; j.chain[vote.Result.Height] == vote.Block {
@@ -141,6 +157,7 @@ func (j *judge) windowOf(checkpoint protocol.Result) uint64 {
 }
 
 // checkGoingOn demands, in the storm too, that blocks become final while a quorum runs undisturbed.
+// timeWaits is stricter, but sees no halt in which the doors admit nothing.
 func (j *judge) checkGoingOn() {
 	able := 0
 	for _, m := range j.machines[:j.Operators] {
@@ -151,7 +168,7 @@ func (j *judge) checkGoingOn() {
 	switch {
 	case able < j.genesis.Quorum() || j.now < j.disturbedUntil || len(j.chain) > j.grownTo || j.finalTime() == 0:
 		j.ableSince, j.grownTo = j.now, len(j.chain)
-	case j.now-j.ableSince > resumeWithin:
+	case j.now-j.ableSince > orderAfterOutage+second:
 		j.await(RuleGoingOn, 0, func(m *machine) string { return "sees nothing new become final, and " + m.trouble() })
 	}
 }

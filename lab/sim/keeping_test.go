@@ -21,9 +21,9 @@ func TestTheJudgeSeesAJoinThatLeavesOutWhatWasCommitted(t *testing.T) {
 	mustBreak(t, RuleKept, busyStory(12*second), func(w *world) {
 		m := w.machines[1]
 		w.runUntil(5 * second)
-		owed := m.debts
+		owed := m.process.debts
 		m.befall(Fault{Kind: EmptyDisk, For: second}, w.emptyBackup())
-		m.debts = owed
+		w.judge.debts[m.disk] = owed
 	})
 }
 
@@ -47,7 +47,7 @@ func TestTheJudgeSeesAnOfferThatCannotBeServed(t *testing.T) {
 
 func TestTheJudgeSeesAQuorumThatWaitsInTheStorm(t *testing.T) {
 	t.Parallel()
-	mustBreak(t, RuleGoingOn, story(9*second), func(w *world) {
+	mustBreak(t, RuleGoingOn, story(15*second), func(w *world) {
 		w.judge.watchesHalts = true
 		w.runUntil(2 * second)
 		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus }

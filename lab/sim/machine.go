@@ -31,7 +31,6 @@ type machine struct {
 	disk            *disk.Memory
 	process         *process // nil while it is down
 	keyNote         keyNote
-	debts           debts
 	downUntil       time.Duration
 
 	wallAhead time.Duration

@@ -44,6 +44,7 @@ type process struct {
 
 	shelf  shelf
 	judged uint64 // the judge has read the feed up to here
+	debts  *debts // of its disk
 	// heightAtStart is that of its archive's head, and offersRead has the checkpoints whose windows the judge has read from it.
 	heightAtStart uint64
 	offersRead    []uint64
@@ -76,9 +77,7 @@ func (p *process) every(interval time.Duration, do func()) {
 
 func (p *process) start() {
 	p.rejoining = p.stale
-	if head := p.archive.Head(); head != nil {
-		p.heightAtStart = head.Result.Height
-	}
+	p.judge.started(p)
 	p.openDoor()
 	p.post(p.replica.Start)
 	if len(p.Changes) > 0 {

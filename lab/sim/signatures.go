@@ -42,7 +42,6 @@ func newSigned() signed {
 func (j *judge) swapped(m *machine, at time.Duration) {
 	s := &j.signers[m.operator]
 	s.swaps++
-	m.debts = debts{}
 	s.mustBeExposed = !m.twin && !m.damaged && j.finalFrontier(m.operator) > protocol.StampOf(epoch.Add(at+2*time.Second))
 }
 
