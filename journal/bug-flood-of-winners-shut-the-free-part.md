@@ -10,4 +10,4 @@ Lots that differ between operators would end the trick. But a call that is sent 
 
 **Cost.** 320 kB for each Book. A cancel of over one second's share, 48 kB among 21 by default, now needs a pass, as other bundles do.
 
-**Test.** `TestAFloodOfWinnersStarvesNoLightTrader`.
+**Tests.** `TestAFloodOfWinnersStarvesNoLightTrader` needs the limit of 1 s, and `TestAFloodOfWinnersLeavesAHeavyTraderItsShare` the counts.

@@ -37,16 +37,16 @@ func TestAConnectionThatPeersDoNotHearIsNeverTakenOnTrust(t *testing.T) {
 
 func TestWhatIsNotListedLeavesTheRoomForForwardedBodies(t *testing.T) {
 	b, source := newBench(t).ready(), new(pool.Source)
-	formOf := func(nth, payload int, refused []bool) pool.Form {
-		run := b.pool.Adopt(pool.Draft(b.unsigned(nth, 16, payload).Items...))
+	formOf := func(nth int, refused []bool) pool.Form {
+		run := b.pool.Adopt(pool.Draft(b.unsigned(nth, 16, 4000).Items...))
 		return b.listing.formFor(&Arrival{forward: true, refused: refused}, run, source)
 	}
 	for nth := range 200 {
 		refused := slices.Repeat([]bool{true}, 16)
 		refused[0] = nth%20 != 0 // some frames have one call that is admitted
-		formOf(nth, 4000, refused)
+		formOf(nth, refused)
 	}
-	if form := formOf(200, 1000, nil); form != pool.Bodies {
+	if form := formOf(200, nil); form != pool.Bodies {
 		t.Errorf("a forwarded frame goes in form %v", form)
 	}
 }

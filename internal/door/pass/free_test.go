@@ -43,3 +43,30 @@ func TestAFloodOfWinnersStarvesNoLightTrader(t *testing.T) {
 		})
 	}
 }
+
+func TestAFloodOfWinnersLeavesAHeavyTraderItsShare(t *testing.T) {
+	for name, c := range map[string]struct {
+		address int
+		urgent  bool
+	}{"in another class": {1, true}, "at another address": {1, false}, "on another connection": {0, false}} {
+		t.Run(name, func(t *testing.T) {
+			const seconds = 20
+			n, won := newNetwork(t, 5, nil), 0
+			n.play(seconds, func() {
+				for operator := range 10 * len(n.books) {
+					if o := n.unit(30, c.urgent, account(2)); n.sendTo(operator/10, c.address, 1, o) == 0 {
+						n.send(c.address, 1, o)
+					}
+				}
+				for range 10 {
+					if n.send(0, 0, n.unit(30, false, account(1))) == 0 {
+						won++
+					}
+				}
+			})
+			if half := drawnPart * seconds * float64(freePart.Calls) / 21 / 2; float64(won) < 0.7*half {
+				t.Errorf("it got %d calls, and its half is %.0f", won, half)
+			}
+		})
+	}
+}
