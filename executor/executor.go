@@ -94,7 +94,7 @@ type state struct {
 	NewRules bool          `json:"new_rules,omitzero"`
 	// Split says that a key's counters have got a window of their own.
 	Split bool `json:"split,omitzero"`
-	// OldKeys is the last of the keys that came under the rules of release 0.7.0, once the venue has left those.
+	// OldKeys is the last of the keys whose counters could once get no window of their own: in an Import, under the rules of release 0.7.0, or before Keys rose.
 	OldKeys flat.Ref `json:"old_keys,omitzero"`
 	// Forgotten is later than the nonces of all guests that came before Keys rose.
 	Forgotten protocol.Stamp `json:"forgotten,omitzero"`
@@ -349,6 +349,8 @@ func (x *Executor) Close() error {
 	switch x.publisher = nil; {
 	case x.log.printed < x.log.end():
 		err = errors.Join(err, x.markRunning(fmt.Sprint(runningFile, ".", x.log.printed)))
+	case errors.Is(err, errTooEarly):
+		err = errors.Join(err, x.markRunning(tooEarlyFile))
 	case err == nil && !x.mayHaveTold && x.log.size == x.log.end():
 		err = x.config.files.Remove(x.path(runningFile))
 	}

@@ -52,6 +52,7 @@ func (x *Executor) Import(past Past) error {
 			_ = x.nonces.add(key, nonce) // a refused nonce is as good as spent
 		}
 	}
+	x.state.OldKeys = x.nonces.signers.Highest()
 	return nil
 }
 

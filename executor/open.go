@@ -24,6 +24,8 @@ const (
 	// runningFile exists unless the snapshot has all that was ever published. If the log has lines that were
 	// not printed, its name ends with their offset. A full disk still has room for that.
 	runningFile = "running"
+	// tooEarlyFile is its name after errTooEarly. The folder has then told nothing under the new rules, so it may get another position.
+	tooEarlyFile = runningFile + ".too-early"
 )
 
 // ErrDamaged means that a file of the folder is not as it was written.
@@ -157,7 +159,7 @@ func (x *Executor) findRunning(names []string) {
 		suffix, has := strings.CutPrefix(name, runningFile+".")
 		if printed, err := strconv.ParseInt(suffix, 10, 64); has && err == nil {
 			x.running, x.log.printed = name, min(printed, x.log.printed)
-		} else if name == runningFile {
+		} else if name == runningFile || name == tooEarlyFile {
 			x.running = name
 		}
 	}

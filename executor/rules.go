@@ -36,6 +36,8 @@ type oldRules struct {
 
 const nameNewRulesFrom = "NewRulesFrom (the book's -new-rules-from)"
 
+var errTooEarly = errors.New(nameNewRulesFrom + " is too early")
+
 // NewRules reports whether to follow this release's rules, and not those of release 0.7.0. Only a venue whose own rules changed
 // with that release needs it, and must ask only where the two give other results. So copies of both keep
 // the same hashes and event numbers for as long as they agree.
@@ -45,11 +47,11 @@ func (x *Executor) NewRules() bool {
 	case x.state.NewRules:
 		return true
 	case old == nil:
-	case x.state.Next < old.Until:
+	case x.state.Next <= old.Until && x.cause.position < old.Until: // on an idle feed, that release went on to the takers before the call at Until
 		return false
 	case x.logged() < old.Logged:
 		if old.Until > 0 {
-			x.fail(fmt.Errorf("release 0.7.0 has told the results of position %d, which %s would change: start this copy from another's folder", x.state.Next, nameNewRulesFrom))
+			x.fail(fmt.Errorf("%w: release 0.7.0 has told other results at position %d. Start this copy from another's folder, or give every copy a later position", errTooEarly, x.state.Next))
 		}
 		return false
 	case old.Until == 0:
@@ -64,7 +66,7 @@ func (x *Executor) NewRules() bool {
 	return true
 }
 
-// isOldKey reports whether the rules of release 0.7.0 may have applied to a key.
+// isOldKey reports whether a key's default nonces may have pushed its counters out of their window.
 func (x *Executor) isOldKey(key flat.Ref) bool {
 	return key <= x.state.OldKeys || x.oldRules != nil && !x.state.NewRules
 }
@@ -78,7 +80,7 @@ func (x *Executor) chooseOldRules(stored, running bool) error {
 	if x.oldRules != nil {
 		old = *x.oldRules
 	}
-	switch undecided := x.oldRules != nil && old.Until == 0; {
+	switch undecided := x.oldRules != nil && old.Until == 0 || x.running == tooEarlyFile; {
 	case from == 0 || from == old.Until:
 		return nil
 	case x.state.NewRules:
@@ -130,7 +132,7 @@ func (x *Executor) change(wanted rules) error {
 			"To raise that limit, give the venue a new Name, with %q among its FormerNames", stored.Grants, stored.Name)
 	}
 	if lasting >= stored.Keys && wanted.Keys > lasting {
-		x.state.Forgotten = x.state.Time + freshTime + protocol.Millisecond
+		x.state.Forgotten, x.state.OldKeys = x.state.Time+freshTime+protocol.Millisecond, x.nonces.signers.Highest()
 	}
 	x.state.Rules = wanted
 	return nil

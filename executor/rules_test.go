@@ -126,7 +126,33 @@ func TestACounterThatTheOldRulesPushedOutStaysSpent(t *testing.T) {
 	if fill(desk) == nil {
 		t.Fatal("the old rules take it twice")
 	}
-	if x.state.Next = 1; spendFor(x, desk, 1) == nil || !x.NewRules() || spendFor(x, desk, 1) == nil || fill(keyOf(1)) != nil {
+	if x.state.Next, x.cause.position = 1, 1; spendFor(x, desk, 1) == nil || !x.NewRules() || spendFor(x, desk, 1) == nil || fill(keyOf(1)) != nil {
 		t.Error("only a key that came under the new rules may count after a window of default nonces")
+	}
+}
+
+func TestACounterThatHadNoWindowOfItsOwnStaysSpent(t *testing.T) {
+	t.Parallel()
+	var defaults []uint64
+	for i := range uint64(nonceWindow) {
+		defaults = append(defaults, nonceAt(today)+i)
+	}
+	x := withKeys(firstKeys, firstKeys-1)
+	for _, nonce := range append([]uint64{1}, defaults...) {
+		must(0, spendFor(x, desk, nonce))
+	}
+	wanted := x.state.Rules
+	wanted.Keys++
+	x.nonces.places++
+	if must(0, x.change(wanted)); spendFor(x, desk, 1) == nil {
+		t.Error("it was spent again once Keys rose")
+	}
+	x = New(Config{Dir: t.TempDir(), Venue: testVenue, Begin: func() error {
+		return x.Import(Past{Time: today, Nonces: map[protocol.PublicKey][]uint64{desk: defaults}})
+	}})
+	must(0, x.Open(func(*Call) {}))
+	defer x.Close()
+	if spendFor(x, desk, 1) == nil {
+		t.Error("it was spent again after an Import")
 	}
 }

@@ -70,7 +70,7 @@ func (x *Executor) isCrowded(key flat.Ref, nonce uint64) bool {
 		return false
 	}
 	lowest, highest := x.nonces.ends(s)
-	if isDefault(lowest) { // the old rules may have pushed its counters out, so that any may be spent
+	if isDefault(lowest) { // if its counters have been pushed out, any may be spent
 		return !isDefault(nonce) && !x.isOldKey(key)
 	}
 	return isDefault(max(highest, nonce))

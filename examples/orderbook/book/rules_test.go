@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/executor"
+	"tidewater/protocol"
 )
 
 // The killed book of release 0.7.0 has a snapshot at savedAt, and told the results up to toldUpTo.
@@ -66,5 +67,36 @@ func TestNewRulesTakeBackNothingThatWasTold(t *testing.T) {
 		if log, _, err := rel.goOn(prepareRig(t, rel.stored), from); err == nil || log != rel.file("killed/events.log") {
 			t.Errorf("new rules from %d give %v", from, err)
 		}
+	}
+}
+
+func TestTheTakersThatAreDueBeforeThePositionKeepTheOldRules(t *testing.T) {
+	t.Parallel()
+	const position = 4
+	play := func(first uint64) string {
+		r := newRig(t, func(r *rig) { r.config.NewRulesFrom = first })
+		for i, payload := range []string{"buy 1 at 101", "sell 100 at 101", "buy 99 at 101", "cancel 1"} {
+			r.apply(protocol.Entry{Time: protocol.EntryTime(today, today), ID: expiring(2 * today)}, maker.Public(), uint64(i), payload)
+		}
+		must(0, r.Settle(today+protocol.Second)) // as 0.7.0 does while the feed is idle
+		r.config.NewRulesFrom = position
+		r.restart()
+		return r.events()
+	}
+	if upgraded, replay := play(never), play(position); upgraded != replay {
+		t.Errorf("a copy that was upgraded at the position has\n%sand a replay\n%s", upgraded, replay)
+	}
+}
+
+func TestAPositionThatWasTooEarlyCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	rel := loadRelease("c71484c8")
+	want, wantSaved, _ := rel.goOn(prepareRig(t, rel.replay), toldUpTo)
+	r := prepareRig(t, rel.stored)
+	if _, _, err := rel.goOn(r, savedAt); err == nil {
+		t.Fatal("it took a position that had passed")
+	}
+	if log, saved, err := rel.goOn(r, toldUpTo); err != nil || log != want || saved != wantSaved {
+		t.Errorf("it ends with %v at %v, and a replay at %v", err, saved, wantSaved)
 	}
 }
