@@ -55,7 +55,7 @@ type Order[T any] struct {
 // ID returns the order's.
 func (o *Order[T]) ID() OrderID { return OrderID(o.id) }
 
-// Withdrawn reports whether a cancel of a held taker has come. Release should then match it only with the orders from before it.
+// Withdrawn reports whether a cancel of a held taker has come. What Release leaves of it is then cancelled at once.
 func (o *Order[T]) Withdrawn() bool { return o.doomed }
 
 // account exists while its owner has an open order or a deadline.
@@ -74,6 +74,8 @@ type OrdersConfig[T any] struct {
 	Delay time.Duration
 	// Release executes a taker whose delay has ended. What it does not close stays open, or is cancelled at once if it is Withdrawn.
 	Release func(*Order[T])
+	// Revisited gets an order that was given to Revisit, once every order from before that has had its delay.
+	Revisited func(*Order[T])
 	// Cancelled takes an order off the venue's book. The executor then closes it, and it must close no other. It is never a held taker.
 	Cancelled func(*Order[T])
 	// Missed tells of a cancel that found no order. If inAdvance, the order is refused when it comes.

@@ -19,7 +19,7 @@ const maxWaiting = 1 << 20
 // ErrTooManyTakers is Hold's only error.
 var ErrTooManyTakers = errors.New("too many takers wait")
 
-// waiter is a held taker, or else a cancel of Name that waits behind one.
+// waiter is a held taker or an order to revisit, or else a cancel of Name that waits behind a taker.
 type waiter struct {
 	Time     protocol.Stamp
 	Position uint64
@@ -40,6 +40,12 @@ func (o *Orders[T]) Hold(order *Order[T]) error {
 	order.held = true
 	o.waiting.Push(waiter{Time: o.x.cause.time, Position: order.Position, Taker: order.id})
 	return nil
+}
+
+// Revisit lets Release leave what is left of its taker open for one more delay, which covers every call so far. Then OrdersConfig.Revisited
+// gets it, if it is still open. Its cancel waits for nothing meanwhile. Call it at most once in a Release, and only for that taker.
+func (o *Orders[T]) Revisit(order *Order[T]) {
+	o.waiting.Push(waiter{Time: o.x.state.Time, Position: order.Position, Taker: order.id}) // in the room that the taker has left
 }
 
 // doom makes the cancel of a held taker wait behind it, so that a taker cannot back out.
@@ -65,18 +71,18 @@ func (o *Orders[T]) findFirstCancels() {
 				o.setFirstCancel(taker, i)
 				delete(doomed, w.Name)
 			}
-		} else if order := o.heldBy(w); order != nil && order.doomed {
+		} else if order := o.orderOf(w); order != nil && order.held && order.doomed {
 			doomed[order.Name] = w.Taker
 		}
 	}
 }
 
-// heldBy returns a waiter's taker for reading, unless the venue has closed it.
-func (o *Orders[T]) heldBy(w *waiter) *Order[T] {
+// orderOf returns a waiter's order for reading, unless it has been closed.
+func (o *Orders[T]) orderOf(w *waiter) *Order[T] {
 	if w.Taker == served {
 		return nil
 	}
-	if order := o.open.Peek(w.Taker); order.held && order.Position == w.Position {
+	if order := o.open.Peek(w.Taker); order.id != 0 && order.Position == w.Position {
 		return order
 	}
 	return nil
@@ -123,10 +129,16 @@ func (o *Orders[T]) release(w waiter) {
 		}
 		return
 	}
-	if o.heldBy(&w) == nil {
+	if o.orderOf(&w) == nil {
 		return
 	}
 	order := o.open.At(w.Taker)
+	if !order.held {
+		if o.config.Revisited != nil {
+			o.config.Revisited(order)
+		}
+		return
+	}
 	if order.held = false; order.swept {
 		order.swept = false
 		o.unlist(order)

@@ -8,11 +8,7 @@
 
 **Fix.** What is left of a cancelled taker is cancelled as soon as it is released. In the book, it trades only with orders from before it. The cancel's place in the queue is found through an index that is not saved, so the tables' layout is unchanged.
 
-**What is left.** A bid that comes at 180 ms is taken at 200 ms, so a cancel at 240 ms is late (`TestAHeldQuoteTakesALaterOrderWhenItsOwnDelayEnds`). Of two orders that cross, one must be bound first. Three cures were argued, and none was built:
-
-- Hold every order that crosses a held one. Any new quote that meets a waiting taker then cannot be cancelled, which is the usual case.
-- Hold the rest again until the later order's delay has ended. A taker then never trades with a maker that replaces its quote every 100 ms.
-- Rest what is left, and take the later orders off the book for one delay. Both sides could then cancel in time. But any held order could hide new quotes from other takers, and a taker that meets a replaced quote, which is common, would wait twice. This is the one to try next.
+**What was left.** A bid that came at 180 ms was still taken at 200 ms, so a cancel at 240 ms was late. That has [its own entry](bug-later-order-beats-cancel-of-held-quote.md).
 
 A maker that never wants to take needs an order that is refused if it crosses. The book has none.
 

@@ -63,8 +63,8 @@ func (b *Book) open(config executor.Config, begin func() error) error {
 	config.Granted, config.Refused, config.Line, config.Decode = b.tellGrant, b.reject, appendLine, decode
 	b.Executor = executor.New(config)
 	b.orders = executor.NewOrders(b.Executor, executor.OrdersConfig[terms]{
-		Limit: maxOrders, Delay: b.delay, Release: b.take, Cancelled: b.cancel, Missed: b.tellMiss, Tripped: b.tellTrip,
-		Ahead: b.readAhead, Near: b.fetchAround,
+		Limit: maxOrders, Delay: b.delay, Release: b.take, Revisited: b.revisit, Cancelled: b.cancel, Missed: b.tellMiss,
+		Tripped: b.tellTrip, Ahead: b.readAhead, Near: b.fetchAround,
 	})
 	if err := b.Open(b.execute); err != nil {
 		return err

@@ -204,7 +204,7 @@ func (s *earlierState) differsFromReplay(dir string, earlier Earlier) (bool, err
 }
 
 // scanLog returns the first and last positions that an earlier book took for no order, and whether it shows a rule that has changed since:
-// a limit that was reached, or the cancel of a taker that may have met later orders.
+// a limit that was reached, a taker that met a later order, or the cancel of a taker that may have.
 func scanLog(path string, size int64) (first, last uint64, differs bool, err error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -213,8 +213,9 @@ func scanLog(path string, size int64) (first, last uint64, differs bool, err err
 	defer file.Close()
 	first = math.MaxUint64
 	lines := bufio.NewScanner(io.LimitReader(file, size))
-	var next uint64              // above the position of every line so far
-	remains := map[string]bool{} // of takers, by name
+	var next uint64               // above the position of every line so far
+	remains := map[string]bool{}  // of takers, by name
+	placed := map[string]uint64{} // the positions of orders that have rested
 	for lines.Scan() && !differs {
 		word, rest, _ := strings.Cut(lines.Text(), " ")
 		position, err := strconv.ParseUint(word, 10, 64)
@@ -227,10 +228,14 @@ func scanLog(path string, size int64) (first, last uint64, differs bool, err err
 			first, last = min(first, position), position
 		case verb == "resting" && position < next:
 			remains[name] = true
+		case verb == "resting":
+			placed[name] = position
 		case verb == "trade" && position+1 < next:
-			remains[strings.Split(reason, " ")[0]] = true
+			taker, maker, _ := strings.Cut(reason, " takes from ")
+			remains[taker], differs = true, placed[maker] > position
 		case verb == "cancelled", verb == "nothing":
 			differs = remains[strings.TrimPrefix(name, "to cancel at ")]
+			delete(placed, name)
 		default:
 			differs = verb == "dropped" || reason == executor.ErrNonceTooLow.Error() || strings.Contains(reason, "grant")
 		}

@@ -130,9 +130,11 @@ func TestABookThatCancelledAHeldTakerGoesOnOnlyByChoice(t *testing.T) {
 	t.Parallel()
 	const quote, trade = "0 resting a/1: sell 1 at 9\n", "1 trade 1 at 9: b/1 takes from a/1\n"
 	for log, asks := range map[string]bool{
-		quote + "1 cancelled a/1\n":                                    false,
-		quote + trade + "2 nothing to cancel at b/1\n":                 false,
-		quote + trade + "1 resting b/1: buy 1 at 9\n2 cancelled b/1\n": true,
+		quote + "1 cancelled a/1\n":                                                                                         false,
+		quote + trade + "2 nothing to cancel at b/1\n":                                                                      false,
+		quote + trade + "1 resting b/1: buy 1 at 9\n2 cancelled b/1\n":                                                      true,
+		quote + "2 resting a/2: sell 1 at 9\n" + trade:                                                                      false,
+		quote + "2 resting a/2: sell 1 at 9\n" + trade + "1 trade 1 at 9: b/1 takes from a/2\n":                             true,
 		quote + "2 resting a/2: sell 1 at 9\n" + trade + "1 trade 1 at 9: b/1 takes from a/2\n3 nothing to cancel at b/1\n": true,
 	} {
 		if needsChoice(t, withLog(log, "", nil)) != asks {

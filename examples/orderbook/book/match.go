@@ -8,18 +8,42 @@ func (b *Book) crosses(t *terms) bool {
 	return makers.count > 0 && makers.best >= rankOf(t.Price, !t.Sells)
 }
 
-// take executes a taker whose delay has ended.
+// take executes a taker whose delay has ended. Two orders trade only once the later of them has had its delay.
 func (b *Book) take(taker *order) {
-	// Makers that came later go last, or its trader could back out with a better offer of its own.
+	b.uncross(taker.Data.Market, taker.Position) // what is left of earlier takers keeps its turn
 	b.trade(taker, taker.Position)
-	// To what is left of it they are takers, so its cancel goes before them. The executor applies that as soon as it rests.
-	if !taker.Withdrawn() || taker.Data.Quantity == 0 || !b.crosses(&taker.Data) || !b.NewRules() {
+	// It may cross makers that came later. To what is left of it they are takers, so its cancel goes before them.
+	waits := taker.Data.Quantity > 0 && b.crosses(&taker.Data)
+	if waits && !b.NewRules() {
 		b.trade(taker, math.MaxUint64)
+		waits = false
 	}
-	if taker.Data.Quantity > 0 {
-		b.rest(taker, released)
-	} else {
+	if taker.Data.Quantity == 0 {
 		b.orders.Close(taker)
+	} else if b.rest(taker, released); waits && taker.ID() != 0 && !taker.Withdrawn() { // a full side may have dropped it
+		b.orders.Revisit(taker)
+	}
+}
+
+// revisit matches what is left of a taker with the makers that came while it was held. Any that crossed it after that are held behind it.
+func (b *Book) revisit(o *order) { b.uncross(o.Data.Market, o.Data.Arrival/2-1) }
+
+// uncross matches a market's best bid and ask for as long as they cross, and both are up to a position or were takers.
+// The one that came to rest last is what is left of a taker, and gets the other's price.
+func (b *Book) uncross(market Market, upTo uint64) {
+	bids, asks := b.side(market, false), b.side(market, true)
+	for bids.count > 0 && asks.count > 0 && bids.best >= ^asks.best {
+		taker, maker := b.firstMaker(&bids.levels[len(bids.levels)-1], upTo), b.firstMaker(&asks.levels[len(asks.levels)-1], upTo)
+		if taker == nil || maker == nil {
+			return
+		}
+		if taker.Data.Arrival < maker.Data.Arrival {
+			taker, maker = maker, taker
+		}
+		if b.fill(taker, maker); taker.Data.Quantity == 0 {
+			b.unrest(taker)
+			b.orders.Close(taker)
+		}
 	}
 }
 

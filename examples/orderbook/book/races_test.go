@@ -1,7 +1,6 @@
 package book
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,11 +9,11 @@ import (
 
 	"tidewater/executor"
 	"tidewater/grant"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
-// judge follows a book's events. Once a cancel has come, its order may trade only as a taker, and with orders from before it.
+// judge follows a book's events. Two orders trade only once the later has had its delay. Once a cancel has come, its order
+// may trade only at its release, and with orders from before it.
 type judge struct {
 	*testing.T
 	delay  protocol.Stamp
@@ -23,29 +22,36 @@ type judge struct {
 	// cancelled has the position of each order's first cancel, and expired the first deadline that passed after it was placed.
 	cancelled map[string]uint64
 	expired   map[string]protocol.Stamp
+	rested    map[string]bool
 	// races counts the orders that were cancelled as takers, with something left.
 	races int
 }
 
-// check takes the events that came before the call at next.
-func (j *judge) check(events string, next uint64) {
+// check takes the events that came before the call at next, which had a settled time.
+func (j *judge) check(events string, next uint64, settled protocol.Stamp) {
 	for line := range strings.Lines(events) {
 		var position, quantity, price uint64
 		var taker, maker string
 		if _, err := fmt.Sscanf(line, "%d resting %s", &position, &taker); err == nil {
-			if at, has := j.cancelled[strings.TrimSuffix(taker, ":")]; has && at < next {
+			taker = strings.TrimSuffix(taker, ":")
+			j.rested[taker] = true
+			if at, has := j.cancelled[taker]; has && at < next {
 				j.races++
 			}
 		}
 		if _, err := fmt.Sscanf(line, "%d trade %d at %d: %s takes from %s", &position, &quantity, &price, &taker, &maker); err != nil {
 			continue
 		}
+		due := j.times[max(j.placed[taker], j.placed[maker])] + j.delay
+		if due > settled {
+			j.Fatalf("a cancel could still have come in time, before position %d: %s", next, line)
+		}
 		isGone := func(order string) bool {
 			at, cancelled := j.cancelled[order]
 			deadline, expired := j.expired[order]
-			return cancelled && at < next || expired && deadline <= j.times[position]+j.delay
+			return cancelled && at < next || expired && deadline <= due
 		}
-		if isGone(maker) || isGone(taker) && j.placed[maker] > position {
+		if isGone(maker) || isGone(taker) && (j.rested[taker] || j.placed[maker] > j.placed[taker]) {
 			j.Fatalf("a cancel was beaten before position %d: %s", next, line)
 		}
 	}
@@ -58,7 +64,7 @@ func TestNoTakerBeatsACancel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		delay := []time.Duration{10, 200, 350, 3000}[seed%4] * time.Millisecond
 		r := newRig(t, func(r *rig) { r.delay, r.past = delay, new(executor.Past) })
-		j := judge{T: t, delay: protocol.SpanOf(delay), placed: map[string]uint64{}, cancelled: map[string]uint64{}, expired: map[string]protocol.Stamp{}}
+		j := judge{T: t, delay: protocol.SpanOf(delay), placed: map[string]uint64{}, cancelled: map[string]uint64{}, expired: map[string]protocol.Stamp{}, rested: map[string]bool{}}
 		const owners = 5
 		var orders [owners][]uint64
 		var deadlines [owners]protocol.Stamp
@@ -107,7 +113,11 @@ func TestNoTakerBeatsACancel(t *testing.T) {
 			}
 			j.times = append(j.times, entry.Time)
 			r.apply(entry, freeKey(owner), position, payload)
-			j.check(r.events(), position)
+			j.check(r.events(), position, entry.Settled())
+		}
+		must(0, r.Settle(now+10*j.delay))
+		if bids, asks := r.side(0, false), r.side(0, true); bids.count > 0 && asks.count > 0 && bids.best >= ^asks.best {
+			t.Errorf("seed %d: the book stays crossed", seed)
 		}
 		must(0, r.Close())
 		races += j.races
@@ -132,14 +142,31 @@ func TestTheRestOfACancelledTakerIsCancelledOnce(t *testing.T) {
 	}
 }
 
-func TestAHeldQuoteTakesALaterOrderWhenItsOwnDelayEnds(t *testing.T) {
+func TestWhatIsLeftOfATakerWaitsForTheDelayOfALaterOrder(t *testing.T) {
 	t.Parallel()
-	var seen error
-	if strings.Contains(race(t, true, timed{0, taker, 1, "buy 1 at 101"}, timed{0, maker, 1, "sell 100 at 101"},
-		timed{180, taker, 2, "buy 99 at 101"}, timed{240, maker, 2, "cancel 1"}), "trade 99") {
-		seen = errors.New("a bid at 180 ms beat a cancel at 240 ms")
+	const rests = "1 resting maker/1: sell 99 at 101\n"
+	bid := timed{180, taker, 2, "buy 99 at 102"}
+	for name, c := range map[string]struct {
+		calls []timed
+		want  string
+	}{
+		"no cancel":             {[]timed{bid}, "1 trade 99 at 102: maker/1 takes from taker/2\n"},
+		"its cancel":            {[]timed{bid, {240, maker, 2, "cancel 1"}}, "3 cancelled maker/1\n"},
+		"its switch":            {[]timed{{100, maker, 2, "cancel all after 260"}, bid}, "2 tripped the switch of maker\n2 cancelled maker/1\n"},
+		"a cancel that is late": {[]timed{bid, {400, maker, 2, "cancel 1"}}, "1 trade 99 at 102: maker/1 takes from taker/2\n3 nothing to cancel at maker/1\n"},
+		"a later, better bid":   {[]timed{{20, taker, 3, "buy 99 at 101"}, bid}, "1 trade 99 at 102: maker/1 takes from taker/2\n"},
+		"a later taker": {[]timed{{100, taker, 2, "buy 99 at 102"}, {180, taker, 3, "sell 5 at 100"}},
+			"3 trade 99 at 102: maker/1 takes from taker/2\n3 resting taker/3: sell 5 at 100\n"},
+		"a bid that is replaced": {[]timed{bid, {280, taker, 3, "cancel 2"}, {280, taker, 4, "buy 99 at 102"}, {380, taker, 5, "cancel 4"}},
+			"3 cancelled taker/2\n4 trade 99 at 101: taker/4 takes from maker/1\n5 nothing to cancel at taker/4\n"},
+	} {
+		for _, live := range []bool{false, true} {
+			events := race(t, live, append([]timed{{0, taker, 1, "buy 1 at 101"}, {0, maker, 1, "sell 100 at 101"}}, c.calls...)...)
+			if !strings.HasSuffix(events, rests+c.want) {
+				t.Errorf("%s:\n%s", name, events)
+			}
+		}
 	}
-	knownbug.Always(t, seen)
 }
 
 func TestNoStallTripsTheSwitchOfAMakerThatKeptSending(t *testing.T) {

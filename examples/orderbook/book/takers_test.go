@@ -65,6 +65,17 @@ func TestATraderSteersItsTakerWithAnOfferThatRestedBeforeIt(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
+func TestATraderChoosesLateWhetherToTakeALaterOrder(t *testing.T) {
+	t.Parallel()
+	calls := []timed{decoy, buy, {40, taker, 3, "cancel 2"}, {100, maker, 1, "sell 10 at 101"}}
+	pulled := timed{320, maker, 2, "cancel 1"}
+	var seen error
+	if strings.Contains(race(t, true, append(calls, pulled)...), hit) && !strings.Contains(race(t, true, append(calls, timed{280, taker, 4, "cancel 1"}, pulled)...), hit) {
+		seen = errors.New("a choice at 280 ms beat a cancel at 320 ms")
+	}
+	knownbug.Always(t, seen)
+}
+
 func TestHeldTakersShareMakersInTheirOrder(t *testing.T) {
 	t.Parallel()
 	events := race(t, true, timed{0, maker, 1, "sell 5 at 100"}, timed{0, maker, 2, "sell 5 at 101"},
