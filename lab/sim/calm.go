@@ -148,6 +148,8 @@ func (w *world) calm() {
 	back := w.trueTime()
 	if w.crowd != nil {
 		w.crowd.demandRecovery()
+	} else if w.Scale.Payload == protocol.MaxPayload {
+		w.runUntil(w.now + recoverWithin) // such calls weigh as much as a crowd's, so doors shed them after a stall
 	}
 	w.clients.stopped, w.clients.probing = true, true
 	bundles := w.takesBundles()

@@ -136,6 +136,9 @@ func (s Scenario) String() string {
 var kinds = []Kind{PowerCut, PowerCut, PowerCut, Kill, Stop, Pause, Suspend, Relapse, Partition, Partition, Deaf, Mute, Sever, Tangle, Coup, Flaky, SlowLinks,
 	SlowDisk, SlowStage, FullDisk, WrongClock, OldDisk, OldDisk, EmptyDisk, Damage}
 
+// drawsSurges is false in the build of small-constants, whose batches cannot carry one.
+const drawsSurges = true
+
 // dice draws a scenario.
 type dice struct{ *rand.Rand }
 
@@ -188,7 +191,7 @@ func Draw(seed uint64) Scenario {
 	}
 	s.Cramped, s.KeyNotes = d.IntN(2) == 0, d.IntN(2) == 0
 	s.Slowness = pick(d, 1, 10, crowdSlowness)
-	if d.IntN(16) == 0 && !s.Cramped && s.RetainBytes == 0 { // a crowd would never fit those
+	if d.IntN(16) == 0 && drawsSurges && !s.Cramped && s.RetainBytes == 0 { // a crowd would never fit those
 		s.Slowness = crowdSlowness
 		s.Faults = append(s.Faults, Fault{Kind: Surge, Who: []int{0}, At: s.Storm - d.millis(2000, 5000), For: s.Storm})
 	}
