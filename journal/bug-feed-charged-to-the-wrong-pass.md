@@ -20,9 +20,11 @@ A model tester found two cases.
 
 - An operator that finds no room for a call asks all its peers for the passes of its accounts. An honest operator has listed the call, so it knows the pass.
 - A pass keeps the calls and bytes behind its meter, and the time since which it has had no slack. A successor is charged for those at its own rate, from that time. Another issuer's pass takes over the debt if it repays it sooner. So does that of another account which signed the bundles. This works too when the holder shows the pass much later.
-- An issuer pays only for what its pass had room for, and owes at most 5 s. A thief of small passes could use that much of the total in earnest.
+- An issuer pays for a debt only as fast as the pass's own quota does, and owes at most 5 s. The holder could have used that much of the total in earnest.
 - A follower keeps no debts. It cannot ask, and the operators judge what it sends on.
 
-**Cost.** A pass takes 32 bytes more. A holder that gets a larger pass is forgiven what that pass would have covered. `TestALargerPassRepaysADebtAtItsOwnRate` demanded a debt that the new pass would have covered, and now runs up five times as much. Peers are asked about at most 200 accounts a second for the feed. `BenchmarkUnit` took 0.63, 0.98 and 1.03 µs before, and 1.08, 1.04 and 1.07 µs after, in alternate runs on a busy machine.
+**What failed.** At 313077a0 an issuer paid nothing for a debt. Eight holders that overspent apart were always in debt, and sent three times its total.
 
-**Tests.** `TestAHiddenPassCostsAnIssuersOtherHoldersNothing`, `TestAPassOwesNothingForCallsThatCameUnderAnother` and `TestAFollowerKeepsNoDebtsAndCarriesEachPass`. `TestAnIssuersTotalHoldsThoughItsHoldersSendApart` guards the other side.
+**Cost.** Those holders now send 1.2 times the total over 240 s, where they sent 1.03 times before any of this. The likely reason is the cap of 5 s, which stays because many hidden passes could otherwise shut an issuer for minutes. Each operator still admits at most the total. A pass takes about 40 bytes more. A holder that gets a larger pass is forgiven what that pass would have covered. `TestALargerPassRepaysADebtAtItsOwnRate` demanded a debt that the new pass would have covered, and now runs up five times as much. Peers are asked about at most 200 accounts a second for the feed. `BenchmarkUnit` took 0.63, 0.98 and 1.03 µs before, and 1.08, 1.04 and 1.07 µs after, in alternate runs on a busy machine.
+
+**Tests.** `TestAHiddenPassCostsAnIssuersOtherHoldersNothing`, `TestAPassOwesNothingForCallsThatCameUnderAnother` and `TestAFollowerKeepsNoDebtsAndCarriesEachPass`. `TestAnIssuersTotalHoldsThoughItsHoldersSendApart` and `TestHoldersThatOverspendApartStayNearTheirIssuersTotal` guard the other side.

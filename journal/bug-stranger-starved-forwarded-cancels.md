@@ -11,6 +11,6 @@ A model tester found it. Beside one address with no pass, 17,500 of a holder's 4
 
 The tester's other cure was to let calls with a pass escape the limit on fetches. A peer does not know a run's accounts until it has fetched it.
 
-**Cost.** A liar gets 5 s of one share of the free part before it is marked, and n times the quota of any pass that it holds.
+**Cost.** A liar gets 5 s of one share of the free part before it is marked, and n times the quota of any pass that it holds. `workloads/spam.json` ran among five at 4,500 calls a second, twice before and twice after, alternately. No holder lost a call. Their p99 in the flood was 543 and 530 ms before, and 539 and 530 ms after. It was not run among 21.
 
 **Tests.** `TestWhatIsNotListedLeavesTheRoomForForwardedBodies`, `TestALaneIsNotBlamedForWhatAnHonestOneCouldList` and `TestALaneIsExcusedOnlyWhatAnHonestOneCouldList`.

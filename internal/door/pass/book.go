@@ -24,7 +24,7 @@ import (
 const (
 	// When a network names its first issuer, clients have notice to show their passes.
 	notice = time.Second
-	// maxHolders is how many passes are sure to be kept, at about 200 bytes each. Up to twice as many are.
+	// maxHolders is how many passes are sure to be kept, at about 210 bytes each. Up to twice as many are.
 	maxHolders = 1 << 19
 	takenCells = 1 << 22
 )
@@ -82,7 +82,8 @@ type holder struct {
 	expiry    protocol.Stamp
 	signature protocol.Signature
 	meter
-	used    usage // what fed stands for
+	used    usage         // what fed stands for
+	billed  time.Duration // how much of fed its issuer has paid for
 	offered load
 	// declined is when n times the quota will have paid for what other lanes list, and this node had no room for.
 	declined time.Duration

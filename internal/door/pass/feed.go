@@ -52,8 +52,7 @@ func (b *Book) Ordered(at protocol.Stamp, units []protocol.Unit) {
 	}
 }
 
-// feed charges a unit's passes. An issuer's other holders would suffer for a wrong
-// guess, so it pays only for what its pass had room for, and never owes for long.
+// feed charges a unit's passes.
 func (b *Book) feed(at time.Duration, body protocol.Unit) {
 	if b.findCharges(body, at); len(b.charges) == 0 {
 		return
@@ -73,13 +72,26 @@ func (b *Book) feed(at time.Duration, body protocol.Unit) {
 		left = b.divide(body, passHasRoom)
 	}
 	for c := range b.payers() {
-		if c.holder.spend(from, usageOf(c.calls, body)); c.issuer != nil {
-			c.issuer.fed = min(c.issuer.fedBy(from, costOf(c.issuer.Total, c.calls, body)), at+lumps)
-		}
+		c.pay(from, at, usageOf(c.calls, body))
 	}
 	if left > 0 {
-		b.indebt(from, usageOf(left, body), body)
+		b.indebt(from, at, usageOf(left, body), body)
 	}
+}
+
+// pay charges a pass and its issuer. The issuer's other holders would suffer for a wrong guess, so
+// it pays for a debt only as fast as the pass's own quota does, and never owes for long.
+func (c *charge) pay(from, at time.Duration, u usage) {
+	h := c.holder
+	if h.spend(from, u); c.issuer == nil {
+		return
+	}
+	paid, part := min(h.fed, at), 1.0
+	if cost := u.cost(h.quota); cost > 0 {
+		part = max(float64(paid-max(h.billed, h.used.since))/float64(cost), 0)
+	}
+	h.billed = paid
+	c.issuer.fed = min(c.issuer.fedBy(from, usage{}.plus(part, u).cost(c.issuer.Total)), at+lumps)
 }
 
 // spend charges a pass for what the feed has gained. What its quota left unused before from is forfeit.
@@ -91,14 +103,14 @@ func (h *holder) spend(from time.Duration, u usage) {
 }
 
 // indebt makes what none of b.charges has room for a debt of the one that can repay it soonest.
-func (b *Book) indebt(from time.Duration, debt usage, body protocol.Unit) {
+func (b *Book) indebt(from, at time.Duration, debt usage, body protocol.Unit) {
 	debtor, soonest := b.charges[0], time.Duration(math.MaxInt64)
 	for _, c := range b.charges {
 		if repaid := c.holder.fedBy(from, debt.cost(c.holder.quota)); repaid < soonest {
 			debtor, soonest = c, repaid
 		}
 	}
-	debtor.holder.spend(from, debt)
+	debtor.pay(from, at, debt)
 	debt.since = debtor.holder.used.since
 	for _, account := range accountsOf(body) {
 		if account != debtor.account {
@@ -150,6 +162,7 @@ func (h *holder) assume(now time.Duration, d doubt) {
 	other := d.debtor
 	if repaid := h.fedBy(d.since, d.cost(h.quota)); d.stands(now) && repaid < other.fed && repaid <= h.expiry.Duration() {
 		h.spend(d.since, d.usage)
+		h.billed = min(h.fed, now) // or the past would fall on its issuer all at once
 		other.used = other.used.plus(-1, d.usage)
 		other.fed = other.used.since + other.used.cost(other.quota)
 	}

@@ -103,3 +103,25 @@ func TestAFollowerKeepsNoDebtsAndCarriesEachPass(t *testing.T) {
 		t.Errorf("its pass went with %d of 2 bundles", carried)
 	}
 }
+
+// Their passes add up to four times the total, and each is always in debt.
+func TestHoldersThatOverspendApartStayNearTheirIssuersTotal(t *testing.T) {
+	const seconds, total, holders = 60, 1000, 8
+	n := newNetwork(t, 8, nil)
+	n.limitIssuerB(total)
+	for holder := range holders {
+		n.issue(issuerB, account(holder), protocol.Quota{Calls: total / 2, Bytes: 1e9}, time.Hour)
+	}
+	n.play(seconds, func() {
+		for operator := range n.books {
+			for holder := range holders { // the first that is not in debt
+				if n.sendTo(operator, 0, 0, n.unit(1, false, slices.Repeat([]*protocol.PrivateKey{account(holder)}, 50)...)) == 0 {
+					break
+				}
+			}
+		}
+	})
+	if n.calls > 1.5*total*seconds {
+		t.Errorf("they sent %.0f calls in %d s, under a total of %d a second", n.calls, seconds, total)
+	}
+}
