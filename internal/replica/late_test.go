@@ -42,16 +42,28 @@ func TestALinkLooksUpASegmentThatOutranItsFrames(t *testing.T) {
 	}
 }
 
+// findWaiting has the Find stage look up all that waits. By the pool's salt a guess may miss a run, and then takes another round.
+func (b *bench) findWaiting() {
+	b.Pass(b.now, nil, nil)
+	for _, find := range b.sent.work {
+		find()()
+	}
+	for _, q := range b.exchange.inbox.queues {
+		for _, w := range q.waiting {
+			for w.Search(b.pool) == lane.Laborious {
+				w.GuessOn(b.pool)
+			}
+		}
+	}
+}
+
 func TestABacklogOfSegmentsIsSpreadOverPasses(t *testing.T) {
 	b, runs := newBench(t), singles(maxResumed/4)
 	for author := 1; author <= 8; author++ {
 		b.deliver(author, b.sealed(author, pool.Short, runs...))
 	}
 	b.adopt(runs)
-	b.Pass(b.now, nil, nil)
-	for _, find := range b.sent.work {
-		find()()
-	}
+	b.findWaiting()
 	for _, want := range []int{4, 8} {
 		b.Pass(b.now, nil, nil)
 		stored := 0
@@ -70,10 +82,7 @@ func TestAPassAfterALongOneTakesMoreOfABacklog(t *testing.T) {
 		b.deliver(author, b.sealed(author, pool.Short, runs...))
 	}
 	b.adopt(runs)
-	b.Pass(b.now, nil, nil)
-	for _, find := range b.sent.work {
-		find()()
-	}
+	b.findWaiting()
 	later := b.now
 	later.Since += rationTime
 	if b.Pass(later, nil, nil); len(slices.Collect(b.lanes.All())) != 8 {
