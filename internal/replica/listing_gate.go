@@ -59,9 +59,12 @@ func (gt *gate) mayFollow(id protocol.ID) bool {
 	return tx != nil && (tx.Reached == pool.Output || tx.Listed && tx.IsBundle()) || gt.execution.decided(id)
 }
 
+// limit returns the bytes that may be held.
+func (gt *gate) limit() int { return min(cmp.Or(gt.HeldBytes, maxHeldBytes), maxHeldBytes) }
+
 // hold makes a bundle wait for its predecessor. The arrival is nil for one on a peer's word.
 func (gt *gate) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
-	limit, bytes := min(cmp.Or(gt.HeldBytes, maxHeldBytes), maxHeldBytes), heldBytes(run)
+	limit, bytes := gt.limit(), heldBytes(run)
 	if source == &gt.words[gt.Self] {
 		bytes = 0 // the order needs it, so it is never evicted. The room of the honest lane that lists it bounds it.
 	}

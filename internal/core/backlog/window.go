@@ -39,7 +39,9 @@ type State struct {
 	Stalled bool
 	// The lane adds these. HorizonLag is how far the final horizon trails the watermark.
 	HorizonLag time.Duration
-	Forwards   Forwards
+	// GateRoom is the weight that can surely wait for its turn.
+	GateRoom float64
+	Forwards Forwards
 }
 
 // Forwards is a lane's part in the calls that clients send to one operator only.

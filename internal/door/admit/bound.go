@@ -38,17 +38,19 @@ func (b *bound) step(elapsed time.Duration, load Load, sheds bool) float64 {
 	if b.final, b.reopening = w.Final, b.reopening-elapsed; load.Lag > MaxLag {
 		b.reopening = reopenTime
 	}
+	most := unlimited
+	if b.reopening > 0 && w.HorizonLag > nearHorizon { // chains go on from bundles that have expired, and all that they send waits at the gate
+		most = max(w.GateRoom/reopenTime.Seconds(), minRate)
+	}
 	switch full := load.Lag > fullLag; {
-	case b.reopening > 0 && w.HorizonLag > nearHorizon: // chains go on from bundles that have expired, and would only fill the gate
-		return minRate
 	case full && b.limited < settled: // it came at the clients' full rate, and will take longer to leave than its age shows
 		return minRate
 	case full:
-		return max(b.outflow, minRate)
+		return min(max(b.outflow, minRate), most)
 	case sheds:
 		b.limited += elapsed
 	default:
 		b.limited = 0
 	}
-	return unlimited
+	return most
 }

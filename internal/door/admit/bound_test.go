@@ -62,10 +62,11 @@ func TestClientsStopSigningAsALongStallShutsTheDoors(t *testing.T) {
 // A liar can hold the horizon back for good, so it is awaited only after an outage, and not for long.
 func TestTheBudgetAwaitsTheHorizonOnlyAsTheDoorsReopen(t *testing.T) {
 	t.Parallel()
+	const gateRoom = 5000
 	c, now := New(Config{Seed: 1}), time.Duration(0)
 	run := func(length, lag, horizonLag time.Duration) float64 {
 		for end := now + length; now < end; now += Interval {
-			c.Observe(now, Load{Lag: lag, Strain: Strain{Window: backlog.State{Final: capacity * (1 + now.Seconds()), Rate: capacity, HorizonLag: horizonLag}}})
+			c.Observe(now, Load{Lag: lag, Strain: Strain{Window: backlog.State{Final: capacity * (1 + now.Seconds()), Rate: capacity, HorizonLag: horizonLag, GateRoom: gateRoom}}})
 		}
 		return c.Status().Budget
 	}
@@ -81,7 +82,7 @@ func TestTheBudgetAwaitsTheHorizonOnlyAsTheDoorsReopen(t *testing.T) {
 		{"once it has come", Interval, usual, 0, false},
 		{"long after the outage", reopenTime, usual, second, false},
 	} {
-		if budget := run(step.length, step.lag, step.horizonLag); (budget == minRate) != step.held {
+		if budget := run(step.length, step.lag, step.horizonLag); (budget <= gateRoom/reopenTime.Seconds()) != step.held || step.lag == usual && budget == minRate {
 			t.Errorf("%s, the budget is %.0f", step.when, budget)
 		}
 	}
