@@ -131,6 +131,23 @@ func TestABadlySignedBundleIsBlamedOnItsSupplierAndNotOnItsID(t *testing.T) {
 	readNumbered(t, executor, 0, 3)
 }
 
+func TestABundleThatStaysBadlySignedIsLostAndTheFollowerGoesOn(t *testing.T) {
+	network := doortest.Start(t, nil)
+	bad := slices.Clone(numbered(t, network, 0, 3))
+	bad[len(bad)-20] ^= 1
+	network.SealUnits(bad)
+	network.KeepSealing()
+	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{network.URL()}, stallPatience: time.Second})
+	doortest.Eventually(t, "its status counts the bundle's calls as lost", func() bool {
+		var status struct{ Node struct{ Lost uint64 } }
+		f.ask(t, http.MethodGet, "/v1/status", "", &status)
+		return status.Node.Lost == 3
+	})
+	network.SealUnits(numbered(t, network, 3, 2))
+	readNumbered(t, f.client, 3, 5)
+	f.mustStop(t)
+}
+
 func TestAFollowerForwardsBundlesAndGivesReceiptsFromBeforeItsArchive(t *testing.T) {
 	network := doortest.Start(t, nil)
 	ordered := numbered(t, network, 0, 3)

@@ -315,7 +315,9 @@ func (f *follower) followUpstream(ctx context.Context) error {
 				return err
 			}
 			f.config.Logger.Warn("asking the upstream nodes again", "cause", err) // the line may have changed a byte
-			wait.Sleep(ctx, time.Second)
+			if !wait.Sleep(ctx, time.Second) {
+				return context.Cause(ctx)
+			}
 		}
 	})
 	return group.Wait()

@@ -191,6 +191,9 @@ func (f *follower) fetch(ctx context.Context, r archive.Range, patience time.Dur
 		}
 		return errReached
 	})
+	if protocol.CodeOf(err) == protocol.CodeBadSignature { // a bad copy is as good as none
+		err = errStalled
+	}
 	if connected = connected && f.verdict.Load().current; begun && absent(err) || !connected && errors.Is(err, errStalled) {
 		return errInterrupted
 	}
