@@ -48,6 +48,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A resend put an order behind its own cancel](bug-w1-resent-out-of-turn.md) *(replaced)*
 - [Liars who plant cycles win close races (open: no rule can end it)](bug-w6-r9-tilt.md)
 - [A process that woke could vote where its stand-in did](bug-waking-beside-a-stand-in.md)
+- [Two cut links halted nine operators of which two were dead](bug-two-cut-links-halt-nine.md)
 
 ## Clients and their outcomes
 
@@ -106,6 +107,17 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Transactions got neither receipt nor refusal](bug-w3-w4-unanswered.md)
 - [An operator that woke from a pause called valid expiries too far](bug-woken-says-expiry-too-far.md)
 - [The mark of reaching too few was wrong both ways](bug-wrong-marks-of-too-few.md) *(replaced)*
+- [A follower could leave calls out of FollowAccount, unnoticed](bug-account-feed-omits-calls.md)
+- [The C library aborted a correct program](bug-c-result-aborted-the-program.md)
+- [The cancel of a longer-lived order was not urgent](bug-cancel-of-a-longer-order-lost-its-mark.md)
+- [One broken connection ended Go's FollowAccount](bug-cut-answer.md)
+- [A forwarded call learnt of never 5 s late](bug-forwarded-call-learns-never-late.md)
+- [One relay's Heads starved readers, ended them as pruned, and stopped Streams](bug-one-relays-head.md)
+- [Polling `tw_await` never gave an outcome](bug-polling-tw-await.md)
+- [Retired keys could forge receipts and pages for a reader that knew the handover](bug-retired-keys-online.md)
+- [A signal corrupted a Rust program, or killed a C maker](bug-signals-in-the-c-library.md)
+- [Five small faults of the clients](bug-small-faults-of-the-clients.md)
+- [Three tabs of one page starved each other](bug-tabs-starve-each-other.md)
 
 ## Overload and admission
 
@@ -128,6 +140,12 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A stranger could get a rival refused](bug-v1-forgeries-charged-to-a-rival.md)
 - [A flood cost honest traders their place](bug-v2-floods.md)
 - [A few clients took all watches and exports](bug-v4-unshared-places.md)
+- [Forwarded calls had no bound](bug-forwarded-calls-had-no-bound.md)
+- [A node charged the feed to whichever pass it knew](bug-feed-charged-to-the-wrong-pass.md)
+- [Eight addresses shut the free part, by sending only what won its lot](bug-flood-of-winners-shut-the-free-part.md)
+- [A follower dropped its clients' passes, in three ways](bug-follower-lost-passes.md)
+- [A holder's forwarded calls expired after a cut link or a restart](bug-forwarded-pass-was-lost.md)
+- [A stranger with no pass made a holder's forwarded cancels expire](bug-stranger-starved-forwarded-cancels.md)
 
 ## Doors
 
@@ -160,6 +178,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [After a follower's pause, proofs of never came up to 48 s late](bug-statements-sent-for-each-call.md)
 - [Idle and unread streams locked out or swelled an operator](bug-v3-idle-and-unread-streams.md)
 - [A client held calls back while it left hung doors](bug-window-closes-at-hung-doors.md)
+- [Idle requests filled a separate door](bug-idle-requests-filled-a-door.md)
+- [After one pause, an operator's receipts fell behind for good](bug-receipts-fell-behind-for-good.md)
 
 ## Followers
 
@@ -185,6 +205,10 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A resend of what lies before a follower's start timed out](bug-resend-below-from.md)
 - [A follower in a ring refused what it got ordered](bug-ring-refuses-what-it-forwards.md)
 - [A step of the operators' clocks hid a trailing upstream](bug-step-hides-a-trailing-upstream.md)
+- [A follower that was behind gave an empty selection](bug-behind-follower-looked-idle.md)
+- [A follower answered `timeout` for ever about an expired bundle](bug-follower-never-called-a-bundle-expired.md)
+- [One upstream set a follower's clock, and made it call fresh calls expired](bug-one-upstreams-word.md)
+- [Readers that waited for a topic killed a follower](bug-waiting-readers-killed-a-follower.md)
 
 ## Disks, history and buckets
 
@@ -238,6 +262,19 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An unreadable `owner` file stopped every start](bug-unreadable-owner-stops-a-start.md)
 - [An upgrade could not start on a wholly full disk](bug-upgrade-on-a-full-disk.md)
 - [A watch at a new disk waited until its ID lapsed](bug-watch-of-an-unfetched-position.md)
+- [A join waited for ever for a checkpoint that nobody could serve](bug-a-join-halted-the-network.md)
+- [A join after a crash lost calls that had receipts](bug-a-join-lost-calls-with-receipts.md)
+- [A join rested its honest peers for short answers, and ordering stopped for minutes](bug-a-join-rested-its-honest-peers.md)
+- [One pass of a joiner's voter took seconds, and the network waited for its lane](bug-a-joiners-pass-took-seconds.md)
+- [A jump stored its checkpoint before the blocks that it passed over](bug-a-jump-stored-its-checkpoint-first.md)
+- [A restart of the lane dropped segments that a rewind needed, and a join then passed over committed blocks](bug-a-lanes-restart-starved-a-replay.md)
+- [An answer to an operator's last process got an honest peer banned](bug-a-late-answer-got-a-peer-banned.md)
+- [Three ways to lose the only copy of old history](bug-bucket-and-ceremony-could-lose-history.md)
+- [On sectors over 4 KiB an operator was never ready](bug-large-sectors-never-ready.md)
+- [After a new disk, a bucket's lost oldest object passed for pruned](bug-new-disk-forgets-the-oldest-loss.md)
+- [A refill took nearly twice `memory`](bug-refill-overruns-memory.md)
+- [Three faults of buckets, refills and alerts](bug-small-faults-of-buckets-and-refills.md)
+- [A volume's address was used again, and a sound disk reported damage](bug-volume-address-used-again.md)
 
 ## Committees, editions and upgrades
 
@@ -267,6 +304,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A stream that was still opening survived its seat's move](bug-stream-opened-at-a-left-address.md)
 - [Receipts paused when f returned just as f others died](bug-t3-handover.md)
 - [A flood could break promise 6 during an upgrade from the first release](bug-w7-first-edition.md)
+- [Every epoch pinned the tables of all its keys](bug-epochs-pinned-their-keys-tables.md)
 
 ## Audits and reports
 
@@ -284,6 +322,10 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An audit of saved reports passed without checking their start](bug-saved-reports-skip-their-start.md)
 - [A liar stripped the checkpoints from the reports that a new disk stored](bug-stripped-reports-spread.md)
 - [An audit passed though a quorum had called a valid transaction forged](bug-w5-audit-of-filtered.md)
+- [An archive lost reports at a kill, and said that all was well](bug-archive-loses-reports-at-a-kill.md)
+- [An asker of reports could stay `fetching` for ever](bug-asker-of-reports-fetches-for-ever.md)
+- [One liar made a new archive skip reports for good](bug-liar-cuts-an-archives-reports.md)
+- [One liar kept every restarted operator unready for a minute](bug-liar-keeps-a-restart-unready.md)
 
 ## Venues, takers and the support page
 
@@ -296,6 +338,28 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Any trader could back out of a taker that the example book held](bug-taker-backs-out.md)
 - [Default nonces had two scales](bug-two-scales-of-nonces.md)
 - [The example order book filled a nonce twice](bug-w2-order-book.md) *(partly replaced)*
+- [A cancel removed another desk's order](bug-cancel-removes-another-desks-order.md)
+- [Three kinds of door counted as open while they took no cancels](bug-closed-doors-count-as-open.md)
+- [A conversion behind a follower skipped its check](bug-conversion-skips-its-check.md)
+- [A converted book shut out new desks](bug-converted-book-shuts-out-new-desks.md)
+- [One flipped bit let revoked keys trade](bug-flipped-bit-lets-revoked-keys-trade.md)
+- [One trader could evict everyone's orders](bug-flood-evicts-the-book.md)
+- [A full disk kept trades from the output](bug-full-disk-drops-trades-from-output.md)
+- [A venue never recovered from full grants](bug-full-grants-stay-full.md)
+- [A venue that began with Import erased its log](bug-late-venue-erases-its-log.md)
+- [A later order beat the cancel of a held quote](bug-later-order-beats-cancel-of-held-quote.md)
+- [A long stall tripped the switch of a maker that kept sending](bug-long-stall-trips-a-switch.md)
+- [Lowering Keys crashed every copy](bug-lowered-keys-crash-every-copy.md)
+- [Old or mixed nonces dropped receipted orders](bug-old-or-mixed-nonces-drop-orders.md)
+- [A counter that had been pushed out could be spent twice](bug-pushed-out-counter-spent-twice.md)
+- [Readers stopped the book, or delayed live ones](bug-readers-stop-or-delay-the-book.md)
+- [Orders behind a refused grant rested for the bare key](bug-refused-grant-strands-orders.md)
+- [A lane that listed its entries again marked them too early](bug-relisted-segments-marked-early.md)
+- [A restarted book told old fills as new](bug-restarted-book-tells-old-fills-as-new.md)
+- [Six small faults of the executor and the book](bug-small-faults-of-the-executor.md)
+- [In an outage the support page said that a dead call may yet be ordered](bug-support-page-in-an-outage.md)
+- [A taker beat the cancel of a held quote](bug-taker-beats-cancel-of-held-quote.md)
+- [Copies disagreed when the new rules began at the next position](bug-upgrade-at-the-next-position.md)
 
 ## The rollup
 
@@ -318,6 +382,10 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The rollup showed blocks that were not durable](bug-rollup-never-synced.md)
 - [Unpaid junk stalled the rollup](bug-unpaid-junk-stalls-the-rollup.md)
 - [Requests for a future block's reports stopped audits and the rollup](bug-waiting-exports-stall-the-rollup.md)
+- [The gateway kept an overdraft, and stranded the payments behind it](bug-gateway-kept-an-overdraft.md)
+- [The gateway sent bundles that its pass could never cover](bug-gateway-outgrew-its-pass.md)
+- [The gateway refused viem's batches, and a call from null](bug-gateway-refused-usual-requests.md)
+- [The gateway gave a hash for a transaction that it had not kept](bug-hash-for-an-unkept-transaction.md)
 
 ## Running a node
 
@@ -343,6 +411,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Restarts under a bad time server pushed the network's clock ahead](bug-restarts-stepped-the-clock.md)
 - [An operator never set its clock while round trips took over a second](bug-slow-probes-set-no-clock.md)
 - [A start froze for a minute](bug-start-froze-for-a-minute.md)
+- [A lost issuers file opened a network, and a shared group could read a key](bug-issuers-file-and-shared-group.md)
 
 ## Tests and the lab
 
@@ -365,3 +434,4 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The order book's race failed by chance](bug-y1-race-test-by-chance.md)
 - [Tests that were loosened after they failed](bug-y2-loosened-tests.md)
 - [The test of full disks never ran in CI](bug-y3-full-disk-test.md)
+- [In solo, calls that 20 lanes listed got no position and no answer](bug-solo-calls-with-no-answer.md)
