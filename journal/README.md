@@ -18,6 +18,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 | Operators agree only on how far to read each one's signed list, in two rounds of votes. | [Lanes and cuts](lanes-and-cuts.md), [agreement](agreement-and-quorum.md) | [One round](one-round-commit.md) |
 | A trader's calls keep their order by the agreed rule, and calls of both formats expire by one rule. | [Own order](own-order-rule.md), [one horizon](one-horizon.md) | [Late relays](bug-relayed-after-its-expiry.md) |
 | A certified time says what is settled, so that a venue can delay takers behind cancels. | [The settled time](settled-time.md), [after a stall](takers-after-a-stall.md), [long delays](delays-of-any-length.md) | [Holding it](holding-the-settled-time.md) |
+| Operators heed every stall that could keep a cancel out, and each ordered call earns room for cancels. | [Cancels through any stall](cancels-through-any-stall.md), [room for cancels](room-for-cancels.md) | |
 | Rules change by editions that operators approve. Old editions admit nothing. | [Editions](editions.md), [old ones](old-editions.md) | [Rolling upgrades](rolling-upgrades.md), [short names](short-names.md) |
 
 ### Overload
@@ -37,7 +38,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 | Operators count the frames that they have read, so a client knows whom it reached. | [Counting reads](counting-reads.md), [when counts are sent](when-tallies-are-sent.md) | [Too few operators](too-few-operators.md), [wrong marks](bug-wrong-marks-of-too-few.md) |
 | Followers date the feed by clocks that operators sign. | [Signed clocks](signed-clocks.md) | [An empty call](bug-lying-upstream.md) |
 | A reader of one account or topic gets proof that no call is missing. | [Partial reads](partial-reads.md) | |
-| One package does all that a venue needs but its matching, and keeps nonces for each key. | [The executor](executor.md), [its tests](venue-tested.md), [nonces](nonces-for-each-key.md) | [Nonces for each owner](grants.md), [the book's first nonce rule](bug-w2-order-book.md) |
+| One package does all that a venue needs but its matching, and keeps nonces for each key. | [The executor](executor.md), [its tests](venue-tested.md), [nonces](nonces-for-each-key.md), [changing its rules](changing-a-venues-rules.md) | [Nonces for each owner](grants.md), [the book's first nonce rule](bug-w2-order-book.md) |
 | C and Rust wrap the Go client. | [A C library](a-c-library.md) | |
 | The rollup's gateway stores what it accepts, and its sponsor carries new wallets through junk. | [Its queue](gateway-queue.md), [its sponsor](gateway-sponsor.md) | [Resending from memory](bug-gateway-breaks-ethers.md) |
 
@@ -45,10 +46,12 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 
 | Decision | Entries | Replaced or not used |
 |---|---|---|
-| The order and the pool keep their state in flat tables, with no pointers. | [A flat order](a-flat-order.md), [a flat pool](flat-pool.md), [on real machines](the-order-on-real-machines.md), [indexing what is ripe](indexing-what-is-ripe.md) | [The index's storage](order-index.md), [the pool's garbage](pool-garbage.md), [generations](generations.md) |
+| The order and the pool keep their state in flat tables, with no pointers. | [A flat order](a-flat-order.md), [a flat pool](flat-pool.md), [on real machines](the-order-on-real-machines.md), [indexing what is ripe](indexing-what-is-ripe.md), [real atomics](real-atomics-in-the-pool.md) | [The index's storage](order-index.md), [the pool's garbage](pool-garbage.md), [generations](generations.md) |
 | An operator orders a block while the votes for it travel. | [Ordering before the certificate](ordering-before-the-certificate.md) | |
 | Doors read from event loops, and check signatures in batches. | [A door and a desk](door-and-desk.md), [a cheaper door](a-cheaper-door.md), [sums and batches](sums-and-batches.md) | [The first gateway](client-gateway.md), [our own TLS records](own-tls-records.md), [delegated keys](delegated-keys.md) |
 | The log bypasses the page cache, and hashing runs on several cores. | [Direct writes](direct-writes.md), [hashing](hashing-beside-the-seal.md) | [The page cache](page-cache.md) |
+| A join is one state machine, and gives up no block that the operator has committed to. | [A vote is a promise to keep](a-vote-is-a-promise-to-keep.md), [at full size](full-size-after-the-join.md) | |
+| By default a node keeps all history, and stops when its disk is full. | [Disks that fill together](disks-that-fill-together.md) | |
 | An operator that is behind has one named state, and catches up with the cores that trading leaves. | [Being behind](being-behind.md), [its faults](being-behind-under-faults.md), [a cheaper return](a-cheaper-return.md), [restarts in turn](restarts-in-turn.md), [witnessed signatures](witnessed-signatures.md), [spare cores](spare-cores.md), [feed strands](feed-strands.md) | [Doors first](doors-first.md), [fixed rates](refill-speed.md) |
 | The burst with five faults, and 1,000,000 tx/s: what holds, and what stands in the way. | [Where the time goes](where-the-time-goes.md), [five faults](five-faults-leg-by-leg.md), [five who die in the step](five-die-in-the-step.md), [the parts of the wait](parts-of-the-wait.md), [a million](a-million-on-one-operator.md), [its scripted clients](scripted-solo.md) | [Why the burst failed](why-the-burst-fails.md), [postdating](postdating.md) |
 | Some limits lie outside the promises, and have no known cure. | [The limits](limits-checked-again.md) | [Their first check](limits-without-a-cure.md) |
