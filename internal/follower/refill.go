@@ -88,7 +88,7 @@ func (f *follower) incomplete() string {
 		return fmt.Sprintf("positions %d to %d are damaged, and no upstream node gives them", lost[0].From, lost[0].To-1)
 	} else if count := f.archive.Unsealed(); count > 0 {
 		return fmt.Sprintf("saving %d positions that it has fetched again", count)
-	} else if fetching, _ := f.lackingReports(); len(fetching) > 0 {
+	} else if fetching := f.awaitedReports(); len(fetching) > 0 {
 		return fmt.Sprintf("fetching the reports of %d old blocks", fetching.Count())
 	}
 	return ""

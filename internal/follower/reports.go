@@ -73,6 +73,7 @@ func (f *follower) keepReports(ctx context.Context) error {
 			}
 		}
 		if done && k.firstBlock() == first {
+			f.noteFetched(head.Result.Time)
 			wait.Sleep(ctx, reportsInterval-reportsLag)
 		}
 	}

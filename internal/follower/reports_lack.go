@@ -16,6 +16,27 @@ type reportsLack struct {
 	// due leaves out the newest blocks, whose reports always trail the feed. It is from 0 until the first is known.
 	due       archive.Range
 	unoffered catchup.Ranges // No upstream node gave these when last asked.
+	caughtUp  bool           // It has once had nothing left to fetch.
+}
+
+// noteFetched is told that nothing is left to ask for, up to a block of that time.
+func (f *follower) noteFetched(at protocol.Stamp) {
+	age := (f.verdict.Load().state(f.now()).Clock - at).Duration()
+	f.lack.mu.Lock()
+	defer f.lack.mu.Unlock()
+	f.lack.caughtUp = f.lack.caughtUp || age < holePatience/2
+}
+
+// awaitedReports returns the blocks whose reports keep the follower unready. Once it has caught up, those are only damaged ones.
+// One faulty node can hold a request for a minute, and would otherwise take all followers out of service at once.
+func (f *follower) awaitedReports() catchup.Ranges {
+	fetching, _ := f.lackingReports()
+	f.lack.mu.Lock()
+	defer f.lack.mu.Unlock()
+	if f.lack.caughtUp {
+		return fetching.Within(f.reports.Mending())
+	}
+	return fetching
 }
 
 // noteAsked records how a request for a part of a hole ended.
