@@ -8,6 +8,8 @@ A model tester found three faces of it, on five healthy operators. These are its
 | `forwarded-calls-overrun-memory`, with 512 MiB | 770 MiB | 359 MiB |
 | `forwarded-overload-collapses-the-network`: three times the capacity, through all five | 7,481 ordered a second. A light trader lost 1,170 of 1,477. | 78,890. It lost none. |
 
+On the final code all three held again. The overload gave 83,972 and 70,670 a second, and the light trader lost 2 and 1 of about 1,400.
+
 ## The causes
 
 - **Admission could not see the queue.** The lane's window takes an entry for final once the watermark passes it. A forwarded call is ordered only when peers have relayed it, and they relay a fixed rate on one lane's word.
@@ -33,7 +35,7 @@ Two designs were dropped on paper. Taking the relayed rate off the budget has a 
 
 ## What it costs
 
-- One operator now forwards about 44,000 small calls a second in an overload. The sweeps had made that 68,000, with waits of up to 12 s.
+- One operator now forwards 41,000 to 44,000 small calls a second in an overload. The sweeps had made that 68,000, with waits of up to 12 s.
 - A Go client that forwards heeds one operator's allowance only while others shed too. Under the local limit alone it gets `busy`, and turns to another operator.
 - The voter looks at each waiting forwarded run once a block.
 

@@ -27,4 +27,4 @@ Stand-ins release no predecessor that has expired. The verdict now counts calls 
 
 The tests are `TestStandInsRefuseWhatTheSubjectDoesAndKeepAChainsOrder` and `TestASoloRunTellsALostCallFromOneThatExpired`.
 
-Solo's figures past an operator's limit were too low by that needless fetching. The runs at full size were not repeated, so that they had the same cause is an inference. That the operator falls short of the burst is a bug of its own.
+One more run then had 141,256 such calls, none of them listed in time by f+1 lanes. It ordered no more than before. The runs at full size were not repeated, so that they had the same cause is an inference. That the operator falls short of the burst is a bug of its own.
