@@ -123,6 +123,7 @@ type feed struct {
 	// enough to start prunedPatience.
 	slow, pruned, forged nodeSet
 	doomed               time.Time
+	pathless             error // of a node that has it, but cannot prove it
 }
 
 // choose returns the best node that is up and has not had its stint, or nil.
@@ -149,10 +150,12 @@ func (f *feed) blame(l *link, err error) {
 		delete(f.tried, l.number)
 		l.whole.Store(l.whole.Load().next(time.Now()))
 	case protocol.CodeOf(err) == protocol.CodePruned:
-		f.pruned[l.number] = true
+		if f.pruned[l.number] = true; errors.Is(err, errPrunedPath) {
+			f.pathless = err
+		}
 	case errors.Is(err, errBadCopy):
 		f.pruned[l.number], f.forged[l.number] = true, true
-	case errors.Is(err, errSlowPage):
+	case errors.Is(err, errSlowPage), errors.Is(err, errLatePath):
 		f.slow[l.number] = true
 		f.width.flight /= 2 // the line may have narrowed
 		limit := max(f.window, maxFeedWindow)
@@ -187,7 +190,7 @@ func (f *feed) whyGone() error {
 	if len(f.forged) >= f.client.sender.Vouchers() {
 		return fmt.Errorf("position %d: %w", f.next, protocol.Errorf(protocol.CodeBadSignature, "no node gives a validly signed copy of a bundle in the page from there"))
 	}
-	return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
+	return fmt.Errorf("position %d: %w", f.next, cmp.Or[error](f.pathless, protocol.CodePruned.Err()))
 }
 
 // read follows one node until its stint ends. The feed has connections of its own, so
@@ -287,8 +290,8 @@ func (f *feed) await(ctx context.Context, l *link, s braid, pages <-chan pending
 			if _, doubted := verdict.page.Certificate.Doubted(f.client.genesis); doubted {
 				run, failure = withArrived(verdict.page, pages)
 				asked := time.Now()
-				if err := l.anchorPages(ctx, run); err != nil {
-					return count, err
+				if err := l.anchorPages(ctx, run, lookupTimeout+f.window); err != nil {
+					return count, asPruned(err)
 				}
 				left, count = left-time.Since(asked), count+len(run)-1
 			}
@@ -297,7 +300,7 @@ func (f *feed) await(ctx context.Context, l *link, s braid, pages <-chan pending
 					f.deliver(page)
 				}
 			}
-			f.slow, f.pruned, f.forged, f.doomed = nodeSet{}, nodeSet{}, nodeSet{}, time.Time{}
+			f.slow, f.pruned, f.forged, f.doomed, f.pathless = nodeSet{}, nodeSet{}, nodeSet{}, time.Time{}, nil
 			if failure != nil {
 				return count, failure
 			} else if f.ease(l, waited) {

@@ -69,7 +69,7 @@ func (l *link) accountPage(ctx context.Context, account protocol.PublicKey, from
 	}
 	for _, found := range page.Calls {
 		if err := l.fetchCommitteeOf(ctx, found.Receipt.Certificate); err != nil {
-			return nil, err
+			return nil, asPruned(err)
 		}
 		if err := l.verifyCertificate(found.Receipt.Certificate); err != nil {
 			return nil, forgeryError{err}

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +15,21 @@ import (
 
 // maxWaymarks bounds the waymarks, which take under 16 kB each.
 const maxWaymarks = 256
+
+const noPath = "retired keys signed its certificate, and it shows no path to their epoch's end"
+
+var (
+	errLatePath   = errors.New(noPath + " in time")
+	errPrunedPath = errors.New(noPath + ", since the node has a gap on the way there")
+)
+
+// asPruned gives errPrunedPath the code that ends a reader. To a sender that code would pass for a verdict on its call.
+func asPruned(err error) error {
+	if errors.Is(err, errPrunedPath) {
+		return fmt.Errorf("%w: %w", protocol.CodePruned.Err(), err)
+	}
+	return err
+}
 
 // waymarks are the receipts that have led old certificates to their seams. Near certificates share most.
 type waymarks struct {
@@ -39,11 +56,15 @@ func (w *waymarks) keep(receipts []*protocol.Receipt) {
 
 // anchor has l's node show that a verified certificate is in the true history, if retired keys could have forged it.
 func (l *link) anchor(ctx context.Context, certificate *protocol.Certificate) error {
+	return l.anchorWithin(ctx, certificate, lookupTimeout)
+}
+
+func (l *link) anchorWithin(ctx context.Context, certificate *protocol.Certificate, limit time.Duration) error {
 	prefix, doubted := certificate.Doubted(l.client.genesis)
 	if !doubted {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, errLatePath)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	positions := prefix.Positions()
@@ -58,8 +79,14 @@ func (l *link) anchor(ctx context.Context, certificate *protocol.Certificate) er
 			})
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("retired keys signed its certificate, and it shows no path to their epoch's end: %v", err) //nolint:errorlint // The code is not about the caller's request.
+	switch err := group.Wait(); {
+	case err == nil:
+	case errors.Is(context.Cause(ctx), errLatePath):
+		return errLatePath
+	case protocol.CodeOf(err) == protocol.CodePruned:
+		return errPrunedPath
+	default:
+		return fmt.Errorf("%s: %v", noPath, err) //nolint:errorlint // The code is not about the caller's request.
 	}
 	if err := prefix.Verify(receipts); err != nil {
 		return forgeryError{err}
@@ -70,7 +97,7 @@ func (l *link) anchor(ctx context.Context, certificate *protocol.Certificate) er
 
 // anchorPages is anchor for verified pages in a row. Each vouches for the certificates that end in it, so that a replay asks
 // the node about only the last of them.
-func (l *link) anchorPages(ctx context.Context, pages []*protocol.Proven) error {
+func (l *link) anchorPages(ctx context.Context, pages []*protocol.Proven, limit time.Duration) error {
 	spans := make([]*protocol.Span, len(pages))
 	var hashing sync.WaitGroup
 	for i := 1; i < len(pages); i++ {
@@ -84,7 +111,7 @@ func (l *link) anchorPages(ctx context.Context, pages []*protocol.Proven) error 
 		}) {
 			continue
 		}
-		if err := l.anchor(ctx, page.Certificate); err != nil {
+		if err := l.anchorWithin(ctx, page.Certificate, limit); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/door/answer"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/protocol"
@@ -105,5 +106,38 @@ func TestAReplayOfARetiredEpochGivesEveryPositionAndNoSettledTime(t *testing.T) 
 	}, func(*protocol.Certificate) error { return errDone })
 	if !errors.Is(err, errDone) || next != m.edge.Size() || lookups.Load() == 0 {
 		t.Errorf("it read %d of %d positions, with %d lookups: %v", next, m.edge.Size(), lookups.Load(), err)
+	}
+}
+
+// readRetired reads the first page of a retired epoch, from a node that answers for positions as choose says.
+func readRetired(t *testing.T, choose func(node string) string) error {
+	m := newMill(t, 64, feedtest.Crowd(rand.New(rand.NewPCG(1, 2)), 3))
+	for range 10 {
+		m.add(t, 700)
+	}
+	m.Rotate()
+	c := m.dial(t, client.Config{ByBlock: true, Relays: []string{proxyTo(t, func(r *http.Request) string {
+		if asksForAPosition(r) {
+			return choose(m.URL())
+		}
+		return m.URL()
+	})}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	return c.Follow(ctx, 0, func(*protocol.Proven) error { return errDone })
+}
+
+func TestAReaderOnASlowLineWaitsLongerForThePathToTheSeam(t *testing.T) {
+	t.Parallel()
+	if err := readRetired(t, func(node string) string { time.Sleep(5500 * time.Millisecond); return node }); !errors.Is(err, errDone) {
+		t.Errorf("it got no page: %v", err)
+	}
+}
+
+func TestAGapOnThePathToTheSeamEndsAReaderAndIsNamed(t *testing.T) {
+	gap := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { answer.Error(w, protocol.CodePruned.Err()) }))
+	defer gap.Close()
+	if err := readRetired(t, func(string) string { return gap.URL }); protocol.CodeOf(err) != protocol.CodePruned || !strings.Contains(err.Error(), "no path") {
+		t.Errorf("it ended with %v", err)
 	}
 }

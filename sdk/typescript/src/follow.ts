@@ -1,5 +1,5 @@
 import { openBundlePage, verifyBundles } from "./bundle/frames.js";
-import { TidewaterError } from "./errors.js";
+import { messageOf, TidewaterError } from "./errors.js";
 import { followFrame, type NodeFrame } from "./frames.js";
 import { lookUp } from "./lookup.js";
 import { type Link, type Nodes, STAMPS_PER_MS } from "./nodes.js";
@@ -100,6 +100,8 @@ class Feed {
   readonly #pruned = new Set<Link>();
   readonly #forged = new Set<Link>();
   #doomedAt: number | undefined;
+  /** What the last of `#pruned` said. */
+  #lack = "";
   /** The last block that the reader has had whole. The time is in Unix milliseconds. */
   #block = { height: -1, time: 0 };
   readonly #dues: Dues;
@@ -115,7 +117,7 @@ class Feed {
       if (this.#forged.size > faulty) {
         throw new TidewaterError("bad_signature", `no node gives a validly signed copy of a bundle in the page from position ${this.cursor}`, { hearsay: true });
       }
-      throw new TidewaterError("pruned", `no node that answers keeps position ${this.cursor}`);
+      throw new TidewaterError("pruned", `no node that answers keeps position ${this.cursor}: ${this.#lack}`);
     }
     const link = this.nodes.ranked().find((candidate) => !this.#tried.has(candidate));
     if (!link) this.#tried.clear();
@@ -140,8 +142,15 @@ class Feed {
     this.#tried.add(link);
     const code = error instanceof TidewaterError ? error.code : undefined;
     if (code === "bad_signature") this.#forged.add(link);
-    if (code === "pruned" || code === "bad_signature") this.#pruned.add(link);
+    if (code === "pruned" || code === "bad_signature") {
+      this.#pruned.add(link);
+      this.#lack = messageOf(error);
+    }
     if (code !== "pruned" && !this.signal.aborted) link.avoid();
+  }
+
+  #fellSilent(link: Link): void {
+    this.#allowMore(this.#silent.add(link).size > this.nodes.faulty ? SLOW_LINE_TRIAL_MS : LONG_TRIAL_MS);
   }
 
   #allowMore(limitMs = LONG_TRIAL_MS): void {
@@ -168,7 +177,8 @@ class Feed {
           if (open) {
             const { latest } = nodes.genesis;
             let page = await this.#inTime((limit) => nodes.seats.verified(link, open, limit));
-            const anchored = nodes.genesis.latest.seam && await nodes.seats.anchor(link, page.certificate, signal);
+            const patience = { extraMs: this.#trialMs, late: () => { this.#fellSilent(link); } };
+            const anchored = nodes.genesis.latest.seam && await nodes.seats.anchor(link, page.certificate, signal, patience);
             signal.throwIfAborted();
             // A path to the seam proves only the tree. The next entry gives the settled time.
             if (anchored) page = { ...page, settled: 0 };
@@ -182,7 +192,7 @@ class Feed {
         }
       } catch (error) {
         // On a slow line, a long page looks like silence.
-        if (connection.overdueMs >= silenceMs) this.#allowMore(this.#silent.add(link).size > nodes.faulty ? SLOW_LINE_TRIAL_MS : LONG_TRIAL_MS);
+        if (connection.overdueMs >= silenceMs) this.#fellSilent(link);
         const slowReader = connection.overflowed && this.cursor > from && error instanceof TidewaterError && error.code === "unreachable";
         if (!slowReader) throw error;
       } finally {

@@ -52,7 +52,8 @@ export class Seams {
     for (let end = seam.size; end > size; end = peakEnd(end - 1, size)) positions.push(end - 1);
     const fetch = (position: number) => get(`/v1/positions/${position}`).then((answer) => openWaymark(answer, position));
     const waymarks = await Promise.all(positions.map(async (position) => [position, this.#waymarks.get(position) ?? await fetch(position)] as const)).catch((error: unknown) => {
-      throw new TidewaterError("unreachable", `retired keys signed its certificate, and it shows no path to their epoch's end: ${messageOf(error)}`);
+      const code = error instanceof TidewaterError && error.code === "pruned" ? "pruned" : "unreachable";
+      throw new TidewaterError(code, `retired keys signed its certificate, and it shows no path to their epoch's end: ${messageOf(error)}`);
     });
     let proven = seam.root;
     for (const [position, waymark] of waymarks) {

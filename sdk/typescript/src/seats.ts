@@ -43,9 +43,13 @@ export class Seats {
   }
 
   /** Has a node show that a verified certificate is in the true history, if retired keys could have forged it. Reports whether they could. */
-  async anchor(link: Link, certificate: Certificate, outer?: AbortSignal): Promise<boolean> {
+  async anchor(link: Link, certificate: Certificate, outer?: AbortSignal, patience?: { extraMs: number; late: () => void }): Promise<boolean> {
     if (!doubted(this.nodes.genesis, certificate)) return false;
-    const { signal, release } = this.nodes.scope(outer), timer = setTimeout(release, HANDOVER_MS);
+    const { signal, release } = this.nodes.scope(outer);
+    const timer = setTimeout(() => {
+      patience?.late();
+      release();
+    }, HANDOVER_MS + (patience?.extraMs ?? 0));
     try {
       await this.#seams.anchor(certificate, (path) => link.doors.get(path, signal));
       return true;

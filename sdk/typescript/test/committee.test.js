@@ -3,6 +3,7 @@ import { existsSync } from "node:fs";
 import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseCertificate, verifyCertificate } from "../dist/certificate.js";
 import { Client, Genesis, Key, verifyNever, verifyReceipt } from "../dist/index.js";
 import { Quest } from "../dist/quest.js";
@@ -96,7 +97,8 @@ test("a client trades and follows while every key rotates and a seat moves", { t
   };
   const idle = await connect(), client = await connect(), submit = async () => client.submit(await client.sign(key, "buy"));
   const before = await submit(), { proxies } = await network.proxied(t);
-  await submit(); // so that `before` is not in its epoch's last tree
+  await Promise.all(Array.from({ length: 100 }, async () => client.submit(await client.sign(Key.generate(), "x".repeat(4000))))); // more than a page
+  await submit(); // so that those are not in their epoch's last tree
   const approved = await approve(network, (operator, seat) => (seat === 0 ? proxies[0].url : operator.client_url));
   let submitted = false;
   const change = network.command(...approved).finally(() => (submitted = true));
@@ -122,6 +124,10 @@ test("a client trades and follows while every key rotates and a seat moves", { t
   proxies[1].answer = (status, body) => [status, body.receipt?.entry.position > before.entry.position ? {} : body];
   await assert.rejects(reader.receipt(before.entry.id), /no path/);
   await assert.rejects(reader.transaction(before.entry.id), /no path/);
+  proxies[1].answer = (status, body) => (body.receipt ? [410, { error: { code: "pruned", message: "a gap" } }] : [status, body]);
+  await assert.rejects(reader.follow(0).next(), { code: "pruned", message: /no path/ });
+  proxies[1].answer = (...answer) => sleep(5500, answer); // as on a slow line
+  assert.equal((await reader.follow(0).next()).value.entries[0].position, 0);
   proxies[1].answer = (...answer) => answer;
   assert.deepEqual((await reader.receipt(before.entry.id)).entry, before.entry);
 });

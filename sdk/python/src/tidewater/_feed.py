@@ -15,6 +15,7 @@ from ._link import HEARTBEAT_MS, Link
 from ._nodes import Nodes
 from ._page import Page, open_page
 from ._progress import Dues, Progress
+from ._seam import PATH_S
 
 _TRIAL_MS = 1500  # the reader judges a node after each trial, which is this much waiting
 # The trial doubles with each node that times out, up to the first limit. The second applies once more than f nodes have
@@ -34,7 +35,7 @@ class Feed:
         self._tried: set[Link] = set()  # nodes that were read since the feed was last current
         # The nodes that fell silent at the next position, and those that have pruned it or sent a badly signed copy.
         self._silent: set[Link] = set()
-        self._lacking: dict[Link, str] = {}
+        self._lacking: dict[Link, TidewaterError] = {}
         self._doomed_at = inf
 
     async def pages(self) -> AsyncGenerator[Page, None]:
@@ -57,23 +58,24 @@ class Feed:
             except TimeoutError:  # on a slow line, a long page looks like silence
                 self._silent.add(link)
                 self._allow_more(_SLOW_LINE_TRIAL_MS if len(self._silent) > self._nodes.faulty else _LONG_TRIAL_MS)
-                self._blame(link, "timeout")
+                self._blame(link, TidewaterError("timeout", "no page in time"))
             except TidewaterError as error:
-                self._blame(link, error.code)
+                self._blame(link, error)
 
     def _check_hope(self) -> None:
-        count, faulty, codes = len(self._nodes.links), self._nodes.faulty, list(self._lacking.values())
+        count, faulty, errors = len(self._nodes.links), self._nodes.faulty, list(self._lacking.values())
+        codes = [error.code for error in errors]
         if len(codes) >= count - faulty:
             self._doomed_at = min(self._doomed_at, stopwatch())
         if len(codes) == count or stopwatch() - self._doomed_at > _PRUNED_PATIENCE_MS:
             code = "bad_signature" if codes.count("bad_signature") > faulty else "pruned"
-            raise TidewaterError(code, f"no node that answers has a valid copy of position {self._cursor}")
+            raise TidewaterError(code, f"no node that answers has a valid copy of position {self._cursor}") from errors[-1]
 
-    def _blame(self, link: Link, code: str) -> None:
+    def _blame(self, link: Link, error: TidewaterError) -> None:
         self._tried.add(link)
-        if code in ("pruned", "bad_signature"):
-            self._lacking[link] = code
-        if code != "pruned":
+        if error.code in ("pruned", "bad_signature"):
+            self._lacking[link] = error
+        if error.code != "pruned":
             link.avoid()
 
     def _allow_more(self, limit_ms: int) -> None:
@@ -130,7 +132,8 @@ class Feed:
             if not isinstance(frame, Proof) or (frame.kind == Kind.CAUGHT_UP and (not self._settled or frame.certificate.height <= self._height)):
                 return None
             page = await self._nodes.verified(link, partial(open_page, self._nodes.genesis, frame, self._cursor, self._check_signatures))
-        await self._nodes.seams.anchor(link, page.certificate)
+        async with asyncio.timeout(limit_s := PATH_S + self._trial_ms / 1000):  # a late path lengthens the trial, as a late page does
+            await self._nodes.seams.anchor(link, page.certificate, limit_s)
         self._cursor, self._doomed_at = page.next, inf
         self._silent.clear()
         self._lacking.clear()

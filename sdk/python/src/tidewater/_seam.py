@@ -12,6 +12,7 @@ from ._receipt import leaf_of, parse_receipt
 from ._tree import join_peaks, peaks_before
 
 _MAX_WAYMARKS = 256
+PATH_S = 5.0  # how long a path may take, unless the line is slow
 
 
 class _Waymark(NamedTuple):
@@ -43,7 +44,7 @@ class Seams:
         self._genesis = genesis
         self._waymarks: dict[int, _Waymark] = {}  # those that have led to a seam. Near certificates share most.
 
-    async def anchor(self, link: Link, certificate: Certificate) -> None:
+    async def anchor(self, link: Link, certificate: Certificate, limit_s: float = PATH_S) -> None:
         """Raises unless a verified certificate is beyond doubt, or the node shows it to be in the true history."""
         if not (seam := doubted(self._genesis, certificate)):
             return
@@ -51,9 +52,10 @@ class Seams:
         while (end := _peak_end(positions[-1], certificate.size)) > certificate.size:
             positions.append(end - 1)
         try:
-            waymarks = dict(zip(positions, await asyncio.gather(*(self._waymark(link, at) for at in positions)), strict=True))
+            waymarks = dict(zip(positions, await asyncio.gather(*(self._waymark(link, at, limit_s) for at in positions)), strict=True))
         except TidewaterError as error:
-            raise TidewaterError("unreachable", f"retired keys signed its certificate, and it shows no path to their epoch's end: {error}") from error
+            code = "pruned" if error.code == "pruned" else "unreachable"
+            raise TidewaterError(code, f"retired keys signed its certificate, and it shows no path to their epoch's end: {error}") from error
         proven = seam.root
         for position, (peaks, root) in waymarks.items():
             if root != proven:
@@ -63,9 +65,9 @@ class Seams:
             raise bad_proof("retired keys signed it, and its tree does not begin the one with which their epoch ended")
         self._waymarks = waymarks if len(self._waymarks) + len(waymarks) > _MAX_WAYMARKS else self._waymarks | waymarks
 
-    async def _waymark(self, link: Link, position: int) -> _Waymark:
+    async def _waymark(self, link: Link, position: int, limit_s: float) -> _Waymark:
         if known := self._waymarks.get(position):
             return known
-        receipt = parse_receipt((await link.doors.get(f"v1/positions/{position}"))["receipt"])
+        receipt = parse_receipt((await link.doors.get(f"v1/positions/{position}", limit_s=limit_s))["receipt"])
         peaks = peaks_before(position, receipt.certificate.size, receipt.path)
         return _Waymark(peaks, join_peaks([*peaks, leaf_of(receipt.entry)]))
