@@ -118,6 +118,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A signal corrupted a Rust program, or killed a C maker](bug-signals-in-the-c-library.md)
 - [Five small faults of the clients](bug-small-faults-of-the-clients.md)
 - [Three tabs of one page starved each other](bug-tabs-starve-each-other.md)
+- [Readers of a retired epoch hung on a slow line, and at an archive with a gap](bug-path-to-the-seam-hung-readers.md)
 
 ## Overload and admission
 
@@ -146,6 +147,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A follower dropped its clients' passes, in three ways](bug-follower-lost-passes.md)
 - [A holder's forwarded calls expired after a cut link or a restart](bug-forwarded-pass-was-lost.md)
 - [A stranger with no pass made a holder's forwarded cancels expire](bug-stranger-starved-forwarded-cancels.md)
+- [The Go client sent a late node every open bundle again](bug-a-late-node-got-every-bundle-again.md)
 
 ## Doors
 
@@ -209,6 +211,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A follower answered `timeout` for ever about an expired bundle](bug-follower-never-called-a-bundle-expired.md)
 - [One upstream set a follower's clock, and made it call fresh calls expired](bug-one-upstreams-word.md)
 - [Readers that waited for a topic killed a follower](bug-waiting-readers-killed-a-follower.md)
+- [A follower closed its door and spun, a minute after a badly signed bundle](bug-follower-spun-on-a-bad-signature.md)
 
 ## Disks, history and buckets
 
@@ -326,6 +329,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An asker of reports could stay `fetching` for ever](bug-asker-of-reports-fetches-for-ever.md)
 - [One liar made a new archive skip reports for good](bug-liar-cuts-an-archives-reports.md)
 - [One liar kept every restarted operator unready for a minute](bug-liar-keeps-a-restart-unready.md)
+- [One paused operator made every archive unready](bug-paused-operator-unreadies-archives.md)
 
 ## Venues, takers and the support page
 

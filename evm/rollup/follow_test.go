@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -235,4 +236,17 @@ func TestExecutorsAgreeWhileTheyAdoptRationFromInTurn(t *testing.T) {
 			t.Errorf("with a seam at %d, a replay from the logged position differs, or asks %d times: %v", seam, replayed.asked, replayed.err)
 		}
 	}
+}
+
+func TestAWrongRationOnlyFromIsRefused(t *testing.T) {
+	n, wrong := new(network), config
+	n.slot(junk(1000, freshKeys), carried('a', 0, 1))
+	wrong.RationOnlyFrom = new(uint64(2000))
+	right, other := n.execute(t, t.TempDir()), n.executeWith(t, t.TempDir(), wrong)
+	must(0, right.err)
+	var seen error
+	if other.err == nil && other.head != right.head {
+		seen = errors.New("it gives another chain, with no error")
+	}
+	knownbug.Always(t, seen)
 }
