@@ -60,14 +60,21 @@ func (p *payer) carry(network *client.Client) error {
 		err = network.Carry(pass)
 	}
 	if err == nil {
-		p.carried.Store(&pass)
+		p.note(pass)
 	}
 	return err
 }
 
+// note keeps the pass that operators count: of one issuer's, the first that they saw with the latest expiry.
+func (p *payer) note(pass protocol.Pass) {
+	if last := p.carried.Load(); last == nil || last.Issuer != pass.Issuer || last.Expiry < pass.Expiry {
+		p.carried.Store(&pass)
+	}
+}
+
 // covers is gateway.Config.Covers.
-func (p *payer) covers(operators, calls, bytes int) bool {
-	return pass.Covers(cmp.Or(p.issuers.Load(), new(protocol.Issuers)), operators, *cmp.Or(p.carried.Load(), new(protocol.Pass)), calls, bytes)
+func (p *payer) covers(operators int, now protocol.Stamp, calls, bytes int) bool {
+	return pass.Covers(cmp.Or(p.issuers.Load(), new(protocol.Issuers)), operators, *cmp.Or(p.carried.Load(), new(protocol.Pass)), now, calls, bytes)
 }
 
 // renew follows the file and the issuers until ctx ends.

@@ -62,3 +62,19 @@ func TestAGatewaysPassCoversItsWalletsAndIsRenewedFromItsFile(t *testing.T) {
 		return err == nil && must(with.NonceAt(t.Context(), crypto.PubkeyToAddress(must(crypto.HexToECDSA(testKeys[1][2:])).PublicKey), nil)) > 0
 	})
 }
+
+func TestOnlyThePassThatOperatorsCountCoversATransaction(t *testing.T) {
+	const large = 120_000
+	issuer, p := protocol.PublicKey{1}, new(payer)
+	small, ample := protocol.Quota{Calls: 100, Bytes: 10_000}, protocol.Quota{Calls: 100, Bytes: 1e6}
+	p.issuers.Store(&protocol.Issuers{Free: small, List: []protocol.Issuer{{Key: issuer, Total: ample}}})
+	for _, step := range []struct {
+		quota       protocol.Quota
+		expiry, now protocol.Stamp
+		want        bool
+	}{{small, 20, 0, false}, {ample, 10, 0, false}, {ample, 30, 0, true}, {small, 20, 25, true}, {ample, 30, 31, false}} {
+		if p.note(protocol.Pass{Issuer: issuer, Quota: step.quota, Expiry: step.expiry}); p.covers(5, step.now, 2, large) != step.want {
+			t.Errorf("%+v gives the opposite", step)
+		}
+	}
+}

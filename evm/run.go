@@ -139,7 +139,7 @@ func (c *runCommand) serve(ctx context.Context) error {
 	node := &node{chain: chain, target: latest.Result.Size, banner: fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr())}
 	node.Gateway, err = gateway.New(ctx, gateway.Config{
 		Chain: chain, Queue: chain.Queue(), Secret: secret, Payer: payer.key, Clock: now, Checked: checked, MaxPayload: genesis.Params.MaxPayload,
-		Covers:    func(calls, bytes int) bool { return payer.covers(genesis.N(), calls, bytes) },
+		Covers:    func(calls, bytes int) bool { return payer.covers(genesis.N(), now(), calls, bytes) },
 		NewStream: func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) },
 	})
 	if err != nil {

@@ -59,7 +59,7 @@ func (g *Gateway) putWithLower(s *submission) error {
 			continue
 		}
 		if !g.covered(lower) {
-			return fmt.Errorf("nonce %d is too large for the gateway's pass and for the free part", nonce)
+			return fmt.Errorf("nonce %d is too large for the free part, and the gateway has no valid pass that covers it", nonce)
 		}
 		unqueued = append(unqueued, lower)
 	}
