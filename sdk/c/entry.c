@@ -11,6 +11,22 @@
 /* Go's runtime aborts on a pointer that is no address, which an empty array may have. */
 #define ARRAY(first, count) ((count) ? (first) : NULL), (count)
 
+/* Most linkers take this file from an archive first, and then Go's. Signals are then held only from here, since the release
+ * would undo what the program's own constructors block. Elsewhere this file comes last, and only a priority gets before Go. */
+static void hold_if_first(void);
+CONSTRUCTOR static void (*own_place)(void) = hold_if_first;
+extern void (*tw_after_go_starts)(void) __attribute__((weak, visibility("hidden"))); /* weak, or it would be linked before Go */
+
+static bool is_first(void) { return (uintptr_t)&own_place < (uintptr_t)&tw_after_go_starts; }
+
+static void hold_if_first(void) {
+	if (is_first()) tw_hold_signals();
+}
+
+__attribute__((constructor(101))) static void hold_if_last(void) {
+	if (!is_first()) tw_hold_signals();
+}
+
 void tw_free(uint64_t id) {
 	tw_hold_signals();
 	go_tw_free(id);

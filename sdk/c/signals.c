@@ -34,6 +34,3 @@ void tw_hold_signals(void) {
 }
 
 void tw_release_signals(void) { pthread_sigmask(SIG_SETMASK, &own_mask, NULL); }
-
-/* Go starts from a constructor with no priority, and all its threads keep the mask that it had then. waiting.go releases it. */
-__attribute__((constructor(101))) static void before_go_starts(void) { tw_hold_signals(); }

@@ -6,4 +6,12 @@
 void tw_hold_signals(void);
 void tw_release_signals(void);
 
+/* Go starts from a constructor, and all its threads keep the mask that it had then. So one constructor holds signals
+ * before that, and another releases them. Constructors run in the order of their addresses in this table. */
+#ifdef __APPLE__
+#define CONSTRUCTOR __attribute__((used, section("__DATA,__mod_init_func")))
+#else
+#define CONSTRUCTOR __attribute__((used, section(".init_array")))
+#endif
+
 #pragma GCC visibility pop

@@ -4,6 +4,7 @@
  * Any thread may call any function, on any handle. No function keeps a pointer that you pass, or calls you back.
  * Your signals are held back while a function works, but not while it waits, and the library's own threads take none. The
  * exceptions are SIGCHLD, SIGURG, SIGPROF and SIGRTMIN, which Go cannot block. Each call adds SA_ONSTACK to their handlers.
+ * If you link the whole archive, as --whole-archive does, block your signals in main, and not in a constructor.
  * The library starts threads, so a child of fork() must not use it before exec().
  */
 #ifndef TIDEWATER_H

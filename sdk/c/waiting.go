@@ -8,7 +8,7 @@ package main
 #include "signals.h"
 
 // Only Go's object file refers to this one, so every linker puts this constructor after the one that starts Go.
-__attribute__((constructor)) static void after_go_starts(void) { tw_release_signals(); }
+CONSTRUCTOR __attribute__((visibility("hidden"))) void (*tw_after_go_starts)(void) = tw_release_signals;
 
 typedef struct {
 	pthread_mutex_t lock;

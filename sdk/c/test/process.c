@@ -76,6 +76,16 @@ static bool can_be_read_when_blocked(int number) {
 	return sigtimedwait(&set, NULL, &(struct timespec){0}) == number;
 }
 
+static sigset_t before_main;
+
+/* As a global object of C++ may. */
+__attribute__((constructor)) static void block_early(void) {
+	sigset_t set;
+	sigemptyset(&set);
+	sigaddset(&set, SIGUSR1);
+	pthread_sigmask(SIG_BLOCK, &set, &before_main);
+}
+
 static time_t wait_ends;
 
 static void leave(int number) { _exit(number != SIGALRM || time(NULL) >= wait_ends); }
@@ -96,6 +106,7 @@ int main(int argc, char **argv) {
 	sigset_t mask;
 	CHECK(argc == 2 && pthread_getattr_np(pthread_self(), &own) == 0 && pthread_attr_getstack(&own, (void **)&stack, &stack_size) == 0);
 	CHECK(pthread_sigmask(SIG_BLOCK, NULL, &mask) == 0 && !sigismember(&mask, SIGTERM));
+	CHECK(!sigismember(&before_main, SIGTERM) && sigismember(&mask, SIGUSR1));
 
 	const char *genesis = argv[1];
 	OK(tw_connect(genesis, NULL, 0, HANG_MS, &client, &error));
