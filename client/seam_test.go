@@ -85,7 +85,7 @@ func TestRetiredKeysForgeNothingForAReaderThatKnowsTheHandover(t *testing.T) {
 
 func TestAReplayOfARetiredEpochGivesEveryPositionAndNoSettledTime(t *testing.T) {
 	m := newMill(t, 64, feedtest.Crowd(rand.New(rand.NewPCG(1, 2)), 3))
-	for range 40 {
+	for range 100 {
 		m.add(t, 700)
 	}
 	m.Rotate()
@@ -112,8 +112,8 @@ func TestAReplayOfARetiredEpochGivesEveryPositionAndNoSettledTime(t *testing.T) 
 // readRetired reads the first page of a retired epoch, from a node that answers for positions as choose says.
 func readRetired(t *testing.T, choose func(node string) string) error {
 	m := newMill(t, 64, feedtest.Crowd(rand.New(rand.NewPCG(1, 2)), 3))
-	for range 10 {
-		m.add(t, 700)
+	for range 100 { // more pages than a reader takes together, or the last would vouch for the first
+		m.add(t, 10)
 	}
 	m.Rotate()
 	c := m.dial(t, client.Config{ByBlock: true, Relays: []string{proxyTo(t, func(r *http.Request) string {
