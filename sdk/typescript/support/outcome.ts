@@ -75,7 +75,7 @@ export function showUnplaced(follower: Follower, out: Element, { id, proof, mayB
     out.append(warning("A mistyped ID gets this answer too."));
     if (mayBeRef) out.append(warning("This follower cannot tell whether it is a receipt's ref. Search for a receipt by its id or position."));
   } else if (behind && expired) {
-    say("No proof", "This follower has no such call. It is behind or the network has stopped, so it cannot get the operators' proof. If it has the reports of that time, they follow.");
+    say("No proof", "This follower has no such call. It is behind or the network has stopped, so it cannot get the operators' proof. Unless the reports below rule it out, the call may have been ordered.");
   } else if (behind) {
     say("Not known yet", "This follower has no such call, but it is behind or the network has stopped. The call may have been ordered, or may still be. Ask again once the follower is in step.");
   } else if (expired) {

@@ -332,7 +332,7 @@ test("the support page, in Chromium", { timeout: HANG_MS }, async (t) => {
     await network.stop();
     await eventually("the follower notices", async () => !(await fetch(`${follower}/health/serving`)).ok);
     assert.match(await open(lost.id), /Not known yet.*once the follower is in step\.$/s);
-    assert.match(await open(unsent.id), /No proof(?!.*may still be).*0 of 5 operators had a report/s);
+    assert.match(await open(unsent.id), /No proof(?!.*may still be).*may have been ordered.*0 of 5 operators had a report/s);
     assert.match(await open(9999), /no position 9999 yet\.$/);
     let asked = 0;
     await page.route("**/v1/explanations/**", (route) => { asked++; return route.fulfill({ status: 503, json: { error: { code: "not_held", message: "no reports yet" } } }); });
