@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"errors"
+	"fmt"
 	"math/big"
 	"net/http/httptest"
 	"slices"
@@ -164,6 +165,38 @@ func TestAnEmptiedBalanceCostsTheSponsorOneCheck(t *testing.T) {
 	if v.welcome(2, 10, flood) > 0 {
 		t.Fatal("others were skipped")
 	}
+}
+
+// Each payment goes past the gateway, and uses the nonce of a transaction that the sponsor carries.
+func TestPayingForAThousandTransactionsGetsNoNewcomerSkipped(t *testing.T) {
+	const payers, newcomer, ample = 12, wallets - 1, rollup.MaxCredit * 3 / 4
+	v := newVenue(t)
+	first := v.send(v.transfer(newcomer-1, 0, 1, 0))
+	v.block(first)
+	sponsor, paid := first[0].Account, 0
+	if v.welcome(payers, newcomer-2, 0)+v.welcome(newcomer-2, newcomer-1, flood) > 0 || v.chain.Credit(sponsor) < ample {
+		t.Fatalf("the sponsor carries no newcomer through junk, or has only %d checks", v.chain.Credit(sponsor))
+	}
+	for nonce := uint64(0); paid < 2*rollup.MaxCredit && v.chain.Credit(sponsor) > 0; nonce++ {
+		var payments, spoiled []protocol.Call
+		if v.chain.Credit(sponsor) >= ample { // the payers' own copies go first, and must not be checked
+			spoiled = rollup.Junk(flood)
+		}
+		for payer := range payers {
+			payments = append(payments, protocol.Call{Payload: must(v.transfer(payer, nonce, 2, 0).MarshalBinary())})
+			spoiled = append(spoiled, v.send(v.transfer(payer, nonce, 1, 0))...)
+		}
+		if v.block(payments, spoiled); !v.executed(v.transfer(payers-1, nonce, 2, 0)) {
+			t.Fatalf("the payment with nonce %d was skipped", nonce)
+		}
+		paid += payers
+	}
+	v.start() // so that it has forgotten the junk, as it does in some seconds
+	var seen error
+	if v.welcome(newcomer, wallets, flood) > 0 {
+		seen = fmt.Errorf("junk got one skipped after %d payments", paid)
+	}
+	knownbug.Always(t, seen)
 }
 
 func TestAWalletEarnsCreditOfItsOwnOnceTheSponsorHasEnough(t *testing.T) {

@@ -2,8 +2,16 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestALeaverThatKeepsMoreThanTheRestIsRefused(t *testing.T) {
@@ -78,4 +86,33 @@ func TestForceGivesUpNoHistory(t *testing.T) {
 			t.Errorf("a leaver that is %s can never be replaced: %v", leaver.State, err)
 		}
 	}
+}
+
+// All who stay have pruned what the leaver has, and serve nothing but their status.
+func TestOneStayersFalseWordLetsNoHistoryLeave(t *testing.T) {
+	check := func(t *testing.T, firsts ...int) error {
+		draft := new(*enterNetwork(t).Genesis)
+		draft.Operators = slices.Clone(draft.Operators)
+		for seat, first := range firsts {
+			routes := http.NewServeMux()
+			routes.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(w, `{"network":"%s","serving":true,"ready":true,"first":%d,"size":1000,"node":{"operator":%d}}`, draft.Network(), first, seat)
+			})
+			server := httptest.NewServer(routes)
+			defer server.Close()
+			draft.Operators[seat].ClientURL = server.URL
+		}
+		g := writeGenesis(t, *draft)
+		next := g.Successor()
+		next.Operators[4].Name = "newcomer"
+		return forecastChange(t.Context(), g, &next, time.Minute).check(false, nil)
+	}
+	if err := check(t, 900, 900, 900, 900, 0); !strings.Contains(fmt.Sprint(err), "may hold history") {
+		t.Fatalf("if all tell the truth, it gives %v", err)
+	}
+	var seen error
+	if check(t, 0, 900, 900, 900, 0) == nil {
+		seen = errors.New("the only copy of 900 positions may leave")
+	}
+	knownbug.Always(t, seen)
 }

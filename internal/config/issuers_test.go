@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -46,6 +48,22 @@ func TestTheLastIssuersStandThroughARestartAndAHalfWrittenFile(t *testing.T) {
 	wantAfterAStart(0, false)
 	must(t, os.Remove("issuers.toml"))
 	wantAfterAStart(0, false)
+}
+
+// The file has no mark at its end, so a cut reads as a removal.
+func TestAnIssuersFileThatStaysCutShutsNoIssuerOut(t *testing.T) {
+	file, later := &IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml")}, testKey(2).Public()
+	whole := sampleIssuer + strings.ReplaceAll(sampleIssuer, testKey(1).Public().String(), later.String())
+	writeSettled(t, file.path, whole)
+	if got, err := file.Read(); err != nil || !got.Names(later) {
+		t.Fatalf("the whole file gives %v: %v", got, err)
+	}
+	writeSettled(t, file.path, whole[:len(sampleIssuer)])
+	var seen error
+	if got, err := file.Read(); err == nil && !got.Names(later) {
+		seen = errors.New("the second issuer is dropped, with no error")
+	}
+	knownbug.Always(t, seen)
 }
 
 func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {

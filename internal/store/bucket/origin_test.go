@@ -2,8 +2,10 @@ package bucket_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/disk"
@@ -66,4 +68,31 @@ func TestANewDiskKnowsThatThePlaceHasLostItsOldestVolume(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Nothing is then left that says where the history began.
+func TestANewDiskKnowsThatThePlaceHasLostItsOldestVolumeAndItsOrigin(t *testing.T) {
+	first := func(originLost bool) protocol.Code {
+		n, p := newNode(t), new(peers)
+		n.orderWith(p, 3*retain, false)
+		n.check(errors.Join(n.prune(), n.upload()))
+		n.inspect()
+		if harms["lost"](n.place, n.place.Names()[0]); originLost {
+			harms["lost"](n.place, n.feed.Genesis.Network().String()+"/origin")
+		}
+		n.replaceDisk(p)
+		_, err := n.Confirm(t.Context())
+		n.check(err)
+		n.inspect()
+		_, err = n.Read(t.Context(), archive.Range{To: 1}, 1, false)
+		return protocol.CodeOf(err)
+	}
+	if code := first(false); code != protocol.CodeNotHeld {
+		t.Fatalf("with its origin, it says %v", code)
+	}
+	var seen error
+	if code := first(true); code == protocol.CodePruned {
+		seen = fmt.Errorf("it says %v of history that was lost", code)
+	}
+	knownbug.Always(t, seen)
 }
