@@ -181,7 +181,7 @@ func (ex *execution) stepJoin() {
 		if facts.Working || j.Halted(ex.now.Since) { // it may yet order what it has voted for, and hold the last copies
 			spared = facts.Published.Time + 1
 		}
-		ex.lanes.PruneArrivals(ex.now.Clock-joinBuffer, spared)
+		ex.lanes.PruneArrivals(ex.now.Clock-joinBuffer, spared, ex.lastPledged().Cut)
 	}
 }
 

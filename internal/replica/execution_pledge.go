@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/join"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
@@ -25,6 +26,12 @@ func (ex *execution) committed(block protocol.Hash) {
 func (ex *execution) mayBegin(s *step) bool {
 	phase := ex.joining.Phase()
 	return !phase.Waits() || phase != join.Restoring && s.block.Height <= ex.pledged
+}
+
+// lastPledged returns the highest of the chain's blocks that is not above the pledged height, or else its base.
+func (ex *execution) lastPledged() *consensus.Block {
+	c := &ex.chain
+	return c.parentOf(min(max(int(ex.pledged)-int(c.base.Block.Height), 0), len(c.steps)))
 }
 
 // prove takes a verified certificate that came with catch-up, or nil. Its block can then be published, if it is one of the steps.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
 )
@@ -147,4 +148,43 @@ func TestAnOperatorThatIsLongAwayKeepsTheBlocksWhoseCertificatesItNeverSaw(t *te
 			})
 		})
 	}
+}
+
+// Its last block loses, so it must order again those before it. The join had dropped their segments as old.
+func TestAJoinerThatRewindsKeepsWhatItCommittedTo(t *testing.T) {
+	t.Parallel()
+	s := busyStory(19 * second)
+	s.Tick = 100 * ms
+	direct(t, s, func(w *world) {
+		voter := w.machines[w.genesis.Leaders[2]]
+		w.startsSafely = true
+		w.runUntil(4500 * ms)
+		view := w.status(voter.index).Consensus.View
+		w.network.loses = func(_, to int, message []byte) bool {
+			if message[0] != replica.TagConsensus {
+				return false
+			}
+			m, _ := consensus.Decode(message[1:])
+			prepare, prepares := m.(*consensus.Prepare)
+			return w.now < 5600*ms && carries[*consensus.Commit](message) || prepares && prepare.View == view && to != voter.index && w.now > 5100*ms
+		}
+		w.runUntil(5500 * ms)
+		voter.end(Kill, 9*second)
+		w.runUntil(voter.downUntil)
+		// It hears of the block that won only once it waits for a checkpoint.
+		w.network.loses = func(_, to int, message []byte) bool {
+			return to == voter.index && carries[*consensus.Blocks](message) || asksForEntries(message)
+		}
+		w.runWhile(2*second, func() bool { return w.status(voter.index).State != replica.Joining })
+		w.runUntil(w.now + 100*ms)
+		w.network.loses = func(_, _ int, message []byte) bool { return asksForEntries(message) }
+		w.runWhile(2*second, func() bool { return w.status(voter.index).Counts.Rewinds == 0 })
+		w.network.loses = nil
+		for _, p := range w.pairsOf(voter.operator) {
+			w.drop(p, peer.Bulk) // so that it asks again
+		}
+		if w.runUntil(w.Storm - 100*ms); w.status(voter.index).Counts.Joins == 0 {
+			t.Error("it has not joined")
+		}
+	})
 }

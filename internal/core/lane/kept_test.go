@@ -10,19 +10,23 @@ import (
 	"tidewater/protocol"
 )
 
-func TestAJoinKeepsOnlyWhatWasVotedForAfterItsCheckpoint(t *testing.T) {
+func TestAJoinKeepsOnlyWhatIsPledgedOrWasVotedForAfterItsCheckpoint(t *testing.T) {
 	for _, c := range []struct {
-		voted bool
-		later protocol.Stamp // the checkpoint, than the block's parent
-		held  bool
-	}{{true, 0, true}, {false, 0, false}, {true, 10 * protocol.Second, false}} {
+		voted, pledged bool
+		later          protocol.Stamp // the checkpoint, than the block's parent
+		held           bool
+	}{{true, false, 0, true}, {false, false, 0, false}, {true, false, 10 * protocol.Second, false}, {true, true, 10 * protocol.Second, true}} {
 		w := newWorld(t)
 		parent, cut := tips(w.round(nothing, all...)), tips(w.round(nothing, all...))
 		if c.voted && w.lanes.Check(parent, cut, 1) != consensus.Valid {
 			t.Fatal("the cut was meant to be valid")
 		}
 		w.pass(time.Minute)
-		w.lanes.PruneArrivals(w.now.Clock-protocol.Second, watermarkOf(parent)+c.later)
+		pledged := parent
+		if c.pledged {
+			pledged = cut
+		}
+		w.lanes.PruneArrivals(w.now.Clock-protocol.Second, watermarkOf(parent)+c.later, pledged)
 		if _, verdict := w.lanes.Between(parent, cut, 1); (verdict == consensus.Valid) != c.held {
 			t.Errorf("%+v: got %v", c, verdict)
 		}

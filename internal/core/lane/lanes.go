@@ -182,11 +182,14 @@ func (l *Lanes) Prune(b *consensus.Block) {
 }
 
 // PruneArrivals forgets the other operators' segments that arrived before limit. It spares those
-// that are kept for blocks after a checkpoint, since their voters may have the last copies.
-func (l *Lanes) PruneArrivals(limit, checkpoint protocol.Stamp) {
+// that are kept for blocks after a checkpoint, since their voters may have the last copies,
+// and all up to a pledged cut, which a rewind must order again.
+func (l *Lanes) PruneArrivals(limit, checkpoint protocol.Stamp, pledged []consensus.Tip) {
 	for lane := range l.chains {
 		if lane != l.self {
-			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit && s.kept < checkpoint }, l.release)
+			l.chains[lane].drop(func(s *Segment) bool {
+				return s.arrived < limit && s.kept < checkpoint && s.Height > pledged[lane].Height
+			}, l.release)
 		}
 	}
 	l.renewRentals()
