@@ -69,13 +69,15 @@ func TestNothingIsAdmittedTooLateOnceANeededOperatorIsKnownToBeSwamped(t *testin
 	}
 }
 
-// Six of nine restart, two of them on empty disks.
+// Six of nine restart, two of them on empty disks. In the second run one of five must join, and then cross two seams.
 func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 	t.Parallel()
 	var seen error
-	if violation := Run(Draw(21001139), nil).Violation; violation != nil {
-		if seen = violation; !strings.Contains(seen.Error(), "receipts resume") {
-			t.Fatal(seen)
+	for _, s := range []Scenario{Draw(21001139), Stretch(DrawSeams(3000535))} {
+		if violation := Run(s, nil).Violation; violation != nil {
+			if seen = violation; !strings.Contains(seen.Error(), "receipts resume") {
+				t.Fatal(seen)
+			}
 		}
 	}
 	knownbug.Sometimes(t, seen)
