@@ -14,6 +14,7 @@ type relayer struct {
 	*bench
 	budget, relays float64 // the network's, and the peers' rate
 	others         float64 // the rate that other lanes bring
+	unasked        bool    // none of its clients asks for forwarding
 	forwards       backlog.Forwards
 	ends           [9]Connection // the first does not forward
 	grants         [9]float64
@@ -43,6 +44,8 @@ func (r *relayer) run(length time.Duration, offered float64) (rates [routes]floa
 			by, rate := forwarded, offered/float64(len(r.ends)-1)
 			if i == 0 {
 				by, rate = direct, directRate
+			} else if r.unasked {
+				by = direct
 			}
 			if r.grants[i] > 0 {
 				rate = min(rate, r.grants[i])

@@ -3,6 +3,7 @@ package admit
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/knownbug"
 )
@@ -46,6 +47,77 @@ func TestALightLoadIsAdmittedHoweverSlowSyncsWaver(t *testing.T) {
 	var seen error
 	for seed := uint64(21); seed < 45 && seen == nil; seed++ {
 		seen = seededNetwork(t, seed).slowTheSyncs()
+	}
+	knownbug.Always(t, seen)
+}
+
+// Each operator keeps every ordered ID until it expires, and asks for less as they fill its room. The median overrules one.
+func TestAnOperatorWithLessMemoryThanItsPeersStaysWithinIt(t *testing.T) {
+	t.Parallel()
+	const room, idBytes, lifetime = 4 << 20, 23, 29 * second
+	peak := func(small int) (live int) {
+		n := seededNetwork(t, 4)
+		n.heeding()
+		for n.now < lifetime {
+			for _, o := range n.operators[:small] {
+				o.memory = max((room-live)/2, 1)
+			}
+			n.run(Interval, 0.9)
+			live += (n.makers.admitted + n.retail.admitted) * idBytes
+		}
+		return live
+	}
+	if live := peak(5); live > room || live < room/2 {
+		t.Fatalf("if all have room for %d KiB, IDs take %d", room>>10, live>>10)
+	}
+	var seen error
+	if live := peak(1); live > room {
+		seen = fmt.Errorf("IDs take %d KiB, with room for %d", live>>10, room>>10)
+	}
+	knownbug.Always(t, seen)
+}
+
+// Other operators have clients of their own, whose calls reach this one only by relay.
+func TestClientsThatReachOnlySomeOperatorsShareOneBudget(t *testing.T) {
+	t.Parallel()
+	const budget, others = 10_000, 8000
+	total := func(unasked bool) float64 {
+		r := newRelayer(budget, relayerBound)
+		r.others, r.unasked = others, unasked
+		r.run(6*second, 2*budget)
+		held, _ := r.run(3*second, 2*budget)
+		return others + held[direct] + held[forwarded]
+	}
+	if rate := total(false); rate > 1.1*budget || rate < 0.9*budget {
+		t.Fatalf("with forwarding, the network takes on %.0f a second", rate)
+	}
+	var seen error
+	if rate := total(true); rate > 1.1*budget {
+		seen = fmt.Errorf("the network takes on %.0f a second, with a budget of %d", rate, budget)
+	}
+	knownbug.Always(t, seen)
+}
+
+// Memory that a machine has never used is slow to touch. A network that has run for a while rides out as slow a spell.
+func TestANewNetworkRefusesNothingThoughItsMachinesAreCold(t *testing.T) {
+	t.Parallel()
+	const load = 0.6
+	lostAt := func(age time.Duration) (lost, wanted int) {
+		n := seededNetwork(t, 4)
+		n.heeding()
+		n.run(age, load)
+		n.capacity = capacity / 4
+		cold := n.run(2*second, load)
+		n.capacity = capacity
+		warm := n.run(3*second, load)
+		return cold.lost() + warm.lost(), cold.wanted + warm.wanted
+	}
+	if lost, wanted := lostAt(15 * second); lost > wanted/100 {
+		t.Fatalf("an older network loses %d calls of %d too", lost, wanted)
+	}
+	var seen error
+	if lost, wanted := lostAt(0); lost > wanted/100 {
+		seen = fmt.Errorf("it loses %d of its first %d calls", lost, wanted)
 	}
 	knownbug.Always(t, seen)
 }
