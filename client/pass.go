@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,14 +42,15 @@ func holdingOf(pass protocol.Pass) sender.Holding {
 	return sender.Holding{Issuer: pass.Issuer, Account: pass.Account}
 }
 
-// Issuers returns those that at least half of the ready nodes name, or nil if none is ready. A node that is
-// not ready may not have heard of any. The list is empty if calls need no passes. It is not signed.
+// Issuers returns those that at least half of the nodes name. It counts each connected node once that has been ready, and
+// returns nil if there is none. The list is empty if calls need no passes. If half name none, passes are worth carrying
+// but the free part has no bound, so one node of two can neither void passes nor demand them. It is not signed.
 func (c *Client) Issuers() *protocol.Issuers {
 	var lists []*protocol.Issuers
 	c.mu.Lock()
 	c.sender.Refresh(time.Now())
-	for i, l := range c.links {
-		if l.connection != nil && c.sender.Node(i).Head.Ready {
+	for _, l := range c.links {
+		if l.connection != nil && l.connection.shown.Informed() {
 			lists = append(lists, l.connection.shown.Issuers())
 		}
 	}
@@ -55,7 +58,12 @@ func (c *Client) Issuers() *protocol.Issuers {
 	if len(lists) == 0 {
 		return nil
 	}
-	return protocol.CommonIssuers(lists, (len(lists)+1)/2)
+	nodes, common := len(lists), protocol.CommonIssuers(lists, (len(lists)+1)/2)
+	closed := slices.DeleteFunc(lists, func(list *protocol.Issuers) bool { return len(list.List) == 0 })
+	if len(common.List) > 0 && 2*len(closed) <= nodes {
+		common.Free = protocol.Quota{Calls: math.MaxUint32, Bytes: math.MaxUint32}
+	}
+	return common
 }
 
 // Reserved returns the reserved rates that one node applies. They are not signed.

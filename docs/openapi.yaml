@@ -405,7 +405,7 @@ paths:
     get:
       operationId: getReserved
       summary: Get the reserved rates that this node applies
-      description: Among issuers, each counts as a pass. Followers learn them here. The answer is not signed.
+      description: Among issuers, each counts as a pass. Followers learn them here, and answer `not_found` until they have. The answer is not signed.
       responses:
         "200":
           description: Calls a second, by account.

@@ -12,4 +12,4 @@ A follower also hands a pass to its client with every unit, where it did so once
 
 A new frame for the rates was rejected, since a client of 0.7.0 would have to be spared it. So was a field in `/v1/issuers`, which every refused stranger is sent to.
 
-**Cost.** Reserved rates are now public. Among issuers, a follower asks each upstream node every 10 s, for about 75 bytes an account. It learns none from nodes of 0.7.0. One of two upstream nodes can make it enforce an issuer that the network does not have. That node could drop its calls anyway.
+**Cost.** Reserved rates are now public. Among issuers, a follower asks each upstream node every 10 s, for about 75 bytes an account. It learns none from nodes of 0.7.0. It also [let one lying upstream node shut a follower](bug-one-upstream-shut-a-follower.md).

@@ -15,8 +15,9 @@ type Holding struct{ Issuer, Account protocol.PublicKey }
 
 // Shown is what one connection's node knows of the client's passes. One goroutine may call Hear while another calls Precede.
 type Shown struct {
-	issuers atomic.Pointer[protocol.Issuers] // nil until it names any
-	stale   atomic.Bool                      // it has changed its issuers
+	issuers  atomic.Pointer[protocol.Issuers] // nil until it names any
+	stale    atomic.Bool                      // it has changed its issuers
+	informed atomic.Bool                      // it has been ready
 	// passes has part of each one's signature, and belongs to Precede.
 	passes map[Holding][8]byte
 }
@@ -24,11 +25,19 @@ type Shown struct {
 // Issuers returns those that the node names.
 func (s *Shown) Issuers() *protocol.Issuers { return cmp.Or(s.issuers.Load(), new(protocol.Issuers)) }
 
+// Informed reports whether the node has been ready. Before that it may not have heard of any issuer.
+func (s *Shown) Informed() bool { return s.informed.Load() }
+
 // Hear takes each of the node's frames.
 func (s *Shown) Hear(frame protocol.Frame) {
-	if issuers, ok := frame.(*protocol.Issuers); ok {
-		s.issuers.Store(issuers)
+	switch frame := frame.(type) {
+	case *protocol.Issuers:
+		s.issuers.Store(frame)
 		s.stale.Store(true)
+	case *protocol.Head:
+		if frame.Ready {
+			s.informed.Store(true)
+		}
 	}
 }
 

@@ -39,3 +39,13 @@ func TestANodeIsShownAPassOnceAndAgainOnlyIfItMayLackIt(t *testing.T) {
 	send(holder, 1, "once the issuers change")
 	send(holder, 0, "after that")
 }
+
+// Or in a stall a liar would be the only one whose issuers count.
+func TestANodeThatHasBeenReadyStaysInformed(t *testing.T) {
+	shown := new(Shown)
+	for i, c := range []struct{ ready, informed bool }{{false, false}, {true, true}, {false, true}} {
+		if shown.Hear(&protocol.Head{Ready: c.ready}); shown.Informed() != c.informed {
+			t.Errorf("after head %d it is informed: %v", i, shown.Informed())
+		}
+	}
+}

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"tidewater/client"
@@ -74,5 +75,48 @@ func TestAFollowerLearnsTheReservedRates(t *testing.T) {
 	})
 	if err := second.sendPastFree(t, maker); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOneOfTwoUpstreamsCannotMakeAFollowerAskForPasses(t *testing.T) {
+	liar, open := startWithIssuer(t, nil), doortest.Start(t, nil) // of the same name and keys, and so of the same network
+	c, err := client.New(client.Config{Genesis: open.Genesis, Relays: []string{liar.URL(), open.URL()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	open.KeepSealing()
+	doortest.Eventually(t, "both are ready", func() bool { return c.Status()[0].Head.Ready && c.Status()[1].Head.Ready })
+	book := pass.NewBook(pass.Config{Network: open.Genesis.Network(), Operators: open.Genesis.N(), Memory: 256 << 20})
+	book.SetIssuers(c.Issuers())
+	book.Advance(c.Now())
+	calls := slices.Repeat([]protocol.UnsignedCall{{Key: protocol.GenerateKey()}}, pastFree)
+	bundle, err := protocol.SignBundle(open.Genesis.Network(), c.Now(), protocol.ID{}, calls)
+	if err != nil {
+		t.Fatal(err)
+	}
+	source := new(pass.Source)
+	for nth := range byte(200) {
+		if v := book.Take(pass.Offer{Body: protocol.Unit(bundle), Ref: protocol.Ref{nth}, From: source}); v.Code != 0 {
+			t.Fatalf("bundle %d gets %v", nth, v.Code)
+		}
+	}
+}
+
+// Its own followers would take an empty list for the truth, until they next asked.
+func TestAFollowerGivesNoReservedRatesBeforeItHasLearntThem(t *testing.T) {
+	network, nowhere := startWithIssuer(t, nil), doortest.Listen(t)
+	defer nowhere.Close()
+	idle := start(t, Config{Genesis: network.Genesis, Upstreams: []string{"http://" + nowhere.Addr().String()}})
+	c, err := client.New(client.Config{Genesis: network.Genesis, Relays: []string{network.URL(), idle.url}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if list, err := c.Reserved(t.Context(), 0); err != nil || len(list.Rates) > 0 {
+		t.Errorf("an operator with no rates gives %v, %v", list, err)
+	}
+	if list, err := c.Reserved(t.Context(), 1); protocol.CodeOf(err) != protocol.CodeNotFound {
+		t.Errorf("a follower that has heard nobody gives %v, %v", list, err)
 	}
 }

@@ -29,7 +29,10 @@ func (d *Desk) Handler() http.Handler {
 		return protocol.Issuers{Free: issuers.Free, List: append([]protocol.Issuer{}, issuers.List...)}, nil
 	}))
 	mux.Handle("GET "+protocol.ReservedPath, d.feedCalls.Guard(answer.Call(func(*http.Request) (any, error) { // it can be as long as a page
-		return protocol.Reserved{Rates: d.passes.Reserved()}, nil
+		if rates := d.passes.Reserved(); rates != nil {
+			return protocol.Reserved{Rates: rates}, nil
+		}
+		return nil, protocol.Errorf(protocol.CodeNotFound, "this follower has learnt no reserved rates, and asks for them only among issuers")
 	})))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
 	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", d.Lookup(d.getHandover))

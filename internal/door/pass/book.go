@@ -94,11 +94,13 @@ type holder struct {
 func NewBook(config Config) *Book {
 	b := &Book{config: config, seed: maphash.MakeSeed(), round: 1, doubts: recent[[]doubt]{limit: maxDoubted}}
 	b.issuers.Store(new(protocol.Issuers))
-	b.SetReserved(config.Reserved)
+	if config.Carry == nil {
+		b.SetReserved(config.Reserved)
+	}
 	return b
 }
 
-// Reserved returns the reserved rates, which nobody changes.
+// Reserved returns the reserved rates, which nobody changes. A follower has nil until they are set.
 func (b *Book) Reserved() map[protocol.PublicKey]float32 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
