@@ -34,6 +34,7 @@ const (
 	gated               // it is a bundle that was held on a peer's word, and the gate has not woken it
 	doubted             // it is among the doubts
 	kept                // it came from a client, and was refused only while this operator was behind
+	excused             // it has been declined, and counted as what an honest lane could list
 )
 
 // relay gets into the own lane whatever another lane lists: one honest receiver

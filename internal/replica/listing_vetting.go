@@ -88,11 +88,15 @@ func (vt *vetting) declines(run *pool.Run, cost int) bool {
 			declined = false
 		}
 	}
-	if declined && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && !vt.Passes.Excuses(lister, tx.Body) }) {
+	switch {
+	case !declined || run.Relay&excused != 0: // a run is tried more than once
+	case slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && !vt.Passes.Excuses(lister, tx.Body) }):
 		for l := range run.Listers.All() {
 			vt.spam[l].until = vt.now.Since + spamMemory
 			vt.exchange.noteWaste(l, spamWaste*cost)
 		}
+	default:
+		run.Relay |= excused
 	}
 	return declined
 }

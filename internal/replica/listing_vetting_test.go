@@ -12,6 +12,7 @@ import (
 type covering struct {
 	refs, asked []protocol.Ref
 	excuses     bool
+	excused     int
 }
 
 func (c *covering) Vouch(_ int, _ protocol.Unit, ref protocol.Ref) bool {
@@ -19,7 +20,10 @@ func (c *covering) Vouch(_ int, _ protocol.Unit, ref protocol.Ref) bool {
 	return c.Vouched(ref)
 }
 
-func (c *covering) Excuses(int, protocol.Unit) bool { return c.excuses }
+func (c *covering) Excuses(int, protocol.Unit) bool {
+	c.excused++
+	return c.excuses
+}
 
 func (*covering) Share(protocol.Unit) {}
 
@@ -98,5 +102,15 @@ func TestALaneIsNotBlamedForWhatAnHonestOneCouldList(t *testing.T) {
 	}
 	if len(b.listed()) > 0 {
 		t.Error("what nothing covers is relayed")
+	}
+}
+
+func TestARunIsChargedOnceToWhatAnHonestLaneCouldList(t *testing.T) {
+	b, passes := newBench(t).ready(), &covering{excuses: true}
+	b.Passes = passes
+	b.hear(1, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, 2)))
+	b.pass(relayTries * relayRetry)
+	if len(passes.asked) < 2 || passes.excused != 1 {
+		t.Errorf("it was tried %d times, and charged %d times", len(passes.asked), passes.excused)
 	}
 }
