@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"sync"
 	"time"
 
 	"tidewater/protocol/advice"
@@ -25,8 +26,9 @@ func (s *Sender) WantedDials(now time.Time) (nodes []int) {
 	}
 	s.pressing = false
 	s.Refresh(now)
+	patience := sync.OnceValue(s.answerWithin)
 	for _, l := range s.links {
-		if l.unheard(now) && now.Sub(l.redialled) >= advice.RedialWithin {
+		if now.Sub(l.redialled) >= advice.RedialWithin && l.unheard(now, patience) {
 			l.redialled, nodes = now, append(nodes, l.number)
 		}
 	}
@@ -36,13 +38,23 @@ func (s *Sender) WantedDials(now time.Time) (nodes []int) {
 // Unheard reports whether a node is down, or has long owed an answer.
 func (s *Sender) Unheard(node int, now time.Time) bool {
 	l := s.links[node]
-	return !l.up || l.unheard(now)
+	return !l.up || l.unheard(now, s.answerWithin)
+}
+
+func (s *Sender) answerWithin() time.Duration {
+	largest := 0
+	for f := s.queue.oldest; f != nil; f = f.newer {
+		largest = max(largest, f.bytes)
+	}
+	return advice.AnswerWithin(largest, len(s.links))
 }
 
 // unheard waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line.
-func (l *link) unheard(now time.Time) bool {
+// It asks for its patience last, since that walks the queue.
+func (l *link) unheard(now time.Time, patience func() time.Duration) bool {
 	if !l.up {
 		return now.Sub(l.lost) >= advice.RedialWithin
 	}
-	return !l.probed.IsZero() && now.Sub(l.probed) >= advice.RedialWithin<<min(l.mutes, maxDoublings)
+	owed := now.Sub(l.probed)
+	return !l.probed.IsZero() && owed >= advice.RedialWithin && owed >= patience()<<min(l.mutes, maxDoublings)
 }

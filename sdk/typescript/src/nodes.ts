@@ -8,7 +8,7 @@ import type { Copy } from "./reach.js";
 import { Passes } from "./passes.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
-import { REDIAL_MS } from "./urgent.js";
+import { answerWithinMs, REDIAL_MS } from "./urgent.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -82,6 +82,8 @@ export class Link {
   #mutes = 0;
   #downAt = performance.now();
   #dialledAsideAt = -Infinity;
+  /** How long a cancel waits for an answer. */
+  #answerMs = REDIAL_MS;
   /** What `dialAside` has opened. */
   #aside: Connection | undefined;
   /** Ends the dial, connection or pause that the link has. */
@@ -156,8 +158,9 @@ export class Link {
    * Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow. If that opens
    * first, the link takes it. The twin of client/sender/cancel.go.
    */
-  dialAside(signal: AbortSignal): void {
+  dialAside(answerMs: number, signal: AbortSignal): void {
     const now = performance.now();
+    this.#answerMs = answerMs;
     this.refresh();
     if (!this.#unheard || now - Math.max(this.#dialledAsideAt, this.#downAt) < REDIAL_MS) return;
     this.#dialledAsideAt = now;
@@ -178,7 +181,7 @@ export class Link {
 
   /** It waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line. */
   get #unheard(): boolean {
-    return !this.connection || this.connection.overdueMs >= REDIAL_MS * 2 ** Math.min(this.#mutes, 6);
+    return !this.connection || this.connection.overdueMs >= this.#answerMs * 2 ** Math.min(this.#mutes, 6);
   }
 
   /** Notes a frame that came after a connection's greeting. */
@@ -340,9 +343,9 @@ export class Nodes {
     for (const link of this.links) link.refresh();
   }
 
-  /** A cancel is held up. */
-  dialAside(): void {
-    for (const link of this.links) link.dialAside(this.#closing.signal);
+  /** A cancel is held up. `largestBytes` is the size of the largest open frame. */
+  dialAside(largestBytes: number): void {
+    for (const link of this.links) link.dialAside(answerWithinMs(largestBytes, this.links.length), this.#closing.signal);
   }
 
   /** Renews whatever old word of a node's stands in a transaction's way. */

@@ -63,7 +63,9 @@ export class Sweep {
 
   run(): void {
     const { outbox, restraint } = this.sender, due: Flight[] = [];
+    let largestBytes = 0;
     for (const flight of outbox.flights) {
+      largestBytes = Math.max(largestBytes, flight.bytes);
       const age = this.#now - flight.attemptAt;
       if (flight.rest-- <= 0) this.#visit(flight, age);
       this.#pressing ||= flight.urgent && (flight.wrote.size === 0 || this.#now - flight.madeAt > DOUBT_MS);
@@ -76,7 +78,7 @@ export class Sweep {
     }
     // Only Heads show that the network has passed an expiry.
     if (this.#seeking && !this.#shedding) this.nodes.refresh();
-    if (this.#pressing) this.nodes.dialAside();
+    if (this.#pressing) this.nodes.dialAside(largestBytes);
     if (due.length > 0) outbox.retry(due, (flight) => restraint.payResend(flight));
     outbox.flush(true);
   }

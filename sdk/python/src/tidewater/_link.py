@@ -107,6 +107,7 @@ class Link:
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
         self._mutes = 0  # the connections in a row that said nothing after their greeting
+        self._answer_ms: float = REDIAL_MS  # how long a cancel waits for an answer
         self._dialled_at = stopwatch()
         self._dials: set[asyncio.Task[None]] = set()  # those of `dial_aside`
         self._aside: Connection | None = None  # what one of them has opened
@@ -184,9 +185,10 @@ class Link:
         if self._cut and not self._cut.expired():
             self._cut.reschedule(0)
 
-    def dial_aside(self) -> None:
+    def dial_aside(self, answer_ms: float) -> None:
         """Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow.
         If that opens first, the link takes it. The twin of client/sender/cancel.go."""
+        self._answer_ms = answer_ms
         self.refresh()
         if self._unheard and stopwatch() - self._dialled_at >= REDIAL_MS:
             self._dialled_at, dial = stopwatch(), asyncio.create_task(self._open_aside())
@@ -205,7 +207,7 @@ class Link:
     @property
     def _unheard(self) -> bool:
         """It waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line."""
-        return self.head is None or self._overdue_ms >= REDIAL_MS << min(self._mutes, 6)
+        return self.head is None or self._overdue_ms >= self._answer_ms * (1 << min(self._mutes, 6))
 
     async def keep(self, listener: Listener) -> None:
         """Keeps a connection up."""
