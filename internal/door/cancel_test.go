@@ -195,3 +195,30 @@ func TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+func TestTheDeskLearnsThatAConnectionHasEndedThoughItSentNothing(t *testing.T) {
+	s := newShedder(t, calm)
+	w := s.dial(1)
+	s.pass(time.Second)
+	before := s.desk.CalmFor()
+	w.Closed(nil)
+	if w.run(); before < time.Second || s.desk.CalmFor() >= before {
+		t.Errorf("the desk was calm for %v, and then for %v", before, s.desk.CalmFor())
+	}
+}
+
+// A full door checks no signature, so it believes anyone's mark.
+func TestAForgeryThatAFullDoorTurnsAwayHoldsNoTaker(t *testing.T) {
+	s := newShedder(t, calm)
+	w, forged := s.dial(1), s.urgent(1000, 1, nil)
+	for w.refused(protocol.CodeBusy) == 0 {
+		w.send(s.sign(0, protocol.MaxBundleCalls, nil))
+	}
+	forged[len(forged)-20]++
+	w.send(forged)
+	var seen error
+	if s.pass(2 * admit.Interval); s.desk.OpenFor() == 0 {
+		seen = errors.New("takers wait for it")
+	}
+	knownbug.Always(t, seen)
+}
