@@ -13,10 +13,12 @@ Reading the clients showed more of the kind. A connection that had gone dark was
 
 ## No rule can do without time
 
-We looked for a rule with no timer, and there is none at the operators. Neither argument has been checked by anyone else.
+We looked for a rule with no timer, and there is none at the operators. A model tester checked both arguments, and its findings follow them.
 
 1. **A maker that is cut off looks like one that has gone.** Take two runs that differ only in whether a silent maker has a cancel. If takers ever go on in one, they do in the other. So operators must give makers a time, and clients must keep to it.
 2. **A stranger can copy any maker.** If a cancel may live 1 ms, ordinary jitter kills it, and an operator that waits for its successor waits for anyone who sends such cancels. So a cancel needs a least lifetime, or one stranger holds all takers.
+
+The first is sound, if takers must go on without a maker that has gone. It shows that some time is needed, and not that 300 ms or 5 s is right. The second is narrower than it reads. It holds only for a rule that waits for every late cancel, and cannot tell accounts apart. One that waited once for each resting order would bound a stranger by what it had paid for.
 
 A venue could do without time, by suspending a maker's quotes after a stall until it is heard again. That changes what a book decides, and does nothing for a venue that uses only `Delay`.
 
@@ -53,7 +55,7 @@ No agreed rule changes, since a later mark is always true.
 | Clients dial nothing beside a hung dial | 5 of 60 |
 | A cancel has no least lifetime | 0 of 60, and 2 of 60 with an earlier draw |
 
-Over 1,500 seeds a taker won once, as the last paragraph says. In the first 600, takers went on within 7.5 s of each stall's end.
+Over 1,500 seeds a taker [won once](bug-taker-passes-a-cancel-on-its-way.md). In the first 600, takers went on within 7.5 s of each stall's end.
 
 Its first draws spread lifetimes and delays evenly up to 30 and 10 s. They passed 400 seeds, but caught almost nothing with a part removed, since a long delay hides every fault. It now favours short ones.
 
@@ -72,4 +74,6 @@ On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with 
 
 A maker whose connections die in silence during a stall that is no break gets only the time of listening. So does one that stays cut off for over about 2 s after a break. That is the first argument above. `TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall` shows it, and is expected to fail.
 
-A cancel that is still on its way can lose to a taker which has served its delay, and becomes final meanwhile. In seed 269 the maker was 199 ms away, and sent 20 ms before a pause of 252 ms ended. The pause cost the cancel nothing, but the taker's block and the next came together. The promise counts from the sending, so this breaks it. The seeded test reports that one case as a known bug, and `TestACancelThatIsOnItsWayAsAStallEndsGoesFirst` has the seed. Dating each mark later by as far as its block moved the watermark should cure it. That would make every taker wait up to 200 ms more on a quiet feed, and was not tried.
+Short stalls that recur [hold takers for good](bug-short-stalls-hold-takers-for-good.md).
+
+Three more faults of this rule were found and fixed: [a cancel on its way](bug-taker-passes-a-cancel-on-its-way.md), [an idle maker's lost connection](bug-idle-makers-loss-goes-unseen.md), and [redials on a thin line](bug-cancel-cuts-a-thin-line.md).

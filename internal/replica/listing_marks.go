@@ -58,6 +58,33 @@ func (s *stillness) note(now time.Duration, heard protocol.Stamp) bool {
 
 func (s *stillness) listens(now time.Duration) bool { return now < s.shown }
 
+// bunching dates the marks of blocks that become final sooner after each other than their watermarks are apart, as
+// after any stall. A cancel that was sent before a taker was final still needs the time for its way, which the taker's
+// delay is to cover. So a mark waits from each earlier block for as long as the watermark has moved since, up to a Hiccup.
+type bunching struct {
+	recent []finalBlock // those with calls, of the last Hiccup
+}
+
+type finalBlock struct{ at, watermark protocol.Stamp }
+
+// date returns from when a watermark may be marked.
+func (b *bunching) date(now, watermark protocol.Stamp) protocol.Stamp {
+	longest, from := protocol.SpanOf(advice.Hiccup), now
+	b.recent = slices.DeleteFunc(b.recent, func(f finalBlock) bool { return (now - f.at).Duration().Abs() >= advice.Hiccup })
+	for _, f := range b.recent {
+		from = max(from, f.at+min(watermark-f.watermark, longest))
+	}
+	return from
+}
+
+// note takes each block as it is published.
+func (b *bunching) note(now protocol.Stamp, o *ledger.Ordered) {
+	// Of blocks that come together, the first waits longest.
+	if last := len(b.recent) - 1; len(o.Txs) > 0 && (last < 0 || b.recent[last].at != now) {
+		b.recent = append(b.recent, finalBlock{now, o.Watermark})
+	}
+}
+
 // heard returns the time up to which the doors and 2f+1 lanes have reported. No f liars can hold it back.
 func (sg *signer) heard() protocol.Stamp {
 	var space [protocol.MaxOperators]protocol.Stamp
@@ -89,6 +116,11 @@ func (sg *signer) noteRefusing() {
 	r.refused, r.openFor = max(r.refused, sg.now.Since-openFor), openFor
 }
 
+func (ls *listing) noteDecided(o *ledger.Ordered) {
+	ls.gate.noteDecided(o)
+	ls.bunching.note(ls.now.trueClock(), o)
+}
+
 // notePublished renews the own lane's marks, once a final block is executed.
 func (sg *signer) notePublished(o *ledger.Ordered) {
 	marks := lane.Marks{Lost: sg.lost}
@@ -98,8 +130,8 @@ func (sg *signer) notePublished(o *ledger.Ordered) {
 	if back := sg.reopening.over(sg.now, o.Horizon); back && !sg.stillness.listens(sg.now.Since) {
 		marks.Seen = o.Watermark
 	}
-	if o.Rules.Marks {
-		sg.own.writer.Mark(marks, sg.now.trueClock())
+	if from := sg.bunching.date(sg.now.trueClock(), o.Watermark); o.Rules.Marks {
+		sg.own.writer.Mark(marks, from)
 	}
 }
 

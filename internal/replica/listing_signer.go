@@ -24,6 +24,7 @@ type signer struct {
 	lost        protocol.Stamp // its lane.Marks.Lost
 	reopening   reopening
 	stillness   stillness
+	bunching    bunching
 	rival       rival
 	synced      atomic.Uint64 // the height of the last that is durable, and so has been sent
 	// rekey holds until the lane has moved to the seat's key. If unbroken, this process was writing it at the seam.

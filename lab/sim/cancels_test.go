@@ -166,9 +166,7 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 			t.Parallel()
 			r := drawRace(seed + 1)
 			ordered, resumed, beaten := r.run(t)
-			if errors.Is(beaten, errOnItsWay) {
-				knownbug.Sometimes(t, beaten)
-			} else if beaten != nil {
+			if beaten != nil {
 				t.Error(beaten)
 			}
 			t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
@@ -179,8 +177,16 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 // The stall holds up only the taker. Its block and the next then come together, sooner than a far maker's cancel.
 func TestACancelThatIsOnItsWayAsAStallEndsGoesFirst(t *testing.T) {
 	t.Parallel()
-	_, _, beaten := drawRace(269).run(t)
-	knownbug.Sometimes(t, beaten)
+	races := []race{drawRace(269)}
+	for seed := range uint64(12) {
+		length := time.Duration(180+10*seed) * ms
+		races = append(races, race{seed: seed + 1, stall: "all pause", mishap: "nothing", length: length, into: length - 20*ms, lifetime: second, delay: 300 * ms, away: 280 * ms})
+	}
+	for _, r := range races {
+		if _, _, beaten := r.run(t); beaten != nil {
+			t.Error(beaten)
+		}
+	}
 }
 
 // The operators see nothing of such a maker, and so cannot tell it from one that has no cancel.
@@ -215,4 +221,36 @@ func TestAStrangersLateCancelsAndHangUpsHoldNoTaker(t *testing.T) {
 	if outcome.Violation != nil {
 		t.Fatal(outcome.Violation)
 	}
+}
+
+// Each pause is beside some lost connection, and so holds marks for longer than the time until the next.
+func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
+	t.Parallel()
+	s := story(30 * second)
+	s.Seed, s.Tick, s.Delay = 1, 50*ms, 40*ms
+	w := newWorld(s, nil)
+	var seen error
+	outcome := w.guard(func() {
+		_, other, _, _ := w.quoteAndTake()
+		for step := range 100 {
+			if step%20 == 0 {
+				w.afflict(Fault{Kind: Pause, Who: []int{3, 4}, For: 400 * ms})
+			}
+			for _, m := range w.machines[:w.Operators] {
+				if !m.process.paused {
+					wire := m.process.dial(0)
+					wire.after(20*ms, func() { wire.Close(0, "") })
+				}
+			}
+			other.send(1, nil)
+			w.runUntil(w.now + 200*ms)
+		}
+		if !protocol.Releases(w.judge.head.Result.Settled(), w.trueTime()-8*protocol.Second, 200*ms) {
+			seen = errors.New("takers of 8 s ago are still held")
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+	knownbug.Always(t, seen)
 }
