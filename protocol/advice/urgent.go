@@ -29,9 +29,9 @@ const thinLine = 32_000
 
 // AnswerWithin is how long a client with a cancel waits for a probe's answer, before it dials beside that connection.
 // A node says nothing while it reads a frame, and another connection would only begin that frame again. So the largest
-// open frame gets time to reach all nodes over a thin line, up to ResendWithin.
+// open frame gets time to reach all nodes over a thin line. The probe's own deadline may come first.
 func AnswerWithin(largestBytes, nodes int) time.Duration {
-	return min(max(time.Duration(largestBytes*nodes)*time.Second/thinLine, RedialWithin), ResendWithin)
+	return max(time.Duration(largestBytes*nodes)*time.Second/thinLine, RedialWithin)
 }
 
 // Urgent reports whether a bundle's expiry has that mark.
