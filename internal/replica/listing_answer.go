@@ -36,34 +36,52 @@ type awaited struct {
 	overdue []overdue
 	txs     int    // in both
 	judged  uint64 // the height of the checkpoint that overdue was last held against
-	// These sum overdue.
-	lateIDs    int
-	lateWeight float64
+	// These sum overdue, and the part of it that was forwarded.
+	late, lateForwards lateSum
+}
+
+type lateSum struct {
+	ids    int
+	weight float64
+}
+
+func (s *lateSum) add(late overdue) {
+	s.ids, s.weight = s.ids+len(late.ids), s.weight+late.each*float64(len(late.ids))
 }
 
 type admission struct {
 	stamp   protocol.Stamp
 	txs     []*pool.Tx
 	refused []bool // or nil
+	forward bool
 	client  Client
 }
 
 // overdue holds no body, since it may wait for as long as an expiry.
 type overdue struct {
-	ids    []protocol.ID
-	each   float64 // their mean weight
-	client Client
+	ids     []protocol.ID
+	each    float64 // their mean weight
+	forward bool
+	client  Client
 }
 
 func (w *awaited) keep(late overdue) {
-	w.overdue, w.lateIDs, w.lateWeight = append(w.overdue, late), w.lateIDs+len(late.ids), w.lateWeight+late.each*float64(len(late.ids))
+	w.overdue = append(w.overdue, late)
+	if w.late.add(late); late.forward {
+		w.lateForwards.add(late)
+	}
 }
 
 // lonelyWeight returns about the weight that is overdue for want of relays, given the own lane's count of lonely IDs.
 // A count alone would not bound their memory, since a long bundle is one ID.
-func (oc *outcomes) lonelyWeight(lonely int) float64 {
-	w := &oc.awaited
-	return w.lateWeight * float64(min(lonely, w.lateIDs)) / float64(max(w.lateIDs, 1))
+//
+// Against a forwarded frame only forwarded ones count. They keep to allowances, and the rest could crowd them out.
+func (oc *outcomes) lonelyWeight(lonely int, forward bool) float64 {
+	sum := oc.awaited.late
+	if forward {
+		sum = oc.awaited.lateForwards
+	}
+	return sum.weight * float64(min(lonely, sum.ids)) / float64(max(sum.ids, 1))
 }
 
 // fits reports whether there is room to follow an arrival.
@@ -84,7 +102,7 @@ func (oc *outcomes) await(a *Arrival, frame *pool.Run) {
 		return
 	}
 	if w := &oc.awaited; w.fits(a) {
-		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.client})
+		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.forward, a.client})
 		w.txs += len(frame.Txs)
 		return
 	}
@@ -104,7 +122,7 @@ func (oc *outcomes) answer() {
 	for w.recent.First() != nil && w.recent.First().stamp+overdueAfter < now {
 		a := w.recent.Pop()
 		w.warmAhead()
-		late := overdue{client: a.client}
+		late := overdue{forward: a.forward, client: a.client}
 		for i, tx := range a.txs {
 			if (a.refused == nil || !a.refused[i]) && tx.Reached != pool.Output {
 				late.ids = append(late.ids, tx.ID)
@@ -117,7 +135,7 @@ func (oc *outcomes) answer() {
 	}
 	if height := oc.execution.checkpointHeight(); height != w.judged && len(w.overdue) > 0 {
 		dead, all := oc.execution.dead(), w.overdue
-		w.overdue, w.lateIDs, w.lateWeight, w.judged = all[:0], 0, 0, height
+		w.overdue, w.late, w.lateForwards, w.judged = all[:0], lateSum{}, lateSum{}, height
 		for _, late := range all {
 			if oc.settle(&late, dead) {
 				w.keep(late)

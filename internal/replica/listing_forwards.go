@@ -71,7 +71,7 @@ func (in *intake) overfull(a *Arrival, run *pool.Run, source *pool.Source) bool 
 		filled = in.own.forwards.Waiting / in.own.forwards.Bound
 	}
 	if in.forms.exclusive(a, source) {
-		filled = max(filled, in.outcomes.lonelyWeight(in.own.lonely)/float64(in.own.mostLonely()))
+		filled = max(filled, in.outcomes.lonelyWeight(in.own.lonely, a.forward)/float64(in.own.mostLonely()))
 	}
 	if filled >= 1 && run.IsBundle() && advice.Urgent(run.Txs[0].Expiry()) {
 		return filled >= 1.25 && (a.reprieve == nil || !a.reprieve())

@@ -73,3 +73,37 @@ func TestWhatOnlyOneLaneListsIsBoundedInBytes(t *testing.T) {
 		})
 	}
 }
+
+// A plain POST is forwarded. The flood does not ask for that, so it has no allowance, and fills the bound on what is lonely.
+func TestAFloodToOneOperatorLeavesRoomForWhatItForwards(t *testing.T) {
+	t.Parallel()
+	s := story(time.Minute)
+	s.MaxExpiry = 30 * second
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		w.withholdBodies()
+		var flood, trader refusalCounter
+		p := w.machines[3].process
+		send := func(client *refusalCounter, calls int) {
+			frame := replica.Frame{Stamp: p.clock.Now(), Source: new(pool.Source), Forward: client == &trader, Client: client}
+			for range calls {
+				frame.Items = append(frame.Items, w.freshOf(29*second, 4096))
+			}
+			p.arrive(frame)
+			w.runUntil(w.now + 5*ms)
+		}
+		for flood.busy == 0 && w.now < 10*second {
+			send(&flood, 16)
+		}
+		send(&trader, 1)
+		if w.runUntil(w.now + second); flood.busy == 0 || trader.busy > 0 {
+			t.Errorf("%d calls of the flood were refused, and %d of the trader", flood.busy, trader.busy)
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}
