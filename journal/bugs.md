@@ -119,6 +119,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Five small faults of the clients](bug-small-faults-of-the-clients.md)
 - [Three tabs of one page starved each other](bug-tabs-starve-each-other.md)
 - [Readers of a retired epoch hung on a slow line, and at an archive with a gap](bug-path-to-the-seam-hung-readers.md)
+- [A cancel cut its maker's healthy connections on a thin line](bug-cancel-cuts-a-thin-line.md)
+- [A static link undid the signal mask that a program's constructor had set](bug-static-link-undid-a-programs-mask.md)
 
 ## Overload and admission
 
@@ -148,6 +150,9 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A holder's forwarded calls expired after a cut link or a restart](bug-forwarded-pass-was-lost.md)
 - [A stranger with no pass made a holder's forwarded cancels expire](bug-stranger-starved-forwarded-cancels.md)
 - [The Go client sent a late node every open bundle again](bug-a-late-node-got-every-bundle-again.md)
+- [A declined run counted twice against an honest lane](bug-declined-run-was-counted-twice.md)
+- [One lying upstream node could make a follower refuse every call](bug-one-upstream-shut-a-follower.md)
+- [A restarted follower made its own followers forget the reserved rates](bug-restarted-follower-voided-reserved-rates.md)
 
 ## Doors
 
@@ -278,6 +283,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A refill took nearly twice `memory`](bug-refill-overruns-memory.md)
 - [Three faults of buckets, refills and alerts](bug-small-faults-of-buckets-and-refills.md)
 - [A volume's address was used again, and a sound disk reported damage](bug-volume-address-used-again.md)
+- [A joiner dropped the segments that a rewind needed, and then passed over blocks that it had committed](bug-a-joiners-rewind-found-no-segments.md)
 
 ## Committees, editions and upgrades
 
@@ -364,6 +370,9 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [In an outage the support page said that a dead call may yet be ordered](bug-support-page-in-an-outage.md)
 - [A taker beat the cancel of a held quote](bug-taker-beats-cancel-of-held-quote.md)
 - [Copies disagreed when the new rules began at the next position](bug-upgrade-at-the-next-position.md)
+- [Operators did not see an idle maker lose its connection](bug-idle-makers-loss-goes-unseen.md)
+- [Short stalls that recur hold takers for good](bug-short-stalls-hold-takers-for-good.md)
+- [A taker passed a cancel that was still on its way as a short stall ended](bug-taker-passes-a-cancel-on-its-way.md)
 
 ## The rollup
 
@@ -390,6 +399,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The gateway sent bundles that its pass could never cover](bug-gateway-outgrew-its-pass.md)
 - [The gateway refused viem's batches, and a call from null](bug-gateway-refused-usual-requests.md)
 - [The gateway gave a hash for a transaction that it had not kept](bug-hash-for-an-unkept-transaction.md)
+- [The gateway gave a hash under a pass that had lapsed](bug-gateway-trusted-a-lapsed-pass.md)
 
 ## Running a node
 
