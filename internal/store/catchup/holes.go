@@ -56,21 +56,8 @@ func (s *Service) judge(now time.Duration) {
 	if b.next = now + judgeInterval; now-b.quietSince < giveUpAfter {
 		return
 	}
-	var refused, pruned [][]span
-	for _, peer := range s.scheduler.order {
-		offered, kept := missing, missing
-		for _, l := range s.scheduler.sources[peer].lacks {
-			if l.job != b {
-				continue
-			}
-			if offered = subtract(offered, l.span); l.pruned {
-				kept = subtract(kept, l.span)
-			}
-		}
-		refused, pruned = append(refused, without(missing, offered)), append(pruned, without(missing, kept))
-	}
-	gone := common(refused, len(refused)-f)
-	b.lost = without(gone, common(pruned, f+1))
+	gone := s.scheduler.lackedBy(len(s.scheduler.order)-f, b, missing, anyLack)
+	b.lost = without(gone, s.scheduler.lackedBy(f+1, b, missing, isPruned))
 	b.pruned = without(gone, b.lost)
 	b.archive.Forgo(b.pruned)
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -65,16 +66,60 @@ func TestTheOwnCheckpointIsLeftOnlyOnceAllButFPeersLackItsWindow(t *testing.T) {
 	}
 }
 
+// refuse has a node say, when it is asked for the proof of a position, that it lacks the feed from there to an end.
+func refuse(n *node, position uint64, code protocol.Code, end uint64) {
+	next := n.tamper
+	n.tamper = func(to int, m message) (message, time.Duration) {
+		if e, ok := m.(*entries); ok && e.span() == (span{From: position, To: position + 1}) {
+			return &refusal{e.id, code, span{From: position, To: end}}, 0
+		} else if next == nil {
+			return m, 0
+		}
+		return next(to, m)
+	}
+}
+
+func TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceFPlusOneHavePrunedIt(t *testing.T) {
+	const behind, hole, pruned = 'b', 'h', 'p' // any other is silent
+	for peers, want := range map[string]bool{"bbbb": false, "phbb": false, "pp--": false, "ppb-": true, "phh-": true, "hhh-": true} {
+		s := small
+		s.n = 5
+		w := newNetwork(t, s, 1, archive.Options{})
+		for i, peer := range peers {
+			switch n := w.nodes[1+i]; peer {
+			case behind:
+				refuse(n, 7, protocol.CodeNotHeld, math.MaxUint64)
+			case hole:
+				refuse(n, 7, protocol.CodeNotHeld, 8)
+			case pruned:
+				refuse(n, 7, protocol.CodePruned, 8)
+			default:
+				n.tamper = func(int, message) (message, time.Duration) { return nil, 0 }
+			}
+		}
+		w.pass(15 * time.Second)
+		joiner := w.nodes[0]
+		joiner.Join(w.now, 1)
+		joiner.Expect(w.now, Outlook{Unproven: []uint64{7}})
+		if w.pass(2 * stallAfter); !joiner.Target(w.now).Whole || joiner.Target(w.now).Proved != want {
+			t.Errorf("with the peers %q, its target is %+v", peers, joiner.Target(w.now).Offer)
+		}
+	}
+}
+
 func TestAJoinBringsTheProofsThatPeersHaveAndGivesUpThoseThatTheyLack(t *testing.T) {
 	for name, l := range map[string]lie{"honest": nil, "only offers": lies["only offers"], "bad entries": lies["bad entries"]} {
 		w := newNetwork(t, small, 1, archive.Options{})
 		if l != nil {
 			corrupt(w, l)
 		}
+		for _, n := range w.nodes[1:] {
+			refuse(n, 9, protocol.CodePruned, 10)
+		}
 		w.pass(15 * time.Second)
 		joiner := w.nodes[0]
 		joiner.Join(w.now, 1)
-		joiner.Expect(w.now, Outlook{Unproven: []uint64{7, 8, 300, 1 << 40}})
+		joiner.Expect(w.now, Outlook{Unproven: []uint64{7, 8, 9, 300}})
 		w.run(3*patience, func() bool { return joiner.Target(w.now).Whole && joiner.Target(w.now).Proved })
 		proved := joiner.Joined().Proofs
 		if !slices.EqualFunc(proved, []uint64{7, 8, 300}, func(p *protocol.Proven, at uint64) bool { return p.Start() == at && p.Verify(w.feed.Genesis) == nil }) {

@@ -34,7 +34,7 @@ func (p *proofs) wanted() (spans []span) {
 	return spans
 }
 
-// over reports whether each has come, or all but f peers say that they lack it. They may have pruned it long ago.
+// over reports whether each has come, or the peers have denied it. They may have pruned it long ago.
 func (p *proofs) over(s *scheduler) bool {
 	wanted := p.wanted()
 	return count(s.denied(p, wanted)) == count(wanted)

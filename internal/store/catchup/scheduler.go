@@ -67,6 +67,12 @@ type lack struct {
 	pruned bool
 }
 
+func anyLack(lack) bool    { return true }
+func isPruned(l lack) bool { return l.pruned }
+
+// isPassed reports whether the peer's feed has gone past what it lacks.
+func isPassed(l lack) bool { return l.pruned || l.To < math.MaxUint64 }
+
 // source is what is known of a peer.
 type source struct {
 	open        []*request
@@ -251,13 +257,28 @@ func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
 	p.lacks = append(p.lacks[max(0, len(p.lacks)+1-maxLacks):], l)
 }
 
-// denied returns those of a job's units that all but f peers have lately said that they lack.
+// denied returns those of a job's units that all but f peers have lately said that they lack for good. A peer whose feed ends
+// before a unit may be a voter that has yet to archive it, so its word counts only if f+1 say that they have pruned the unit.
 func (s *scheduler) denied(j job, units []span) []span {
+	allButF := len(s.order) - s.faulty
+	passed := s.lackedBy(allButF, j, units, isPassed)
+	pruned := s.lackedBy(s.faulty+1, j, units, isPruned)
+	return common([][]span{passed, s.lackedBy(allButF, j, pruned, anyLack)}, 1)
+}
+
+// lackedBy returns those of a job's units that at least so many peers have lately refused, in a way that counts.
+func (s *scheduler) lackedBy(least int, j job, units []span, counts func(lack) bool) []span {
 	var lacking [][]span
 	for _, peer := range s.order {
-		lacking = append(lacking, without(units, s.sources[peer].mayHave(0, j, units))) // at time 0 none has lapsed
+		rest := units
+		for _, l := range s.sources[peer].lacks {
+			if l.job == j && counts(l) {
+				rest = subtract(rest, l.span)
+			}
+		}
+		lacking = append(lacking, without(units, rest))
 	}
-	return common(lacking, len(lacking)-s.faulty)
+	return common(lacking, least)
 }
 
 // ban stops asking a peer that sent something false.
