@@ -1,10 +1,12 @@
 package admit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/backlog"
+	"tidewater/internal/knownbug"
 )
 
 // Other programs take the processors as a surge begins, so none reads as busy and no queue shows.
@@ -86,4 +88,19 @@ func TestTheBudgetAwaitsTheHorizonOnlyAsTheDoorsReopen(t *testing.T) {
 			t.Errorf("%s, the budget is %.0f", step.when, budget)
 		}
 	}
+}
+
+// Slow links give this lag at any load, so a limit cannot shorten it. The bound goes by the lag alone.
+func TestALagThatStandsJustShortOfShuttingTheDoorsLimitsNoLoadThatFits(t *testing.T) {
+	t.Parallel()
+	const rate = 5 * minRate
+	c := New(Config{Seed: 1})
+	for now := time.Duration(0); now < 15*second; now += Interval {
+		c.Observe(now, Load{Lag: (fullLag + MaxLag) / 2, Strain: Strain{Window: backlog.State{Final: rate * (1 + now.Seconds()), Rate: rate}}})
+	}
+	var seen error
+	if budget := c.Status().Budget; budget < rate {
+		seen = fmt.Errorf("the budget is %.0f, though %v a second become final", budget, rate)
+	}
+	knownbug.Always(t, seen)
 }
