@@ -90,3 +90,5 @@ A bound of 1.75 s of the proved rate, on a queue over 0.6 s old, took that block
 - **The governor's capacity is as wrong as before.** After a stall it reopens at the healthy machines' rate, and only the bound ends the second wave.
 - **The bound counts a call until the watermark passes it,** unless it was forwarded. What the order holds after that, or the gate before, is not counted.
 - **Not tried:** the slow machine asks for about two runs for each that it needs; `Late` operators relay nothing that holds the horizon; one late lane lets all forkers back; a new network's first seconds; the burst that is half retail.
+
+A model tester read the argument that no design holds the check with a machine at a ninth, and found it plausible but not proved. It rests on 0.6 s against 0.65 s, and on this code's own rate, waste included. What is known is that no design tried holds it.

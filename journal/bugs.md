@@ -153,6 +153,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A declined run counted twice against an honest lane](bug-declined-run-was-counted-twice.md)
 - [One lying upstream node could make a follower refuse every call](bug-one-upstream-shut-a-follower.md)
 - [A restarted follower made its own followers forget the reserved rates](bug-restarted-follower-voided-reserved-rates.md)
+- [A flood to one operator crowded out the calls that it forwards](bug-a-flood-crowded-out-forwarded-calls.md)
 
 ## Doors
 
@@ -284,6 +285,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Three faults of buckets, refills and alerts](bug-small-faults-of-buckets-and-refills.md)
 - [A volume's address was used again, and a sound disk reported damage](bug-volume-address-used-again.md)
 - [A joiner dropped the segments that a rewind needed, and then passed over blocks that it had committed](bug-a-joiners-rewind-found-no-segments.md)
+- [Voters gave up blocks with receipts, one after another, on each other's word](bug-voters-gave-up-blocks-on-each-others-word.md)
 
 ## Committees, editions and upgrades
 

@@ -76,3 +76,5 @@ The judge does not check the digests with which an operator vouches for a peer's
 | Direct writes, eviction, the scrub, buckets, copies of reports, and all of `internal/node` | No seed aims at them, and the simulator leaves most out. |
 
 `small-constants` draws no surges. With four relays a pass, it cannot carry one.
+
+A second model read the change that gives runs with the longest calls 3 s to be admitted again. It touches only those new runs, and 3 s is what the promises allow.
