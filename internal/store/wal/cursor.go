@@ -11,7 +11,8 @@ const scanBufferBytes = 256 << 10
 type malformed struct{ error }
 
 func isDamage(err error) bool {
-	return errors.As(err, new(malformed)) || errors.Is(err, ErrDamaged)
+	_, bad := errors.AsType[malformed](err)
+	return bad || errors.Is(err, ErrDamaged)
 }
 
 // cursor parses the records of one file.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"tidewater/internal/ahead"
 	"tidewater/internal/core/order/simd"
@@ -235,6 +236,9 @@ func (l *Log) ScanAhead(from Loc, lowest, highest Kind, prepare func(Record) fun
 	return scanErr
 }
 
+// scanBuffers serves the survey, which scans twenty times a second.
+var scanBuffers = sync.Pool{New: func() any { return new([scanBufferBytes]byte) }}
+
 func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(Record) error, passed func(Kind, Loc, int)) error {
 	c, err := newCursor(l.ReadAt, base, limit, scanBufferBytes)
 	if isDamage(err) {
@@ -242,6 +246,9 @@ func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(R
 	} else if err != nil {
 		return err
 	}
+	buffer := scanBuffers.Get().(*[scanBufferBytes]byte)
+	defer scanBuffers.Put(buffer)
+	c.buffer = buffer[:0]
 	at, err := c.start(from)
 	if err != nil {
 		return err

@@ -305,3 +305,22 @@ func BenchmarkSync(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSkim logs 50 ms of a burst's bundles, and passes over them as the survey does.
+func BenchmarkSkim(b *testing.B) {
+	l, err := Open(disk.OS{}, b.TempDir(), Options{MemoryBytes: 64 << 20})
+	check(b, err)
+	defer l.Close()
+	const records = 10_000
+	from := l.End()
+	l.AppendLater(nil, KindRun, []byte{1}, slices.Repeat([][]byte{make([]byte, 300)}, records))
+	_, err = l.Sync()
+	check(b, err)
+	for b.Loop() {
+		passed := 0
+		check(b, l.Skim(from, KindSegment, KindReports, nil, func(Kind, Loc, int) { passed++ }))
+		if passed < records {
+			b.Fatalf("it passed %d records", passed)
+		}
+	}
+}
