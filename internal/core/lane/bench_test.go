@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -9,6 +8,7 @@ import (
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/logaddr"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -41,33 +41,56 @@ func BenchmarkReport(b *testing.B) {
 	}
 }
 
-// BenchmarkGuess is what the links pay for each entry of 20 lanes, at 360,000 runs a second. Each
-// lane lists them in its own order, and the pool is far larger than the processor's cache.
+// BenchmarkGuess is what the links pay for each entry of 20 lanes, at 206,000 bundles a second. Each lane lists them in its own
+// order, and the pool is far larger than the processor's cache. A late bundle leaves the rest of its segment to be hashed afterwards.
 func BenchmarkGuess(b *testing.B) {
-	const lanes, ticks, entries = 20, 120, 7200
+	const lanes, ticks, entries, spread = 20, 250, 4120, 10
+	tune.DoorHeap(4 << 30) // for its huge pages, which an operator has too
 	w, random := newWorld(b), rand.New(rand.NewPCG(1, 2))
-	var wires [][]byte
-	runs, stamp := make([]*pool.Run, entries), start
-	for tick := range ticks {
-		for i := range runs {
-			var id protocol.ID
-			binary.BigEndian.PutUint64(id[24:], random.Uint64())
-			runs[i] = w.pool.Adopt(pool.Draft(pool.Stub(id, protocol.Signature{})))
-			loc := logaddr.Loc(600 * runs[i].Number())
-			runs[i].SetRecord(loc, loc)
-			w.pool.Keep(runs[i])
+	client := key(9).WithSigner(func([]byte) (zeros protocol.Signature) { return zeros })
+	var runs []*pool.Run
+	for nonce := range uint64(ticks * entries) {
+		bundle, err := protocol.SignBundle(w.g.Network(), start, protocol.ID{}, []protocol.UnsignedCall{{Key: client, Nonce: nonce, Payload: []byte{1}}})
+		if err != nil {
+			b.Fatal(err)
 		}
-		for lane := 0; lane < lanes && tick >= ticks*3/4; lane++ {
-			for _, i := range random.Perm(entries) {
+		run := w.pool.Adopt(pool.Draft(pool.VerifiedBundle(bundle)))
+		run.SetBodyRecord(logaddr.Loc(600 * run.Number()))
+		run.SetListed(true)
+		w.pool.Keep(run)
+		runs = append(runs, run)
+	}
+	var wires [][]byte
+	for tick, stamp := ticks-4*spread, start; tick < ticks-spread; tick++ {
+		for range lanes {
+			for range entries {
 				stamp += protocol.Stamp(random.ExpFloat64() * float64(20*protocol.Millisecond) / entries)
-				w.writers[1].List(runs[i], stamp)
+				w.writers[1].List(runs[tick*entries+random.IntN(spread*entries)], stamp)
 			}
 			wires = append(wires, w.writers[1].Seal(stamp, nothing).Pack(nil, func(int) pool.Form { return pool.Short }))
 		}
 	}
 	random.Shuffle(len(wires), reflect.Swapper(wires))
-	for i := 0; b.Loop(); i++ {
-		ReadPacked(protocol.NewReader(wires[i%len(wires)]), w.g).Guess(w.pool, nil)
+	for _, late := range []bool{false, true} {
+		b.Run(fmt.Sprintf("late=%v", late), func(b *testing.B) {
+			confirmed := 0
+			for i := 0; b.Loop(); i++ {
+				p := ReadPacked(protocol.NewReader(wires[i%len(wires)]), w.g)
+				first := p.keys[0]
+				if late {
+					p.keys[0]++
+				}
+				p.Guess(w.pool, nil)
+				p.keys[0] = first
+				if p.GuessOn(w.pool); p.Confirmed() {
+					confirmed++
+				}
+				p.room.free()
+			}
+			if confirmed < b.N*3/4 { // a few runs in a million find their buckets full, and are left to Search
+				b.Errorf("%d segments of %d are confirmed", confirmed, b.N)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entries), "ns/entry")
+		})
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entries), "ns/entry")
 }

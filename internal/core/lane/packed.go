@@ -186,18 +186,22 @@ func (p *Packed) name(entry int) pool.Name {
 // Guess does nearly all the work of unpacking, and is safe away from the pool's goroutine.
 // If it misses a run of a long segment, it calls await, unless that is nil, and looks again.
 func (p *Packed) Guess(in *pool.Pool, await func()) {
-	var runs [guessSpan]*pool.Run
+	var scout pool.Scout
 	p.guessed = in
-	for from := 0; from < len(p.keys); from += len(runs) {
-		keys := p.keys[from:min(from+len(runs), len(p.keys))]
-		in.Guess(keys, runs[:])
-		for i, run := range runs[:len(keys)] {
-			if !p.offer(in, from+i, run) {
-				p.missing = append(p.missing, from+i)
+	scout.Start(in, p.keys, p.runs)
+	for from := 0; from < len(p.keys); from += pool.ScoutSpan {
+		to := min(from+pool.ScoutSpan, len(p.keys))
+		if !scout.Next() || p.namedAt != nil {
+			for entry := from; entry < to; entry++ {
+				if !p.offer(in, entry, p.runs[entry]) {
+					p.missing = append(p.missing, entry)
+				}
 			}
 		}
 		if len(p.missing) == 0 { // while the runs are in the cache
-			p.sumUpTo(from + len(keys))
+			s := p.resume()
+			s.add(p.reports[:from], p.runs[:from]) // again, if a generation has closed meanwhile
+			s.addSpan(p.reports[from:], p.runs[from:to], scout.Fetch)
 		}
 	}
 	if len(p.missing) > 0 && len(p.reports) > fewEntries && await != nil {
@@ -215,10 +219,8 @@ func (p *Packed) offer(in *pool.Pool, entry int, run *pool.Run) bool {
 	if p.namedAt != nil && p.namedAt[entry] > 0 {
 		run = in.Correct(run, p.name(entry))
 	}
-	if run != nil {
-		p.runs[entry] = run
-	}
-	return p.found(entry)
+	p.runs[entry] = run
+	return run != nil
 }
 
 func (p *Packed) found(entry int) bool { return p.runs[entry] != nil }
@@ -402,6 +404,14 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 // sumUpTo hashes the entries before one, and before the first that lacks its run.
 // What is left once a late run has come is then mostly short, since those were the last to reach the author too.
 func (p *Packed) sumUpTo(end int) {
+	if len(p.missing) > 0 {
+		end = min(end, p.missing[0])
+	}
+	p.resume().add(p.reports[:end], p.runs[:end])
+}
+
+// resume returns the summer, which is a new one if no entry is hashed or the triage has lapsed.
+func (p *Packed) resume() *summer {
 	if p.unsummed() == len(p.reports) {
 		var triage *Triage
 		if p.guessed != nil && p.room != nil {
@@ -412,10 +422,7 @@ func (p *Packed) sumUpTo(end int) {
 	if p.summer.triage != nil {
 		p.summer.triage.open = p.guessed.FirstOpen()
 	}
-	if len(p.missing) > 0 {
-		end = min(end, p.missing[0])
-	}
-	p.summer.add(p.reports[:end], p.runs[:end])
+	return p.summer
 }
 
 // checkAhead does as much of Check as it can.

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"sync"
 
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -13,7 +12,9 @@ import (
 const (
 	// An entry is hashed as its stamp, its length and its run's digest.
 	summedBytes = 8 + 2 + len(protocol.Hash{})
-	sumSpan     = 64
+	sumSpan     = pool.ScoutSpan
+	// A span is hashed in pieces of whole blocks, with a part of the next one's cache misses before each.
+	pieceBytes = sumSpan * summedBytes / (pool.Fetches + 1) / sha256.BlockSize * sha256.BlockSize
 )
 
 // summer hashes a segment's entries, as far as their runs are known. While it has
@@ -25,9 +26,8 @@ type summer struct {
 	txs, calls int
 
 	digest hash.Hash
+	buffer [sumSpan * summedBytes]byte
 }
-
-var sumBuffers = sync.Pool{New: func() any { return new([sumSpan * summedBytes]byte) }}
 
 var sumPrefix = []byte("tidewater/entries/1")
 
@@ -39,30 +39,54 @@ func newSummer(h *Header, triage *Triage) *summer {
 
 // add takes the entries after those that are done.
 func (s *summer) add(reports []Report, runs []*pool.Run) {
-	buffer := sumBuffers.Get().(*[sumSpan * summedBytes]byte)
-	defer sumBuffers.Put(buffer)
-	for from := s.done; from < len(runs); from += sumSpan {
-		to := min(from+sumSpan, len(runs))
-		part, txs, calls := runs[from:to], 0, 0
-		pool.WarmNames(part)
-		for i, run := range part {
-			report, b := &reports[from+i], (*[summedBytes]byte)(buffer[i*summedBytes:])
-			binary.BigEndian.PutUint64(b[:], uint64(report.Stamp))
-			binary.BigEndian.PutUint16(b[8:], uint16(run.Len()))
-			name := run.Digest // or the copy would be a call
-			*(*protocol.Hash)(b[10:]), report.Number = name, run.Number()
-			if txs += run.Len(); s.byID {
-				calls += run.Calls()
-			} else { // without stubs, some operators would know a bundle's count and others not
-				calls += run.Len()
-			}
-		}
-		if s.triage != nil {
-			s.triage.take(from, reports[from:to], part)
-		}
-		s.digest.Write(buffer[:len(part)*summedBytes])
-		s.done, s.txs, s.calls = to, s.txs+txs, s.calls+calls
+	spanAt := func(from int) []*pool.Run { return runs[min(from, len(runs)):min(from+sumSpan, len(runs))] }
+	for pool.WarmNames(spanAt(s.done)); s.done < len(runs); {
+		next := spanAt(s.done + sumSpan)
+		s.addSpan(reports[s.done:], spanAt(s.done), func(part int) { pool.FetchNames(next, part) })
 	}
+}
+
+// addSpan takes the next entries, up to sumSpan. While it hashes them, it calls fetch for each of pool.Fetches parts.
+func (s *summer) addSpan(reports []Report, runs []*pool.Run, fetch func(part int)) {
+	reports = reports[:len(runs)]
+	rest := s.spell(reports, runs)
+	if s.triage != nil {
+		s.triage.take(s.done, reports, runs)
+	} else {
+		for i, run := range runs {
+			reports[i].Number = run.Number()
+		}
+	}
+	piece := pieceBytes - (len(sumPrefix)+s.done*summedBytes)%sha256.BlockSize
+	for part := range pool.Fetches {
+		if fetch(part); piece < len(rest) {
+			s.digest.Write(rest[:piece])
+			rest, piece = rest[piece:], pieceBytes
+		}
+	}
+	s.digest.Write(rest)
+	s.done += len(runs)
+}
+
+// spell counts some entries, and returns the bytes that are hashed for them.
+func (s *summer) spell(reports []Report, runs []*pool.Run) []byte {
+	txs, calls := 0, 0
+	for i, run := range runs[:len(reports)] {
+		b, length, count := (*[summedBytes]byte)(s.buffer[i*summedBytes:]), 1, run.KnownCalls()
+		if count == 0 {
+			length, count = run.Len(), run.Calls()
+		}
+		binary.BigEndian.PutUint64(b[:], uint64(reports[i].Stamp))
+		binary.BigEndian.PutUint16(b[8:], uint16(length))
+		*(*[16]byte)(b[10:]) = [16]byte(run.Digest[:16]) // in halves, or the copy would be a call
+		*(*[16]byte)(b[26:]) = [16]byte(run.Digest[16:])
+		txs, calls = txs+length, calls+count
+	}
+	if !s.byID { // without stubs, some operators would know a bundle's count and others not
+		calls = txs
+	}
+	s.txs, s.calls = s.txs+txs, s.calls+calls
+	return s.buffer[:len(reports)*summedBytes]
 }
 
 func (s *summer) sum() protocol.Hash { return protocol.Hash(s.digest.Sum(nil)) }

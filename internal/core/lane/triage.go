@@ -3,6 +3,7 @@ package lane
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/logaddr"
@@ -40,35 +41,65 @@ func (p place) appendAfter(b []byte, last place) []byte {
 	return appendVarint(appendUvarint(b, uint64(p.stamp-last.stamp)), int64(p.loc-last.loc))
 }
 
+func appendEachPlace(b []byte, places []place) []byte {
+	for i, at := range places[1:] {
+		b = at.appendAfter(b, places[i])
+	}
+	return b
+}
+
 const noSeat = ^pool.Seat(0)
 
 func newTriage(bodies bool, logged []byte) *Triage {
 	return &Triage{Oldest: ^logaddr.Loc(0), first: noSeat, open: 1, bodies: bodies, logged: logged}
 }
 
-// take must be given all the entries in turn. from is the number of the first of these. It gives the routine ones their seats.
+// take must be given all the entries in turn, up to sumSpan at once. from is the number of the first of these.
+// It gives the routine ones their seats, and the others their runs' numbers.
 func (t *Triage) take(from int, reports []Report, runs []*pool.Run) {
-	logged := t.logged // to store a slice is slow while the collector runs
-	for i, run := range runs {
-		entry, report := from+i, &reports[i]
+	var places [1 + sumSpan]place // from 1
+	for i := 0; i < len(runs); i++ {
+		count, unsated := t.seat(reports[i:], runs[i:], places[1:])
+		for ; unsated != 0; unsated &= unsated - 1 {
+			t.unsated = append(t.unsated, uint16(from+i+bits.TrailingZeros64(unsated)))
+		}
+		if count > 0 {
+			t.extend(from+i, places[:1+count])
+		}
+		if i += count; i < len(runs) {
+			reports[i].Number = runs[i].Number()
+		}
+	}
+}
+
+// seat takes entries for as long as their runs are routine, and returns their number.
+// It sets a bit for each of them that is not sated, and for the next.
+func (t *Triage) seat(reports []Report, runs []*pool.Run, places []place) (count int, unsated uint64) {
+	for reports, places = reports[:len(runs)], places[:len(runs)]; count < len(runs); count++ {
+		run := runs[count]
 		if !run.Sated() {
-			t.unsated = append(t.unsated, uint16(entry))
+			unsated |= 1 << (count % 64)
 		}
 		loc, seat, routine := run.Routine(t.bodies)
 		if !routine || seat < t.open {
-			continue
+			break
 		}
-		t.Oldest, t.first, t.last, report.Number = min(t.Oldest, loc), min(t.first, seat), max(t.last, seat), uint64(seat)
-		at := place{report.Stamp, loc}
-		if last := len(t.spans) - 1; last >= 0 && t.spans[last].to == entry {
-			s := &t.spans[last]
-			logged = at.appendAfter(logged, s.last)
-			s.last, s.to, s.end = at, entry+1, len(logged)
-		} else {
-			t.spans = append(t.spans, span{first: at, last: at, from: entry, to: entry + 1, end: len(logged)})
-		}
+		t.Oldest, t.first, t.last = min(t.Oldest, loc), min(t.first, seat), max(t.last, seat)
+		reports[count].Number, places[count] = uint64(seat), place{reports[count].Stamp, loc}
 	}
-	t.logged = logged
+	return count, unsated
+}
+
+// extend adds routine entries from one on. Their places begin at places[1].
+func (t *Triage) extend(entry int, places []place) {
+	if last := len(t.spans) - 1; last >= 0 && t.spans[last].to == entry {
+		places[0] = t.spans[last].last
+	} else {
+		places, t.spans = places[1:], append(t.spans, span{first: places[1], from: entry, to: entry + 1})
+	}
+	s := &t.spans[len(t.spans)-1]
+	t.logged = appendPlaces(t.logged, places)
+	s.last, s.to, s.end = places[len(places)-1], s.to+len(places)-1, len(t.logged)
 }
 
 // Stands reports whether the routine runs are still held, and logged at floor or above.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/logaddr"
 	"tidewater/protocol"
 )
 
@@ -17,6 +18,28 @@ func TestNumbersAreWrittenAsTheStandardLibraryWritesThem(t *testing.T) {
 				!bytes.Equal(appendVarint(nil, int64(v)), binary.AppendVarint(nil, int64(v))) {
 				t.Errorf("%#x is written wrongly", v)
 			}
+		}
+	}
+}
+
+func TestPlacesAreWrittenAlikeOneByOneAndTogether(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for round := range 2000 {
+		places, width := make([]place, 1+random.IntN(2*sumSpan)), 1+round%64
+		step := func() uint64 {
+			return (1<<random.IntN(width) - 1) | random.Uint64()>>(64-random.IntN(width)) + uint64(random.IntN(2))
+		}
+		var at place
+		var want []byte
+		for i := range places {
+			gap, move := step(), int64(step())*int64(1-2*random.IntN(2))
+			at = place{at.stamp + protocol.Stamp(gap), at.loc + logaddr.Loc(move)}
+			if places[i] = at; i > 0 {
+				want = binary.AppendVarint(binary.AppendUvarint(want, gap), move)
+			}
+		}
+		if got := appendPlaces([]byte{9}, places); got[0] != 9 || !bytes.Equal(got[1:], want) {
+			t.Fatalf("%v are written as %x, want %x", places, got[1:], want)
 		}
 	}
 }

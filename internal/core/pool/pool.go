@@ -116,16 +116,11 @@ func (p *Pool) Tick(now time.Duration) {
 // it gives any. Unlike every other method it is safe from any goroutine, so each link can
 // look up its own peer's entries.
 func (p *Pool) Guess(keys []Key, runs []*Run) {
-	for from := 0; from < len(keys); from += warmSpan {
-		part := span(keys, from)
-		p.runs.findEach(part, runs)
-		WarmNames(runs[:len(part)])
-		for i, key := range part {
-			if runs[i] != nil && (runs[i].Key() != key || runs[i].state.Load()&stubless != 0) {
-				runs[i] = nil
-			}
-		}
-		runs = runs[len(part):]
+	var scout Scout
+	clear(runs[:len(keys)])
+	scout.Start(p, keys, runs)
+	for from := 0; from < len(keys); from += ScoutSpan {
+		scout.Next()
 	}
 }
 

@@ -83,7 +83,7 @@ func TestAReferenceIsNotTakenForAFrame(t *testing.T) {
 // The salt is each pool's own, so no author could know to name such a run in full.
 func TestRunsOfDifferentLengthsThatShareASlotDoNotClash(t *testing.T) {
 	p := New()
-	p.runs.salt[1] = 0
+	p.runs.salt.count = 0
 	frame := p.Adopt(Draft(item(1, 1), item(2, 2)))
 	single := Item{Ref: protocol.Ref(frame.Digest), Body: protocol.Unit{0}}
 	single.Ref[0]++

@@ -115,6 +115,9 @@ func (r *Run) Len() int {
 	return int(r.size &^ unsure)
 }
 
+// KnownCalls returns Calls if r was made as a bundle, and otherwise zero. It takes no branch.
+func (r *Run) KnownCalls() int { return int(r.size &^ bundled & uint16(int16(r.size)>>15)) }
+
 func (r *Run) sized() bool { return r.size != 0 && r.size&unsure == 0 }
 
 // IsBundle reports whether r is a bundle, which is always a run by itself.

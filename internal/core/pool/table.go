@@ -23,11 +23,11 @@ const (
 // start the cache misses of many keys at once. A value whose slot is taken goes to a map, so that ground clashes
 // cost no more than other entries.
 //
-// It has one writer. Any goroutine may call findEach without a lock. Such a reader
+// It has one writer. Any goroutine may call findEach, or use a Scout, without a lock. Such a reader
 // can miss a value or get another, which does no harm where a signed hash will tell.
 type table[T any] struct {
 	buckets atomic.Pointer[buckets]
-	salt    [2]uint64 // keeps clients from aiming keys at one bucket; no result depends on it
+	salt    salt
 	name    func(*T) Name
 	// stale, unless nil, says that a value should give up its slot to a newer one.
 	stale func(*T) bool
@@ -77,16 +77,21 @@ func (b *bucket) place(m mixed) place {
 }
 
 func (t *table[T]) init(name func(*T) Name) {
-	t.salt, t.name = [2]uint64{rand.Uint64() | 1, rand.Uint64() | 1}, name
+	t.salt, t.name = salt{rand.Uint64() | 1, rand.Uint64() | 1}, name
 	t.others = map[Key]map[protocol.Hash]*T{}
 	t.buckets.Store(new(make(buckets, leastBuckets)))
 	t.grow(1)
 }
 
+// salt keeps clients from aiming keys at one bucket. No result depends on it.
+type salt struct{ key, count uint64 }
+
 // mix is one to one among the keys of one length.
-func (t *table[T]) mix(key Key) mixed {
-	return mixed((uint64(key)*t.salt[0] + uint64(key.Count())*t.salt[1]) & shortMask)
+func (s salt) mix(key Key) mixed {
+	return mixed((uint64(key)*s.key + uint64(key.Count())*s.count) & shortMask)
 }
+
+func (t *table[T]) mix(key Key) mixed { return t.salt.mix(key) }
 
 func (t *table[T]) bucketOf(m mixed) *bucket {
 	bs := *t.buckets.Load()
@@ -111,21 +116,37 @@ func (t *table[T]) warmLaps(keys []Key) {
 	}
 }
 
+// aim says where a key's slot is.
+type aim struct{ bucket, tag uint32 }
+
+func (t *table[T]) aim(bs buckets, keys []Key, aims []aim) {
+	salt, aims := t.salt, aims[:len(keys)]
+	for i, key := range keys {
+		m := salt.mix(key)
+		aims[i] = aim{bs.numberOf(m), uint32(m)}
+	}
+}
+
+func (bs buckets) warm(aims []aim) {
+	for _, a := range aims {
+		simd.Load(&bs[a.bucket])
+	}
+}
+
+func (bs buckets) probePortable(aims []aim, cells []uint32) {
+	for i, a := range aims {
+		cells[i] = bs[a.bucket].place(mixed(a.tag)).cell()
+	}
+}
+
 // findEach sets values[i] to the value in the slot of keys[i], which may have another key, or to nil. It takes up to warmSpan.
 func (t *table[T]) findEach(keys []Key, values []*T) {
-	var mixes [warmSpan]mixed
-	var numbers, cells [warmSpan]uint32
+	var aims [warmSpan]aim
+	var cells [warmSpan]uint32
 	bs := *t.buckets.Load()
-	for i, key := range keys {
-		mixes[i] = t.mix(key)
-		numbers[i] = bs.numberOf(mixes[i])
-	}
-	for _, number := range numbers[:len(keys)] {
-		simd.Load(&bs[number])
-	}
-	for i, m := range mixes[:len(keys)] {
-		cells[i] = bs[numbers[i]].place(m).cell()
-	}
+	t.aim(bs, keys, aims[:])
+	bs.warm(aims[:len(keys)])
+	bs.probe(aims[:len(keys)], cells[:])
 	all := *t.values.Load() // after the slots, so it has all their places
 	for i, cell := range cells[:len(keys)] {
 		values[i] = all[cell].Load()

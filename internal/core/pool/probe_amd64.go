@@ -1,0 +1,36 @@
+package pool
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
+
+var hasProbe = cpu.X86.HasAVX2 && cpu.X86.HasBMI1
+
+// probeAVX2 reads slots while the writer stores them. It reads the one that it picks as a whole, and its result is only a guess.
+//
+//go:noescape
+func probeAVX2(buckets *bucket, aims *aim, cells *uint32, count int)
+
+// probe sets cells[i] to the cell in the slot that aims[i] means, or to one that is empty.
+func (bs buckets) probe(aims []aim, cells []uint32) {
+	if !hasProbe || len(aims) == 0 {
+		bs.probePortable(aims, cells)
+		return
+	}
+	probeAVX2(&bs[0], &aims[0], &cells[:len(aims)][0], len(aims))
+}
+
+// These prefetch into the first cache. With simd's, which aim at the second, most lines had not come when they were used.
+
+//go:noescape
+func fetchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
+
+//go:noescape
+func fetchRuns(runs []*Run)
+
+// fetch starts to load an element of table for each item, which begins with its index in 32 bits.
+func fetch[T, I any](table []T, items []I) {
+	fetchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Pointer(unsafe.SliceData(items)), unsafe.Sizeof(items[0]), len(items))
+}
