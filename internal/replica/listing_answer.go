@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"unsafe"
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
@@ -19,6 +18,8 @@ const (
 	overdueAfter = protocol.Second
 	// maxAwaited bounds the transactions followed. Further ones are refused before they are listed.
 	maxAwaited = 1 << 21
+	// A tick looks at up to maxReviewed of them, and looks up about maxJudged in the ledger. Each takes a few milliseconds.
+	maxReviewed, maxJudged = 1 << 16, 1 << 13
 )
 
 // outcomes tells clients what has become of the frames that were admitted.
@@ -33,9 +34,12 @@ type outcomes struct {
 // awaited is the admitted transactions whose fate is not known.
 type awaited struct {
 	recent  fifo.Queue[admission]
-	overdue []overdue
+	overdue fifo.Queue[overdue]
 	txs     int    // in both
-	judged  uint64 // the height of the checkpoint that overdue was last held against
+	judged  uint64 // the height of the checkpoint at which the last round over overdue began
+	// unjudged is how many of the first in overdue that round has yet to reach, and dead is its test.
+	unjudged int
+	dead     func(protocol.ID) bool
 	// These sum overdue, and the part of it that was forwarded.
 	late, lateForwards lateSum
 }
@@ -45,16 +49,20 @@ type lateSum struct {
 	weight float64
 }
 
-func (s *lateSum) add(late overdue) {
-	s.ids, s.weight = s.ids+len(late.ids), s.weight+late.each*float64(len(late.ids))
+// add takes a negative count for IDs that leave.
+func (s *lateSum) add(ids int, each float64) {
+	if s.ids, s.weight = s.ids+ids, s.weight+each*float64(ids); s.ids == 0 {
+		s.weight = 0 // whatever rounding has left
+	}
 }
 
+// admission is one admitted transaction. Those of a frame are neighbours.
 type admission struct {
-	stamp   protocol.Stamp
-	txs     []*pool.Tx
-	refused []bool // or nil
-	forward bool
-	client  Client
+	stamp  protocol.Stamp
+	tx     *pool.Tx
+	client Client
+	// continued says that the next is of the same frame.
+	forward, continued bool
 }
 
 // overdue holds no body, since it may wait for as long as an expiry.
@@ -66,9 +74,19 @@ type overdue struct {
 }
 
 func (w *awaited) keep(late overdue) {
-	w.overdue = append(w.overdue, late)
-	if w.late.add(late); late.forward {
-		w.lateForwards.add(late)
+	w.overdue.Push(late)
+	w.sum(late, len(late.ids))
+}
+
+func (w *awaited) take() overdue {
+	late := w.overdue.Pop()
+	w.sum(late, -len(late.ids))
+	return late
+}
+
+func (w *awaited) sum(late overdue, ids int) {
+	if w.late.add(ids, late.each); late.forward {
+		w.lateForwards.add(ids, late.each)
 	}
 }
 
@@ -87,23 +105,21 @@ func (oc *outcomes) lonelyWeight(lonely int, forward bool) float64 {
 // fits reports whether there is room to follow an arrival.
 func (w *awaited) fits(a *Arrival) bool { return a.client == nil || w.txs+a.Len() <= maxAwaited }
 
-// warmAhead starts to load what answer will soon look at: a frame's list of transactions, and later the first few of them.
-func (w *awaited) warmAhead() {
-	if a := w.recent.At(2 * warmAhead); a != nil {
-		simd.Touch(&a.txs[0])
-	}
-	if a := w.recent.At(warmAhead); a != nil {
-		simd.TouchPointed(a.txs[:min(len(a.txs), warmAhead)], 0, unsafe.Offsetof(pool.Tx{}.Reached))
-	}
-}
-
 func (oc *outcomes) await(a *Arrival, frame *pool.Run) {
 	if a.client == nil || a.refused != nil && !slices.Contains(a.refused, false) {
 		return
 	}
 	if w := &oc.awaited; w.fits(a) {
-		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.forward, a.client})
-		w.txs += len(frame.Txs)
+		last := len(frame.Txs) - 1
+		for !a.admitted(last) {
+			last--
+		}
+		for i, tx := range frame.Txs {
+			if a.admitted(i) {
+				w.recent.Push(admission{a.Stamp, tx, a.client, a.forward, i < last})
+				w.txs++
+			}
+		}
 		return
 	}
 	// The lane had these already, so it is only the watch that is refused.
@@ -118,38 +134,56 @@ func (oc *outcomes) await(a *Arrival, frame *pool.Run) {
 
 // answer lets go of what has a final position, and refuses what can have none.
 func (oc *outcomes) answer() {
-	w, now := &oc.awaited, oc.execution.result().Time
-	for w.recent.First() != nil && w.recent.First().stamp+overdueAfter < now {
-		a := w.recent.Pop()
-		w.warmAhead()
-		late := overdue{forward: a.forward, client: a.client}
-		for i, tx := range a.txs {
-			if (a.refused == nil || !a.refused[i]) && tx.Reached != pool.Output {
-				late.ids = append(late.ids, tx.ID)
-				late.each += (costOfUnit(tx) - late.each) / float64(len(late.ids))
-			}
+	oc.reviewOverdue(maxJudged - oc.reviewRecent())
+}
+
+// reviewRecent looks at the frames that have just become overdue. It returns how many IDs it has looked up.
+func (oc *outcomes) reviewRecent() (judged int) {
+	w, before := &oc.awaited, oc.execution.result().Time-overdueAfter
+	for seen := 0; seen < maxReviewed && judged < maxJudged; {
+		first := w.recent.First()
+		if first == nil || first.stamp >= before {
+			break
 		}
-		if w.txs += len(late.ids) - len(a.txs); oc.settle(&late, func(protocol.ID) bool { return false }) {
+		late := overdue{forward: first.forward, client: first.client}
+		for more := true; more; seen++ {
+			if ahead := w.recent.At(warmAhead); ahead != nil {
+				simd.Touch(&ahead.tx.Reached)
+			}
+			a := w.recent.Pop()
+			if more = a.continued; a.tx.Reached == pool.Output {
+				w.txs--
+				continue
+			}
+			late.ids = append(late.ids, a.tx.ID)
+			late.each += (costOfUnit(a.tx) - late.each) / float64(len(late.ids))
+		}
+		if judged += len(late.ids); len(late.ids) > 0 && oc.settle(&late, func(protocol.ID) bool { return false }) {
 			w.keep(late)
 		}
 	}
-	if height := oc.execution.checkpointHeight(); height != w.judged && len(w.overdue) > 0 {
-		dead, all := oc.execution.dead(), w.overdue
-		w.overdue, w.late, w.lateForwards, w.judged = all[:0], lateSum{}, lateSum{}, height
-		for _, late := range all {
-			if oc.settle(&late, dead) {
-				w.keep(late)
-			}
+	return judged
+}
+
+// reviewOverdue holds about so many overdue IDs against a checkpoint. A round over them all begins with each, or once the last round has ended.
+func (oc *outcomes) reviewOverdue(ids int) {
+	w := &oc.awaited
+	if height := oc.execution.checkpointHeight(); w.unjudged == 0 && height != w.judged && w.overdue.Len() > 0 {
+		w.unjudged, w.judged, w.dead = w.overdue.Len(), height, oc.execution.dead()
+	}
+	for ids = max(ids, maxJudged/4); w.unjudged > 0 && ids > 0; w.unjudged-- {
+		late := w.take()
+		if ids -= len(late.ids); oc.settle(&late, w.dead) {
+			w.keep(late)
 		}
-		clear(all[len(w.overdue):])
+	}
+	if w.unjudged == 0 {
+		w.dead = nil
 	}
 }
 
 // settle drops what has a final position, refuses what is dead, and reports whether any is left.
 func (oc *outcomes) settle(late *overdue, dead func(protocol.ID) bool) bool {
-	if len(late.ids) == 0 {
-		return false
-	}
 	var refusals []protocol.Refusal
 	kept, final := 0, oc.execution.result().Size
 	for i, position := range oc.execution.positions(nil, late.ids) {
