@@ -23,8 +23,8 @@ func (c Config) logBytes() int { return min(c.memory()/16, 512<<20) }
 // lingerBytes bounds what is kept only in case a peer lists it.
 func (c Config) lingerBytes() int { return c.memory() / 8 }
 
-// units is about the most that the memory holds, with their bodies and every lane's entries. Finding them takes a hundredth of it.
-func (c Config) units() int { return min(c.memory()/(8<<10), 1<<22) }
+// units is about the most that the pool holds: what may linger, at a usual size. Finding them takes a fiftieth of the memory.
+func (c Config) units() int { return min(c.lingerBytes()/512, 1<<22) }
 
 // heldBytes bounds the bundles that wait for their predecessors.
 func (c Config) heldBytes() int { return c.memory() / 16 }

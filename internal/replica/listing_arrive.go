@@ -53,10 +53,10 @@ type Arrival struct {
 	// Late says that the lane has passed the time at which it was read, so it must not be listed.
 	Late bool
 
-	run      *pool.Run // a draft
-	after    pool.Key  // of a bundle's predecessor, or zero
 	forward  bool
 	confirm  bool
+	bundle   bundleFacts
+	run      *pool.Run // a draft
 	refused  []bool
 	client   Client
 	reprieve func() bool
@@ -76,9 +76,7 @@ func (in *intake) draft(frames []Frame) []Arrival {
 			to := min(from+pool.MaxRun, len(f.Items))
 			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, confirm: f.Confirm, client: f.Client, reprieve: f.Reprieve}
 			if a.run.IsBundle() {
-				if after, linked := a.run.Txs[0].After(); linked {
-					a.after = pool.KeyOf(protocol.Ref(after))
-				}
+				a.bundle = factsOf(a.run)
 			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
 				a.refused = f.Refused[from:to]
@@ -96,20 +94,26 @@ func (in *intake) draft(frames []Frame) []Arrival {
 
 // arrive lists a pass's arrivals.
 func (in *intake) arrive(arrivals []Arrival) {
-	var drafts [expectSpan]*pool.Run
-	var room [expectSpan]pool.Key
-	for part := range slices.Chunk(arrivals, len(drafts)) {
-		predecessors := room[:0]
-		for i := range part {
-			if drafts[i] = part[i].run; part[i].after != 0 {
-				predecessors = append(predecessors, part[i].after)
-			}
+	if len(arrivals) == 0 {
+		return
+	}
+	usual := in.takesUsual()
+	for from := 0; from < len(arrivals); from += expectSpan {
+		part := arrivals[from:min(from+expectSpan, len(arrivals))]
+		if from == 0 || !usual || part[0].bundle.key == 0 {
+			in.expectDrafts(part)
 		}
-		in.pool.Expect(drafts[:len(part)]...)
-		in.pool.ExpectKnown(predecessors)
+		in.expectPredecessors(part)
 		for i := range part {
-			in.admit(&part[i])
-			in.gate.listReady(part[i].Stamp)
+			if ahead := from + i + warmAhead/2; ahead < len(arrivals) {
+				in.expectBundle(&arrivals[ahead])
+			}
+			if a := &part[i]; !usual || !in.listUsual(a) {
+				in.admit(a)
+			}
+			if in.gate.held.hasOpened() {
+				in.gate.listReady(part[i].Stamp)
+			}
 		}
 		in.flushAhead()
 	}

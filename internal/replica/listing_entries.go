@@ -114,6 +114,16 @@ func (cn *conduct) chargeOwnEntry(run *pool.Run) {
 	}
 }
 
+// entriesAreFree reports whether the own lane has no debt, and no entry would give it one.
+func (cn *conduct) entriesAreFree() bool {
+	for i := range cn.entries {
+		if book := &cn.entries[i]; excessOf(1, 1, book.usual) > 0 || book.lanes[cn.Self].debt > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // affordsEntry reports whether the own lane may have another entry of so many transactions, which few or many others list.
 func (cn *conduct) affordsEntry(txs int, few bool) bool {
 	most := neededDebt

@@ -62,18 +62,26 @@ func (fm *forms) exclusive(a *Arrival, source *pool.Source) bool {
 
 // formFor charges the rations only for what the lane will list of a frame. The rest has been paid for by nobody.
 func (fm *forms) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
-	now, fresh, bytes := fm.now.Since, 0, 0
+	fresh, bytes := 0, 0
 	for i, tx := range run.Txs {
 		if a.admitted(i) && unlisted(tx) {
 			fresh, bytes = fresh+1, bytes+len(tx.Body)
 		}
 	}
+	if fresh == 0 {
+		return pool.Short
+	}
 	stubs := run.StubBytes() * fresh / len(run.Txs)
 	if a.refused == nil && fm.own.listsWhole(run, fresh, a.Stamp) {
 		bytes, stubs = run.BodyBytes(), run.StubBytes()
 	}
+	return fm.formWithin(a, run, source, bytes, stubs)
+}
+
+// formWithin is formFor, given the bytes of the bodies and of the stubs that the lane will list.
+func (fm *forms) formWithin(a *Arrival, run *pool.Run, source *pool.Source, bytes, stubs int) pool.Form {
+	now := fm.now.Since
 	switch partial := now < source.PartialUntil; {
-	case fresh == 0:
 	case a.forward && fm.mayPush(bytes) && fm.forward.Take(forwardRate, now, bytes),
 		partial && fm.mayPush(bytes) && fm.push.Take(pushRate, now, bytes):
 		fm.pushes.Push(push{fm.own.writer.Height(), bytes})

@@ -134,14 +134,19 @@ func (ol *ownLane) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 	if form == pool.Short && ol.pool.Clashes(run.Key()) {
 		form = pool.Named
 	}
-	run.Form, ol.lastWork = form, ol.now.Since
 	run.SetListed(true)
-	ol.room -= len(run.Txs)
-	ol.window.List(costOf(run), len(run.Txs))
 	ol.conduct.chargeOwnEntry(run)
-	ol.Author.List(ol.writer, run, stamp)
+	ol.write(run, stamp, form, costOf(run))
 	// So other lanes' entries for it are routine, and a bundle's successors find it listed.
 	if ol.pool.Keep(ol.pool.Revive(run)); run.IsBundle() {
 		ol.gate.held.open(run.Txs[0].ID)
 	}
+}
+
+// write gives the writer an entry, and takes the room for it.
+func (ol *ownLane) write(run *pool.Run, stamp protocol.Stamp, form pool.Form, cost float64) {
+	run.Form, ol.lastWork = form, ol.now.Since
+	ol.room -= len(run.Txs)
+	ol.window.List(cost, len(run.Txs))
+	ol.Author.List(ol.writer, run, stamp)
 }

@@ -49,3 +49,32 @@ func (rl *relay) expectRelays(entries []lane.Entry) {
 	}
 	rl.pool.ExpectKnown(predecessors)
 }
+
+// expectDrafts takes up to expectSpan arrivals, and loads what it takes to admit them.
+func (in *intake) expectDrafts(arrivals []Arrival) {
+	var room [expectSpan]*pool.Run
+	drafts := room[:len(arrivals)]
+	for i := range arrivals {
+		drafts[i] = arrivals[i].run
+	}
+	in.pool.Expect(drafts...)
+}
+
+// expectPredecessors takes up to expectSpan arrivals, and loads what the gate will ask of the bundles that they follow.
+func (in *intake) expectPredecessors(arrivals []Arrival) {
+	var room [expectSpan]pool.Key
+	keys := room[:0]
+	for i := range arrivals {
+		if facts := &arrivals[i].bundle; facts.linked {
+			keys = append(keys, pool.KeyOf(protocol.Ref(facts.after)))
+		}
+	}
+	in.pool.ExpectKnown(keys)
+}
+
+// expectBundle starts to load what listUsual will need.
+func (in *intake) expectBundle(a *Arrival) {
+	if a.bundle.key != 0 {
+		in.pool.ExpectBundle(a.run, a.bundle.key)
+	}
+}

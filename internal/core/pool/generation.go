@@ -133,18 +133,25 @@ func (p *Pool) tickGenerations(elapsed time.Duration) {
 
 // Keep has an open generation hold a run that a lane lists, and returns its seat there.
 func (p *Pool) Keep(r *Run) Seat {
-	gs, state := &p.generations, r.state.Load()
+	state := r.state.Load()
 	if seat := Seat(state >> stateBits); p.Open(seat) {
 		return seat
 	}
 	p.Hold(r)
+	seat := p.seat(r)
+	r.state.Store(uint64(seat)<<stateBits | state&(1<<stateBits-1))
+	return seat
+}
+
+// seat gives the next seat to a run that has a hold for it.
+func (p *Pool) seat(r *Run) Seat {
+	gs := &p.generations
 	seat, taking := gs.next, gs.open[len(gs.open)-1]
 	at := len(taking.runs) % rowSeats
 	if at == 0 {
 		taking.rows = append(taking.rows, new(row))
 	}
 	taking.rows[len(taking.rows)-1][at], taking.runs, gs.next = r, append(taking.runs, r.place), seat+1
-	r.state.Store(uint64(seat)<<stateBits | state&(1<<stateBits-1))
 	return seat
 }
 

@@ -245,13 +245,15 @@ func (t *table[T]) slotFor(m mixed) *atomic.Uint64 {
 		}
 		return &b[used]
 	}
-	for i := range used {
-		if t.lapsed(place(b[i].Load())) {
+	return t.freeSlot(b)
+}
+
+// freeSlot returns the first slot of a bucket that no value needs, or nil.
+func (t *table[T]) freeSlot(b *bucket) *atomic.Uint64 {
+	for i := range b {
+		if slot := b[i].Load(); slot == 0 || t.lapsed(place(slot)) {
 			return &b[i]
 		}
-	}
-	if used < bucketSlots {
-		return &b[used]
 	}
 	// One value that is held for long keeps its page's other places from lapsing.
 	for i := range b {

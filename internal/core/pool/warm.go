@@ -59,7 +59,6 @@ func (p *Pool) Expect(drafts ...*Run) {
 	}
 	WarmUnits(drafts)
 	p.runs.warm(keys)
-	WarmHeaders(drafts)
 	p.runs.warmLaps(keys)
 	keys = keys[:0]
 	for _, draft := range drafts {
