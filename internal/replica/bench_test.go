@@ -55,6 +55,8 @@ func benchmarkLanes(b *testing.B, format, n, frames, length int) {
 	r, random, source := benchOf(b, n).ready(), rand.New(rand.NewPCG(1, 1)), &pool.Source{Credit: maxCredit}
 	r.listing.own.writer = lane.NewWriter(r.Genesis, 0, keyOf(0))
 	r.listing.enabled = true
+	// A table that grows only when it must is nearly full at times. A run that then finds no slot makes a segment of every lane wait.
+	r.pool.Reserve(4 * held * frames)
 	chains := makers{key: keyOf(0).WithSigner(func([]byte) (zeros protocol.Signature) { return zeros })}
 	var door, links, voter time.Duration
 	timed := func(total *time.Duration, work func()) {
