@@ -184,19 +184,19 @@ func (p *Packed) name(entry int) pool.Name {
 }
 
 // Guess does nearly all the work of unpacking, and is safe away from the pool's goroutine.
-// If it misses a run of a long segment, it calls await, unless that is nil, and looks again.
+// At the first run that it misses in a long segment, it calls await, unless that is nil, and looks again.
 func (p *Packed) Guess(in *pool.Pool, await func()) {
 	var scout pool.Scout
 	p.guessed = in
 	scout.Start(in, p.keys, p.runs)
 	for from := 0; from < len(p.keys); from += pool.ScoutSpan {
 		to := min(from+pool.ScoutSpan, len(p.keys))
-		if !scout.Next() || p.namedAt != nil {
-			for entry := from; entry < to; entry++ {
-				if !p.offer(in, entry, p.runs[entry]) {
-					p.missing = append(p.missing, entry)
-				}
-			}
+		all := p.takeSpan(&scout, from, to)
+		if !all && await != nil && len(p.keys) > fewEntries {
+			await()
+			await, p.missing = nil, p.missing[:0]
+			scout.Start(in, p.keys[from:], p.runs[from:])
+			p.takeSpan(&scout, from, to)
 		}
 		if len(p.missing) == 0 { // while the runs are in the cache
 			s := p.resume()
@@ -204,14 +204,25 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 			s.addSpan(p.reports[from:], p.runs[from:to], scout.Fetch)
 		}
 	}
-	if len(p.missing) > 0 && len(p.reports) > fewEntries && await != nil {
-		await()
-		p.guessFrom(in, 0)
+	if p.draftSpelled(); len(p.drafts) > 0 {
+		p.missing = slices.DeleteFunc(p.missing, p.found)
 	}
-	p.draftSpelled()
-	p.missing = slices.DeleteFunc(p.missing, p.found)
 	p.looked = true
 	p.checkAhead()
+}
+
+// takeSpan takes a scout's next runs, and reports whether all were found.
+func (p *Packed) takeSpan(scout *pool.Scout, from, to int) (all bool) {
+	if scout.Next() && p.namedAt == nil {
+		return true
+	}
+	before := len(p.missing)
+	for entry := from; entry < to; entry++ {
+		if !p.offer(p.guessed, entry, p.runs[entry]) {
+			p.missing = append(p.missing, entry)
+		}
+	}
+	return len(p.missing) == before
 }
 
 // offer gives an entry the pool's guess for its key, and reports whether the entry now has a run.

@@ -66,3 +66,29 @@ func TestASegmentThatHasWaitedPastItsTriageGetsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkAwaitsItsFramesOnceAndFindsAllThatCameMeanwhile(t *testing.T) {
+	for first := 0; first < 4*fewEntries; first += 37 {
+		w, waits := newWorld(t), 0
+		var late []*pool.Run
+		for i := range 4 * fewEntries {
+			run := pool.Draft(pool.Stub(protocol.ID{byte(i), byte(i >> 8)}, protocol.Signature{1}))
+			if w.writers[1].List(run, start); i >= first && (i-first)%5 == 0 {
+				late = append(late, run)
+			} else {
+				w.pool.Adopt(run)
+			}
+		}
+		p := ReadPacked(protocol.NewReader(w.writers[1].Seal(start, nothing).Pack(nil, func(int) pool.Form { return pool.Short })), w.g)
+		lacking := len(late) - 1 - first%2*(len(late)-1) // in every other round, all come
+		p.Guess(w.pool, func() {
+			for _, run := range late[lacking:] {
+				w.pool.Adopt(run)
+			}
+			waits++
+		})
+		if waits != 1 || p.Lacks() != lacking || p.Confirmed() != (lacking == 0) {
+			t.Errorf("from entry %d on: after %d waits it lacks %d runs, want %d", first, waits, p.Lacks(), lacking)
+		}
+	}
+}

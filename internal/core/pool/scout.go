@@ -26,7 +26,7 @@ type Scout struct {
 	cells [ScoutSpan]uint32
 }
 
-// Start begins to set runs[i] to what Pool.Guess gives for keys[i], but for keys that are zero. runs[i] must be nil for the others.
+// Start begins to set runs[i] to what Pool.Guess gives for keys[i], but for keys that are zero.
 func (s *Scout) Start(p *Pool, keys []Key, runs []*Run) {
 	s.table, s.buckets, s.keys, s.runs = &p.runs, *p.runs.buckets.Load(), keys, runs[:len(keys)]
 	for s.from, s.fetched = -3*ScoutSpan, true; s.from < 0; {
