@@ -13,6 +13,9 @@ const (
 	// linger is how long a new run stays findable when nothing holds it. That is as long as a node
 	// may trail: one that forgot frames before it read their segments would have to fetch them all.
 	linger = 6 * time.Second
+	// A run goes sooner once final blocks have passed its arrival by lingerPast. A lane that is so far behind restarts.
+	// This leans on no promise: a run that is listed after all is fetched.
+	lingerPast = 3 * time.Second
 	// usualLingerBytes is Pool.MaxLingerBytes unless that is set.
 	usualLingerBytes = 512 << 20
 	// unitBytes is about what a usual format 1 transaction takes, with its records and entries.
@@ -33,6 +36,7 @@ type Pool struct {
 	txs  table[Tx] // of format 1
 
 	now             time.Duration
+	passed          time.Duration // what came before need not linger
 	generations     generations
 	lingering       fifo.Queue[aging]
 	lingerBytes     int
@@ -98,13 +102,16 @@ func (p *Pool) MayHaveLearnt(key Key, since uint64) bool {
 // Bodies counts the bodies that it has learnt.
 func (p *Pool) Bodies() uint64 { return p.bodies }
 
+// Trails tells how far the last final block is behind the time of the last Tick.
+func (p *Pool) Trails(lag time.Duration) { p.passed = p.now - max(lag, 0) - lingerPast }
+
 // Tick moves the pool's time on, and lets go of runs that have lingered, or whose rentals have ended.
 func (p *Pool) Tick(now time.Duration) {
 	elapsed := now - p.now
 	p.now = now
 	p.tickGenerations(elapsed)
-	old := p.releasing[:0]
-	for p.lingering.First() != nil && (now-p.lingering.First().since > linger || p.lingerBytes > cmp.Or(p.MaxLingerBytes, usualLingerBytes)) {
+	old, before := p.releasing[:0], max(now-linger, p.passed)
+	for p.lingering.First() != nil && (p.lingering.First().since < before || p.lingerBytes > cmp.Or(p.MaxLingerBytes, usualLingerBytes)) {
 		aged := p.lingering.Pop()
 		old, p.lingerBytes = append(old, aged.at), p.lingerBytes-int(aged.bytes)
 	}

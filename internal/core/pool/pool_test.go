@@ -96,6 +96,21 @@ func TestRunsOfDifferentLengthsThatShareASlotDoNotClash(t *testing.T) {
 	}
 }
 
+func TestARunLingersLessOnlyWhileFinalBlocksKeepUp(t *testing.T) {
+	for _, lag := range []time.Duration{-time.Hour, 0, time.Second, lingerPast, time.Hour} {
+		p := New()
+		p.Tick(time.Minute)
+		run, came := p.Adopt(Draft(item(1, 1))), p.now
+		for p.Find(run.Name()) != nil {
+			p.Trails(lag)
+			p.Tick(p.now + 10*time.Millisecond)
+		}
+		if got, want := p.now-came, min(max(lag, 0)+lingerPast, linger); got < want || got > want+20*time.Millisecond {
+			t.Errorf("with a lag of %v it lingers for %v, want %v", lag, got, want)
+		}
+	}
+}
+
 func TestLingeringIsBoundedInBytes(t *testing.T) {
 	p, body := New(), make([]byte, 1<<20)
 	var runs []*Run
