@@ -27,7 +27,7 @@ import (
 // start is the operator's clock as the first frame is due. It is the same in every run, so frames are signed once.
 const start = 1_800_000_000 * protocol.Second
 
-const makers, accountsEach, retailShare = 240, 8, 0.43
+const makers, accountsEach = 240, 8
 
 type frame struct {
 	Client  int
@@ -55,7 +55,7 @@ func sign(network protocol.Hash) (frames []frame) {
 	for i := range frameCount() {
 		due += 2*time.Microsecond + time.Duration(random.ExpFloat64()*(1e9/float64(flags.Rate)-2000))
 		client, count, account := makers+random.IntN(flags.Retail), 1, makers*accountsEach+i
-		if random.Float64() > retailShare {
+		if random.Float64() > float64(flags.Single)/100 {
 			client, count = int(busiest.Uint64()), min(1+int(random.ExpFloat64()*4.3), 255)
 		}
 		calls := make([]protocol.UnsignedCall, count)
@@ -90,7 +90,7 @@ func sign(network protocol.Hash) (frames []frame) {
 }
 
 func signed(network protocol.Hash) (frames []frame) {
-	name := fmt.Sprintf("%s/%.8s-%d-%d-%d-%t.frames", flags.Folder, network.String(), flags.Rate, flags.Seconds, flags.Retail, flags.Delegated)
+	name := fmt.Sprintf("%s/%.8s-%d-%d-%d-%d-%t.frames", flags.Folder, network.String(), flags.Rate, flags.Seconds, flags.Retail, flags.Single, flags.Delegated)
 	if _, err := os.Stat(name); err != nil {
 		check(gob.NewEncoder(must(os.Create(name))).Encode(sign(network))) //nolint:gosec // The user names the folder.
 	}

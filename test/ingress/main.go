@@ -24,6 +24,7 @@ import (
 var flags struct {
 	Rate        int    `default:"50000" help:"Frames a second. The crowd sends 126,000 at 400,000 calls."`
 	Retail      int    `default:"12000" help:"Retail clients, beside 240 makers."`
+	Single      int    `default:"43"    help:"The percentage of frames that come from those. It is 85 when they make half of the calls."`
 	Seconds     int    `default:"4"     help:"How long to measure."`
 	Delegated   bool   `help:"Give each maker one key, as if its accounts had delegated to it."`
 	Hostile     string `default:"none" enum:"none,junk,pings,replays,forgeries" help:"What 32 more connections flood the door with."`

@@ -3,6 +3,8 @@ package flat
 import (
 	"iter"
 	"unsafe"
+
+	"tidewater/internal/prefetch"
 )
 
 const leastSlotBits = 8
@@ -21,9 +23,7 @@ type slot struct {
 }
 
 // Prefetch starts to bring a value into the processor's cache.
-func Prefetch[T any](value *T) {
-	prefetch(unsafe.Pointer(value), unsafe.Add(unsafe.Pointer(value), max(unsafe.Sizeof(*value), 1)-1))
-}
+func Prefetch[T any](value *T) { prefetch.Value(value) }
 
 // Prefetch starts to fetch where a hash is filed.
 func (x *Index) Prefetch(hash uint32) { Prefetch(&x.slots[x.home(hash)]) }

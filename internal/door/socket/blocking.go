@@ -22,6 +22,8 @@ func newBlockingWire(c *Conn, socket net.Conn) *blockingWire {
 	return w
 }
 
+func (*blockingWire) expect(footprint) {}
+
 func (w *blockingWire) setReading(on bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

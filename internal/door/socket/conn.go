@@ -39,6 +39,8 @@ type Conn struct {
 	messageDue, writeDue        deadline
 	unseen                      atomic.Int64 // bytes that the kernel may still hold
 
+	forWrite footprint
+
 	mu       sync.Mutex
 	started  bool
 	writing  bool // a goroutine is writing the backlog, or start is yet to
@@ -55,6 +57,8 @@ type Conn struct {
 
 // wire is a stream's socket.
 type wire interface {
+	// expect says what a read will visit. The caller holds the loop's lock.
+	expect(read footprint)
 	// setReading starts or stops the reads that go to the loop.
 	setReading(on bool)
 	// tryWrite writes what it can without waiting. A failure shows in the next write.
@@ -130,6 +134,7 @@ func (c *Conn) start(early []byte) {
 	c.mu.Unlock()
 
 	c.loop.mu.Lock()
+	c.wire.expect(c.readFootprint())
 	c.loop.begin()
 	now := time.Now()
 	c.parse(early, now)

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/prefetch"
 	"tidewater/internal/tune"
 	"tidewater/protocol/tcp"
 )
@@ -35,7 +36,12 @@ type poller struct {
 	stopper int // an eventfd
 	done    chan struct{}
 	room    []byte
-	wires   []*polledWire // by descriptor, under the loop's lock
+	seats   []seat // by descriptor, under the loop's lock
+}
+
+type seat struct {
+	wire *polledWire
+	conn *Conn // the wire's, which can be fetched without waiting for that
 }
 
 // pass is one read for each ready socket.
@@ -103,8 +109,8 @@ func (p *poller) run(rest func(worked time.Duration)) {
 		began := time.Since(epoch)
 		// Most streams need far less than an equal share, and a maker among them far more.
 		in := pass{share: max(passBytes/len(events), leastShare), spare: passBytes}
-		for _, event := range events {
-			p.handle(event, &in)
+		for i, event := range events {
+			p.handle(event, events[i+1:], &in)
 		}
 		took := time.Since(epoch) - began
 		if flow.note(began, len(events)) && !in.unfinished && took < passGap {
@@ -140,20 +146,28 @@ func (p *poller) wait(room []unix.EpollEvent, hold time.Duration) []unix.EpollEv
 const forever = ^uintptr(0) // a timeout of -1
 
 // handle may be given an event of a closed socket whose number has been reused. That does no harm.
-func (p *poller) handle(event unix.EpollEvent, in *pass) {
+//
+// The stream's state comes into the cache while the kernel reads, and so does what the next event needs before its read.
+func (p *poller) handle(event unix.EpollEvent, later []unix.EpollEvent, in *pass) {
 	p.loop.mu.Lock()
 	defer p.loop.mu.Unlock()
-	w := p.wires[event.Fd]
+	if len(later) > 0 {
+		if next := p.seats[later[0].Fd]; next.wire != nil {
+			prefetch.Value(next.wire)
+			prefetch.Value(&next.conn.ended)
+		}
+	}
+	w, c := p.seats[event.Fd].wire, p.seats[event.Fd].conn
 	if w == nil {
 		return
 	}
+	w.footprint.fetch()
 	if event.Events&^unix.EPOLLIN != 0 {
 		w.wakeWriter()
 	}
 	if event.Events == unix.EPOLLOUT || !w.reading.Load() {
 		return
 	}
-	c := w.conn
 	if c.ended.Load() {
 		w.setReading(false) // or it would be ready until it is closed
 		return
@@ -192,7 +206,7 @@ func (p *poller) adopt(c *Conn, socket net.Conn) (wire, error) {
 		return nil, err
 	}
 	w := &polledWire{conn: c, poller: p, fd: fd}
-	p.set(fd, w)
+	p.set(fd, seat{w, c})
 	return w, nil
 }
 
@@ -208,20 +222,21 @@ func detach(socket *net.TCPConn) (own int, _ error) {
 	return own, cmp.Or(err, dupErr)
 }
 
-func (p *poller) set(fd int, w *polledWire) {
+func (p *poller) set(fd int, s seat) {
 	p.loop.mu.Lock()
 	defer p.loop.mu.Unlock()
-	if fd >= len(p.wires) {
-		p.wires = append(p.wires, make([]*polledWire, fd+1-len(p.wires))...)
+	if fd >= len(p.seats) {
+		p.seats = append(p.seats, make([]seat, fd+1-len(p.seats))...)
 	}
-	p.wires[fd] = w
+	p.seats[fd] = s
 }
 
 // polledWire is a descriptor that a poller watches.
 type polledWire struct {
-	conn    *Conn
-	poller  *poller
-	reading atomic.Bool
+	conn      *Conn
+	poller    *poller
+	reading   atomic.Bool
+	footprint footprint // of a read; under the loop's lock
 
 	mu       sync.Mutex
 	fd       int           // -1 once closed
@@ -254,6 +269,8 @@ func (w *polledWire) watch() {
 		go w.conn.end(os.NewSyscallError("epoll_ctl", err)) // the caller may hold the Conn's lock
 	}
 }
+
+func (w *polledWire) expect(read footprint) { w.footprint = read }
 
 func (w *polledWire) setReading(on bool) {
 	w.mu.Lock()
@@ -316,7 +333,7 @@ func (w *polledWire) queued(queue uint) int {
 }
 
 func (w *polledWire) close(reset bool) {
-	w.poller.set(w.fd, nil)
+	w.poller.set(w.fd, seat{})
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// Closing alone would leave it in epoll while a child process, just forked, shares it.

@@ -222,6 +222,7 @@ func (s *Server) Upgrade(w http.ResponseWriter, r *http.Request, open func(*Conn
 		s.table.closing()
 		return fmt.Errorf("open a stream: %w", err)
 	}
+	c.forWrite = c.writeFootprint()
 	s.running.Add(1) // until end
 	c.handler = open(c)
 	early, _ := buffered.Peek(buffered.Reader.Buffered())

@@ -23,6 +23,7 @@ func (c *Conn) Backlog() int {
 }
 
 func (c *Conn) send(op ws.OpCode, frames [][]byte) int {
+	c.forWrite.fetch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closing.Load() && len(frames) > 0 {

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetch(first, last unsafe.Pointer)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
+// func lines(first, last uintptr)
+TEXT ·lines(SB), NOSPLIT, $0-16
 	MOVQ first+0(FP), AX
 	MOVQ last+8(FP), BX
 	ANDQ $-64, AX

@@ -1,6 +1,0 @@
-package flat
-
-import "unsafe"
-
-//go:noescape
-func prefetch(first, last unsafe.Pointer)

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package flat
-
-import "unsafe"
-
-func prefetch(_, _ unsafe.Pointer) {}
