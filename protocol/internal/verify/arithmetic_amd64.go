@@ -63,10 +63,10 @@ func addPointsIFMA(p, q *point8, twoD *field8)
 func addPointsAVX2(p, q *point8, twoD *field8)
 
 //go:noescape
-func addAffineIFMA(p *point8, list *affine, steps *[2]step)
+func addAffinesIFMA(from, trail *point8, list *affine, steps []step)
 
 //go:noescape
-func addAffineAVX2(p *point8, list *affine, steps *[2]step)
+func addAffinesAVX2(from, trail *point8, list *affine, steps []step)
 
 //go:noescape
 func doubleIFMA(p *point8, times int)

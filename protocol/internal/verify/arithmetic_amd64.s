@@ -3,7 +3,7 @@
 // The macros make a machine with one accumulator, Z10 to Z14. Its bounds, for each limb:
 //
 //   - A value is tight if its limbs are below 2^52. The multiplier reads no more bits, so
-//     every factor must be tight. All that these functions take and give is tight.
+//     every factor must be tight. All that these functions take and give is tight, but for a trail.
 //   - A product of tight values is loose: below 267 * 2^52, which is under 2^60.1. Column c
 //     sums the low halves of the limb products with i+j = c, and twice the high halves of
 //     those with i+j = c-1. Each half is below 2^52. Limb c is column c plus 19 times column
@@ -123,20 +123,76 @@ loop:
 	NEXT(loop)
 	RETURN
 
+// A chain of squarings is most of a decoding, and has limbs of its own, which weigh 2^(52i). Then the high halves need
+// no doubling, and a carry needs no mask, since the multiplier ignores what is past 52 bits. Limb 4 is below 2^47 + 2^12.
+//
+//   - Column c+5 counts 608 times in column c. In units of 2^52, column 5 is below 6.07 and the higher ones are less.
+//     So no limb reaches 3700 * 2^52 before the carry, and 64 bits hold 4096 * 2^52.
+//   - Column 9 is below 2^42 + 2^9, so the multiplier holds 608 times that. It leaves column 4 below 9 * 2^52.
+//
+// The factor is in Z0 to Z4, and twice its limb 4 in Z5. Columns 5 to 9 are in Z10 to Z13 and Z19, and the first four turn
+// into columns 0 to 3. Those that hold cross terms are doubled, so they start at half their weight.
+#define LOW VPMADD52LUQ
+#define HIGH VPMADD52HUQ
+#define LONG_SQUARE(m) \
+	LEFT(m); VPADDQ Z4, Z4, Z5; \
+	CLEAR(Z10, Z11, Z12, Z13, Z14); VPXORQ Z19, Z19, Z19; \
+	HIGH Z1, Z3, Z10; HIGH Z2, Z3, Z11; LOW Z3, Z5, Z12; LOW Z4, Z4, Z13; LOW Z2, Z3, Z10; HIGH Z0, Z3, Z14; \
+	VPADDQ Z11, Z11, Z11; HIGH Z3, Z3, Z12; HIGH Z3, Z5, Z13; HIGH Z4, Z4, Z19; VPADDQ Z10, Z10, Z10; HIGH Z1, Z2, Z14; \
+	LOW Z3, Z3, Z11; HIGH Z2, Z5, Z12; HIGH Z2, Z2, Z10; VPMULLQ Z26, Z13, Z13; LOW Z1, Z3, Z14; \
+	HIGH Z1, Z5, Z11; HIGH Z0, Z5, Z10; VPMULLQ Z26, Z12, Z12; HIGH Z0, Z2, Z13; VPADDQ Z14, Z14, Z14; \
+	LOW Z2, Z5, Z11; LOW Z1, Z5, Z10; LOW Z0, Z5, Z14; HIGH Z0, Z1, Z12; LOW Z0, Z3, Z13; \
+	VPMULLQ Z26, Z11, Z11; VPMULLQ Z27, Z10, Z10; LOW Z2, Z2, Z14; LOW Z0, Z2, Z12; LOW Z1, Z2, Z13; \
+	LOW Z0, Z1, Z11; LOW Z0, Z0, Z10; LOW Z27, Z19, Z14; VPADDQ Z12, Z12, Z12; VPADDQ Z13, Z13, Z13; \
+	VPADDQ Z11, Z11, Z11; LOW Z1, Z1, Z12; HIGH Z1, Z1, Z13; HIGH Z0, Z0, Z11
+
+// LONG_CARRY stores what was SET_ASIDE. Each of its steps waits for the last, so it runs beside the next square.
+#define SET_ASIDE VMOVDQA64 Z10, Z20; VMOVDQA64 Z11, Z21; VMOVDQA64 Z12, Z22; VMOVDQA64 Z13, Z23; VMOVDQA64 Z14, Z24
+#define LONG_STEP(x, next) VPSRLQ $52, x, Z15; VPADDQ Z15, next, next
+#define LONG_CARRY(m) \
+	VPSRLQ $47, Z24, Z15; VPANDQ Z25, Z24, Z24; LOW Z31, Z15, Z20; \
+	LONG_STEP(Z20, Z21); LONG_STEP(Z21, Z22); LONG_STEP(Z22, Z23); LONG_STEP(Z23, Z24); \
+	VMOVDQU64 Z20, m; VMOVDQU64 Z21, 64+m; VMOVDQU64 Z22, 128+m; VMOVDQU64 Z23, 192+m; VMOVDQU64 Z24, 256+m
+
+// LENGTHEN hands the low i bits of limb i down. SHORTEN leaves the limb loose.
+#define LENGTHEN(i, below, x) VPSLLQ $(64-i), x, Z15; VPSRLQ $12, Z15, Z15; VPADDQ Z15, below, below; VPSRLQ $i, x, x
+#define SHORTEN(i, x) VPSLLQ $12, x, x; VPSRLQ $(12-i), x, x
+
 // func squareIFMA(out, a []field8, times int)
 TEXT ·squareIFMA(SB), NOSPLIT, $0-56
-	MOVQ a_base+24(FP), SI
-	MOVQ times+48(FP), BX
+	MOVQ   a_base+24(FP), SI
+	MOVQ   times+48(FP), BX
 	CONSTANTS
+	VPSRLQ $4, Z30, Z25
+	VPSLLQ $4, Z31, Z26 // 304
+	VPSLLQ $5, Z31, Z27 // 608
+	MOVQ   out_base+0(FP), DI
+	MOVQ   out_len+8(FP), CX
+lengthen:
+	GET(0(SI)); LENGTHEN(1, Z10, Z11); LENGTHEN(2, Z11, Z12); LENGTHEN(3, Z12, Z13); LENGTHEN(4, Z13, Z14)
+	SET_ASIDE; LONG_CARRY(0(DI))
+	NEXT(lengthen)
 again:
-	MOVQ out_base+0(FP), DI
-	MOVQ out_len+8(FP), CX
+	MOVQ   out_base+0(FP), DI
+	MOVQ   out_len+8(FP), CX
+	LONG_SQUARE(0(DI))
+	JMP    next
 loop:
-	SQUARE(0(SI)); CARRY; PUT(0(DI))
-	NEXT(loop)
-	MOVQ out_base+0(FP), SI
-	DECQ BX
-	JNZ  again
+	LONG_SQUARE(0(DI)); LONG_CARRY(-320(DI))
+next:
+	SET_ASIDE
+	ADDQ   $320, DI
+	DECQ   CX
+	JNZ    loop
+	LONG_CARRY(-320(DI))
+	DECQ   BX
+	JNZ    again
+	MOVQ   out_base+0(FP), DI
+	MOVQ   out_len+8(FP), CX
+shorten:
+	GET(0(DI)); SHORTEN(0, Z10); SHORTEN(1, Z11); SHORTEN(2, Z12); SHORTEN(3, Z13); SHORTEN(4, Z14)
+	CARRY; PUT(0(DI))
+	NEXT(shorten)
 	RETURN
 
 // After CARRY the value is below 2p. It is p or more just if adding 19 reaches 2^255,
@@ -222,17 +278,43 @@ TEXT ·scatterIFMA(SB), NOSPLIT, $0-16
 	SCATTER(0); SCATTER(64); SCATTER(128)
 	RETURN
 
-// func addAffineIFMA(p *point8, list *affine, steps *[2]step)
-TEXT ·addAffineIFMA(SB), 0, $3648-24
-	MOVQ p+0(FP), DI
-	MOVQ list+8(FP), SI
-	MOVQ steps+16(FP), R9
-	FETCH_NEXT
-	PLACE(0, AX); PLACE(1, BX); PLACE(2, CX); PLACE(3, DX); PLACE(4, R8); PLACE(6, R10); PLACE(7, R11); PLACE(5, R9)
-	LEAQ 2560+63(SP), SI // past the temporaries
-	ANDQ $~63, SI
-	GATHER(0, SI); GATHER(64, SI)
+#define LINES(at) \
+	VMOVDQU64 at(AX), Z0; VMOVDQU64 at(BX), Z1; VMOVDQU64 at(CX), Z2; VMOVDQU64 at(DX), Z3; \
+	VMOVDQU64 at(R8), Z4; VMOVDQU64 at(R10), Z5; VMOVDQU64 at(R11), Z6; VMOVDQU64 at(SI), Z7; \
+	TRANSPOSE
+
+// These make a limb of the negative, in the lanes of K1.
+#define SWAP(a, b, at) VPBLENDMQ b, a, K1, Z0; VPBLENDMQ a, b, K1, Z1; VMOVDQU64 Z0, at(SI); VMOVDQU64 Z1, 320+at(SI)
+#define NEGATE(x, twoP, at) VPSUBQ x, twoP, K1, x; VMOVDQU64 x, 640+at(SI)
+
+// func addAffinesIFMA(from, trail *point8, list *affine, steps []step)
+TEXT ·addAffinesIFMA(SB), 0, $3584-48
+	MOVQ   from+0(FP), DI
+	MOVQ   trail+8(FP), R12
+	MOVQ   list+16(FP), R13
+	MOVQ   steps_base+24(FP), R9
+	MOVQ   steps_len+32(FP), R14
 	CONSTANTS
+	VPSRLQ $9, Z28, Z26 // 2p
+	VPSRLQ $9, Z29, Z27
+loop:
+	FETCH_AHEAD
+	VPMOVZXWQ (R9), Z0
+	VPSLLQ    $63, Z0, Z0
+	VPMOVQ2M  Z0, K1
+	PLACE(0, AX); PLACE(1, BX); PLACE(2, CX); PLACE(3, DX); PLACE(4, R8); PLACE(5, R10); PLACE(6, R11); PLACE(7, SI)
+	LINES(0)
+	VMOVDQA64 Z8, Z16; VMOVDQA64 Z9, Z17; VMOVDQA64 Z10, Z18; VMOVDQA64 Z11, Z19
+	VMOVDQA64 Z12, Z20; VMOVDQA64 Z13, Z21; VMOVDQA64 Z14, Z22; VMOVDQA64 Z15, Z23
+	LINES(64)
 	TEMPORARIES
+	LEAQ 2560(BX), SI
+	SWAP(Z16, Z21, 0); SWAP(Z17, Z22, 64); SWAP(Z18, Z23, 128); SWAP(Z19, Z8, 192); SWAP(Z20, Z9, 256)
+	NEGATE(Z10, Z26, 0); NEGATE(Z11, Z27, 64); NEGATE(Z12, Z27, 128); NEGATE(Z13, Z27, 192); NEGATE(Z14, Z27, 256)
 	ADD_AFFINE
+	MOVQ R12, DI
+	ADDQ $1536, R12
+	ADDQ $16, R9
+	DECQ R14
+	JNZ  loop
 	RETURN

@@ -23,6 +23,8 @@
 
 ALL(firstOf1024p<>, 0x1fffffffffffb400)
 ALL(restOf1024p<>, 0x1ffffffffffffc00)
+ALL(firstOf2p<>, 0xfffffffffffda)
+ALL(restOf2p<>, 0xffffffffffffe)
 ALL(low26<>, 0x3ffffff)
 ALL(low51<>, 0x7ffffffffffff)
 ALL(nineteen<>, 19)
@@ -213,9 +215,10 @@ loop:
 	RETURN
 
 // These move two words of the four rows in AX, BX, CX and DX.
-#define GATHER(at) \
+#define GATHER_TO(at, to) \
 	VMOVDQU at(AX), X0; VINSERTI128 $1, at(CX), Y0, Y0; VMOVDQU at(BX), X1; VINSERTI128 $1, at(DX), Y1, Y1; \
-	VPUNPCKLQDQ Y1, Y0, Y2; VPUNPCKHQDQ Y1, Y0, Y3; VMOVDQU Y2, 8*at(DI); VMOVDQU Y3, 64+8*at(DI)
+	VPUNPCKLQDQ Y1, Y0, Y2; VPUNPCKHQDQ Y1, Y0, Y3; VMOVDQU Y2, 8*at(to); VMOVDQU Y3, 64+8*at(to)
+#define GATHER(at) GATHER_TO(at, DI)
 #define SCATTER(at) \
 	VMOVDQU 8*at(DI), Y0; VMOVDQU 64+8*at(DI), Y1; VPUNPCKLQDQ Y1, Y0, Y2; VPUNPCKHQDQ Y1, Y0, Y3; \
 	VMOVDQU X2, at(AX); VMOVDQU X3, at(BX); VEXTRACTI128 $1, Y2, at(CX); VEXTRACTI128 $1, Y3, at(DX)
@@ -238,24 +241,44 @@ TEXT ·scatterAVX2(SB), NOSPLIT, $0-16
 	HALF(SCATTER); HALF(SCATTER)
 	RETURN
 
-#define GATHER_AFFINES(lane) \
-	PLACE(lane, AX); PLACE((lane+1), BX); PLACE((lane+2), CX); PLACE((lane+3), DX); \
-	GATHER(0); GATHER(16); GATHER(32); GATHER(48); GATHER(64); GATHER(80); GATHER(96); GATHER(112); \
-	ADDQ $32, DI
+// These make a limb of the negative, in the lanes of Y12 whose sign bits are set.
+#define SWAP(at) \
+	VMOVDQU at(SI), Y0; VMOVDQU 320+at(SI), Y1; VBLENDVPD Y12, Y1, Y0, Y2; VBLENDVPD Y12, Y0, Y1, Y3; \
+	VMOVDQU Y2, at(SI); VMOVDQU Y3, 320+at(SI)
+#define NEGATE(twoP, at) VMOVDQU 640+at(SI), Y0; VPSUBQ Y0, twoP, Y1; VBLENDVPD Y12, Y1, Y0, Y0; VMOVDQU Y0, 640+at(SI)
 
-// func addAffineAVX2(p *point8, list *affine, steps *[2]step)
-TEXT ·addAffineAVX2(SB), 0, $4288-24
-	MOVQ list+8(FP), SI
-	MOVQ steps+16(FP), R9
-	FETCH_NEXT
-	LEAQ 3200+63(SP), DI // past the temporaries
-	ANDQ $~63, DI
-	GATHER_AFFINES(0); GATHER_AFFINES(4)
-	LEAQ -64(DI), SI
-	MOVQ p+0(FP), DI
-	MOVQ $1, CX
-	BEGIN; HALVES
+// func addAffinesAVX2(from, trail *point8, list *affine, steps []step)
+TEXT ·addAffinesAVX2(SB), 0, $4288-48
+	MOVQ from+0(FP), DI
+	MOVQ trail+8(FP), R12
+	MOVQ list+16(FP), R13
+	MOVQ steps_base+24(FP), R9
+	MOVQ steps_len+32(FP), R14
+	CONSTANTS
 loop:
+	FETCH_AHEAD
+	MOVQ $2, R8
+half:
+	LEAQ      3200+63(SP), SI // past the temporaries
+	ANDQ      $~63, SI
+	PLACE(0, AX); PLACE(1, BX); PLACE(2, CX); PLACE(3, DX)
+	GATHER_TO(0, SI); GATHER_TO(16, SI); GATHER_TO(32, SI); GATHER_TO(48, SI)
+	GATHER_TO(64, SI); GATHER_TO(80, SI); GATHER_TO(96, SI); GATHER_TO(112, SI)
+	VPMOVZXWQ (R9), Y12
+	VPSLLQ    $63, Y12, Y12
+	VMOVDQU   firstOf2p<>(SB), Y4
+	VMOVDQU   restOf2p<>(SB), Y5
+	SWAP(0); SWAP(64); SWAP(128); SWAP(192); SWAP(256)
+	NEGATE(Y4, 0); NEGATE(Y5, 64); NEGATE(Y5, 128); NEGATE(Y5, 192); NEGATE(Y5, 256)
+	TEMPORARIES
 	ADD_AFFINE
-	NEXT(loop)
+	ADDQ      $32, DI
+	ADDQ      $32, R12
+	ADDQ      $8, R9
+	DECQ      R8
+	JNZ       half
+	LEAQ      -64(R12), DI
+	ADDQ      $(1536-64), R12
+	DECQ      R14
+	JNZ       loop
 	RETURN

@@ -36,6 +36,7 @@ package verify
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -55,7 +56,7 @@ type engine interface {
 	// named later. The first is B, and those before firstR are likely to come again.
 	decode(encodings [][32]byte, firstR int, onCurve []bool)
 	// vanishes reports whether 8 times the sum of all the terms is zero. The scalars
-	// of the short ones are below 2^weightBits. No point is in two terms.
+	// of the short ones are below 2^weightBits.
 	vanishes(short, long []term) bool
 	// each sets the verdict of each signature by condition 3.
 	each(signatures []signature, verdicts []bool)
@@ -85,8 +86,10 @@ type Batch struct {
 	verdicts []bool
 	waiting  []signature
 	text     []byte
-	points   [][32]byte // B, each key once, and during a check every R
-	keys     map[[32]byte]int
+	points   [][32]byte // B, the keys, and during a check every R
+	// places guesses where a key is among the points, by its first bytes. A key whose guess
+	// another has spoilt gets a second point, which costs only a term.
+	places [1 << 14]uint16
 
 	// Scratch space, kept so that a check allocates nothing.
 	inputs      [][]byte
@@ -101,7 +104,7 @@ type Batch struct {
 func NewBatch() *Batch { return newBatch(newEngine()) }
 
 func newBatch(e engine) *Batch {
-	return &Batch{engine: e, points: [][32]byte{basePoint}, keys: map[[32]byte]int{}}
+	return &Batch{engine: e, points: [][32]byte{basePoint}}
 }
 
 // Add puts a copy of a signature in the batch.
@@ -110,16 +113,15 @@ func (b *Batch) Add(key *[32]byte, message []byte, sig *[64]byte) {
 	if !wellFormed(sig) {
 		return
 	}
-	point, known := b.keys[*key]
-	if !known {
+	place := &b.places[int(binary.LittleEndian.Uint16(key[:]))%len(b.places)]
+	if point := int(*place); point == 0 || point >= len(b.points) || b.points[point] != *key {
 		if !wellFormedKey(key) {
 			return
 		}
-		point = len(b.points)
-		b.keys[*key], b.points = point, append(b.points, *key)
+		*place, b.points = uint16(len(b.points)), append(b.points, *key)
 	}
 	b.text = appendSigned(b.text, key, message, sig)
-	b.waiting = append(b.waiting, signature{place: len(b.verdicts) - 1, end: len(b.text), key: point, s: [32]byte(sig[32:])})
+	b.waiting = append(b.waiting, signature{place: len(b.verdicts) - 1, end: len(b.text), key: int(*place), s: [32]byte(sig[32:])})
 	if len(b.waiting) == maxWaiting {
 		b.check()
 	}
@@ -148,7 +150,6 @@ func (b *Batch) check() {
 	b.engine.decode(b.points, firstR, b.onCurve)
 	b.judge(slices.DeleteFunc(b.waiting, func(s signature) bool { return !b.onCurve[s.key] || !b.onCurve[s.r] }))
 	b.waiting, b.text, b.points = b.waiting[:0], b.text[:0], b.points[:1]
-	clear(b.keys)
 }
 
 // prepare sets each signature's r, k and z.
@@ -251,7 +252,8 @@ func appendSigned(text []byte, key *[32]byte, message []byte, sig *[64]byte) []b
 
 // canonical reports whether y is below p, and the sign is clear if x is zero.
 func canonical(encoding *[32]byte) bool {
-	return (*curve.CompressedEdwardsY)(encoding).IsCanonicalVartime()
+	// All that are not have a y within 19 of 0 or p, whose second word is all zeros or all ones.
+	return binary.LittleEndian.Uint64(encoding[8:])+1 > 1 || (*curve.CompressedEdwardsY)(encoding).IsCanonicalVartime()
 }
 
 var basePoint = [32]byte(*curve.ED25519_BASEPOINT_COMPRESSED)

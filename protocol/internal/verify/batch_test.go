@@ -118,13 +118,35 @@ func (s signed) shifted(by *big.Int) signed {
 // Zipf's law, and the rest by keys that do not come again.
 func crowd(count int) []signed {
 	random := rand.New(rand.NewPCG(1, 2))
-	makers, cases := rand.NewZipf(random, 1.1, 1, 239), make([]signed, count)
-	for i := range cases {
-		account := uint64(1<<20 + i)
+	makers := rand.NewZipf(random, 1.1, 1, 239)
+	return signedBy(random, count, func(i int) uint64 {
 		if random.Float64() < 0.86 {
-			account = 8*makers.Uint64() + random.Uint64N(8)
+			return 8*makers.Uint64() + random.Uint64N(8)
 		}
-		key, message := ed25519.NewKeyFromSeed(binary.LittleEndian.AppendUint64(make([]byte, 24), account)), randomBytes(random, 80)
+		return uint64(1<<20 + i)
+	})
+}
+
+// retail signs as the retail burst does: a fifth by the makers, 15% by keys that
+// do not come again, and the rest by 1,500,000 keys, by Zipf's law.
+func retail(count int) []signed {
+	random := rand.New(rand.NewPCG(1, 2))
+	makers, traders := rand.NewZipf(random, 1.1, 1, 239), rand.NewZipf(random, 1.05, 1, 1_500_000)
+	return signedBy(random, count, func(i int) uint64 {
+		switch share := random.Float64(); {
+		case share < 0.2:
+			return 8*makers.Uint64() + random.Uint64N(8)
+		case share < 0.35:
+			return uint64(1<<30 + i)
+		}
+		return 1<<20 + traders.Uint64()
+	})
+}
+
+func signedBy(random *rand.Rand, count int, account func(i int) uint64) []signed {
+	cases := make([]signed, count)
+	for i := range cases {
+		key, message := ed25519.NewKeyFromSeed(binary.LittleEndian.AppendUint64(make([]byte, 24), account(i))), randomBytes(random, 80)
 		cases[i] = signed{[32]byte(key[32:]), [64]byte(ed25519.Sign(key, message)), message, true}
 	}
 	return cases
@@ -142,6 +164,18 @@ func oddEncodings() [][32]byte {
 		all = append(all, e)
 	}
 	return all
+}
+
+func TestCanonicalIsTheLibrarys(t *testing.T) {
+	for _, odd := range oddEncodings() {
+		for bit := range 257 { // the last changes nothing
+			e := odd
+			e[bit/8%32] ^= byte(1-bit/256) << (bit % 8)
+			if canonical(&e) != (*curve.CompressedEdwardsY)(&e).IsCanonicalVartime() {
+				t.Fatalf("%x", e)
+			}
+		}
+	}
 }
 
 // crafted returns cases on which verifiers are known to differ.

@@ -35,6 +35,12 @@ func BenchmarkCrowd(b *testing.B) {
 	}
 }
 
+// Run it with -benchtime 480x, which is one pass. On a second, every key would be known.
+func BenchmarkRetail(b *testing.B) {
+	const size = 1 << 10
+	measure(b, NewBatch(), retail(480*size), size)
+}
+
 func BenchmarkBadSignatures(b *testing.B) {
 	for _, oneIn := range []int{256, 1} {
 		all := slices.Clone(traffic()[:1<<13])

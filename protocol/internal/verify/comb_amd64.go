@@ -19,10 +19,11 @@ func newComb(encoding *[32]byte) *comb {
 		return nil
 	}
 	l.load(&l.result, &[8]int{})
-	for lane := range 8 {
-		l.sum.take(&l.result, lane)
+	for lane := range l.rows {
+		l.rows[lane].take(&l.result, lane)
 		double(&l.result, 32)
 	}
+	gather(&l.sum, rowsOf(&l.rows))
 	c := new(comb)
 	for i := range c {
 		l.tabulate(c[i][:], &l.sum)

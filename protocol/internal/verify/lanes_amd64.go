@@ -40,7 +40,7 @@ func (b *bySize) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 // lanes is the engine that works on eight values at once.
 type lanes struct {
 	*scratch
-	points []affine // each decoded point and its negative, and then a spare pair with any value
+	points []affine
 	keys   keyCache
 	summer
 }
@@ -50,6 +50,7 @@ type scratch struct {
 	decoder
 	hasher
 	p, running, sum, result point8
+	trail                   [stride]point8
 	rows                    [8]row
 	multiples               [17][8]row
 }
@@ -61,7 +62,7 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 	if c.slots == nil && firstR >= leastKeysToCache {
 		c.slots = new([cachedKeys]decodedKey)
 	}
-	l.points, c.unknown, c.places = resize(l.points, 2*len(encodings)+2), c.unknown[:0], c.places[:0]
+	l.points, c.unknown, c.places = resize(l.points, len(encodings)), c.unknown[:0], c.places[:0]
 	c.warm(encodings[:firstR])
 	for i := range encodings {
 		var known *affine
@@ -69,8 +70,7 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 			known = c.find(&encodings[i])
 		}
 		if onCurve[i] = known != nil; known != nil {
-			l.points[2*i] = *known
-			l.points[2*i+1].setNegative(known)
+			l.points[i] = *known
 		} else {
 			c.unknown, c.places = append(c.unknown, encodings[i]), append(c.places, i)
 		}
@@ -80,9 +80,8 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 		to := min(from+len(valid), len(c.unknown))
 		l.decoder.decode(c.unknown[from:to], valid[:])
 		for at, i := range c.places[from:to] {
-			point := &l.points[2*i]
+			point := &l.points[i]
 			l.point(at, point)
-			l.points[2*i+1].setNegative(point)
 			if onCurve[i] = valid[at]; valid[at] && i < firstR {
 				c.offer(&encodings[i], point)
 			}
@@ -92,11 +91,13 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 
 // addPoints adds one decoded point to each lane of p, but subtracts it from those whose bits are set in negative.
 func (l *lanes) addPoints(p *point8, points *[8]int, negative uint8) {
-	var steps [2]step
+	var steps [1 + lookAhead]step
 	for lane, point := range points {
-		steps[0][lane] = uint32(2*point) + uint32(negative>>lane&1)
+		steps[0][lane] = uint16(2*point) + uint16(negative>>lane&1)
 	}
-	addAffine(p, &l.points[0], &steps)
+	addAffines(p, l.trail[:], l.points, steps[:1])
+	*p = l.trail[0]
+	p.tighten()
 }
 
 // each computes D for one signature in each lane, from the top digit down.

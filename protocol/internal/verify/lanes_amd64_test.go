@@ -35,6 +35,7 @@ func TestAVX2GivesTheSameAnswers(t *testing.T) {
 	t.Cleanup(func() { hasIFMA = true })
 	for name, test := range map[string]func(*testing.T){
 		"ArithmeticHoldsAtTheBoundsOfItsLimbs":     TestArithmeticHoldsAtTheBoundsOfItsLimbs,
+		"SumsHoldWhenDigitsAreAlike":               TestSumsHoldWhenDigitsAreAlike,
 		"DecodingMatchesTheLibrary":                TestDecodingMatchesTheLibrary,
 		"PointOperationsMatchTheLibrary":           TestPointOperationsMatchTheLibrary,
 		"SumsMatchTheLibraryAtEveryWidth":          TestSumsMatchTheLibraryAtEveryWidth,
@@ -115,16 +116,25 @@ func checkField(t *testing.T, a, b field8) {
 // checkFormulas takes any coordinates, on the curve or not, so that limbs can be extreme.
 func checkFormulas(t *testing.T, c [8]field8, lane int, negative uint8) {
 	p, q := point8{x: c[0], y: c[1], z: c[2], t: c[3]}, point8{x: c[4], y: c[5], z: c[6], t: c[7]}
-	sum, mixedSum, twice := p, p, p
+	sum, mixedSum, twice := p, []point8{p}, p
 	sum.add(&q)
-	var list [16]affine
-	var steps [2]step
+	var list [8]affine
+	var steps [1 + lookAhead]step
 	for j := range 8 {
-		list[2*j] = affine{yMinusX: c[4].get(j), yPlusX: c[5].get(j), xy2d: c[6].get(j)}
-		list[2*j+1] = affine{yMinusX: c[5].get(j), yPlusX: c[4].get(j), xy2d: c[7].get(j)}
-		steps[0][j], steps[1][j] = uint32((lane+j)%8*2+int(negative>>j&1)), math.MaxUint32
+		list[j] = affine{yMinusX: c[4].get(j), yPlusX: c[5].get(j)}
+		for i, limb := range c[6].get(j) {
+			list[j].xy2d[i] = min(limb, 2*(limbMask-18))
+		}
+		steps[0][j], steps[1][j], steps[2][j] = uint16((lane+j)%8*2+int(negative>>j&1)), math.MaxUint16, math.MaxUint16
+		// The same coordinates, in some lanes looser than any product.
+		for n, f := range []*field8{&mixedSum[0].x, &mixedSum[0].y, &mixedSum[0].z} {
+			for i, limb := range (limbs{limbMask - 18, limbMask, limbMask, limbMask, limbMask}) {
+				f[i][j] += 534 * limb * uint64((j+lane)>>n&1)
+			}
+		}
 	}
-	addAffine(&mixedSum, &list[0], &steps)
+	addAffines(&mixedSum[0], mixedSum, list[:], steps[:1])
+	mixedSum[0].tighten()
 	double(&twice, 1)
 	for j := range 8 {
 		at := func(i, lane int) *big.Int { return c[i].get(lane).value() }
@@ -141,7 +151,7 @@ func checkFormulas(t *testing.T, c [8]field8, lane int, negative uint8) {
 		}
 		added("addPoints", &sum, minus(at(5, j), at(4, j)), plus(at(5, j), at(4, j)), times(at(7, j), twoD[0].get(0).value()), at(6, j))
 		n, from := int(negative>>j&1), (lane+j)%8
-		added("addAffine", &mixedSum, at(4+n, from), at(5-n, from), at(6+n, from), big.NewInt(1))
+		added("addAffines", &mixedSum[0], at(4+n, from), at(5-n, from), times(list[from].xy2d.value(), big.NewInt(int64(1-2*n))), big.NewInt(1))
 		g, h := minus(times(x, x), times(y, y)), plus(times(x, x), times(y, y))
 		finish("double", &twice, minus(h, times(plus(x, y), plus(x, y))), plus(times(plus(z, z), z), g), g, h)
 	}
@@ -163,6 +173,32 @@ func TestArithmeticHoldsAtTheBoundsOfItsLimbs(t *testing.T) {
 		nearP.set(int(i%8), limbs{limbMask - 24 + i, limbMask, limbMask, limbMask, limbMask})
 		nearTwoP.set(int(i%8), limbs{tight - 48 + i, tight - 2, tight - 2, tight - 2, tight - 2})
 		checkField(t, nearP, nearTwoP)
+	}
+}
+
+// A chain of squarings has limbs of 52 bits, whose extremes are other numbers. Long chains start from them too.
+func TestSquaresHoldAtTheBoundsOfTheirOwnLimbs(t *testing.T) {
+	newLanes(t)
+	random := rand.New(rand.NewPCG(6, 6))
+	for round := range 2000 {
+		in, out, count := make([]field8, 1+round%3), make([]field8, 1+round%3), 1+round%4/3*round%130
+		for i := range in {
+			long := extreme(random)
+			for lane := range 8 {
+				n := big.NewInt(int64(long[4][lane] >> (4 + round%2)))
+				for limb := 3; limb >= 0; limb-- {
+					n.Add(n.Lsh(n, 52), big.NewInt(int64(long[limb][lane])))
+				}
+				low := bytesOf(n)
+				in[i].set(lane, limbsOf(&low))
+				in[i][4][lane] += uint64(n.Bit(255)) << 51
+			}
+		}
+		square(out, in, count)
+		for i := range 8 * len(in) {
+			x := in[i/8].get(i % 8).value()
+			expectLane(t, "square", &out[i/8], i%8, x.Exp(x, new(big.Int).Lsh(big.NewInt(1), uint(count)), prime))
+		}
 	}
 }
 
@@ -323,6 +359,32 @@ func TestSumsMatchTheLibraryAtEveryWidth(t *testing.T) {
 		terms[random.IntN(len(terms)-1)].scalar[random.IntN(15)] ^= 1 << random.IntN(8)
 		if l.vanishesBy(width, terms[:shorts], terms[shorts:]) {
 			t.Fatalf("round %d: a changed sum vanishes", round)
+		}
+	}
+}
+
+// Chance spreads digits evenly. Here a lane has them all in one size, or in none, up to the most terms that a batch can have.
+func TestSumsHoldWhenDigitsAreAlike(t *testing.T) {
+	l, random := newLanes(t), rand.New(rand.NewPCG(7, 7))
+	point := mixed(randomScalar(random), 3)
+	for _, count := range []int{1, stride - 1, stride, stride + 1, 300, 2 * maxWaiting} {
+		encodings, terms := slices.Repeat([][32]byte{encode(point)}, count+1), make([]term, count+1)
+		for round, fill := range []byte{0, 1, 0x7f, 0x80, 0xff, 0x55} {
+			value := [32]byte(slices.Repeat([]byte{fill}, 32))
+			value[31] &= 0x0f
+			for i := range count {
+				terms[i] = term{i, value}
+			}
+			s := scalarOf(&value)
+			sum := curve.NewEdwardsPoint().Mul(point, s.Mul(&s, scalar.NewFromUint64(uint64(count))))
+			terms[count], encodings[count] = term{count, [32]byte{1}}, encode(sum.Neg(sum))
+			l.decode(encodings, 0, make([]bool, count+1))
+			if !l.vanishesBy(8-round%2, nil, terms) {
+				t.Fatalf("%d terms of %#x do not vanish", count, fill)
+			}
+			if terms[count-1].scalar[round]++; l.vanishesBy(8-round%2, nil, terms) {
+				t.Fatalf("%d terms of %#x vanish when one has changed", count, fill)
+			}
 		}
 	}
 }

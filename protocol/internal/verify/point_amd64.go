@@ -1,6 +1,9 @@
 package verify
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 // point8 is eight points in extended coordinates: x = X/Z, y = Y/Z and xy = T/Z.
 // The formulas are those of RFC 8032, section 5.1.4. They are complete: they hold
@@ -13,26 +16,23 @@ type point8 struct {
 // row is one lane of a point8.
 type row [24]uint64
 
-// affine is a decoded point, ready to be added. It fills two cache lines.
+// affine is a decoded point, ready to be added. It fills two cache lines. The limbs of xy2d are
+// as mul leaves them, below those of 2p, so that it can be negated.
 type affine struct {
 	yMinusX, yPlusX, xy2d limbs
 	_                     uint64
 }
 
-// step names an affine for each lane, by its place in a list.
-type step [8]uint32
+// step names an affine for each lane: twice its place in a list, plus one to subtract it.
+type step [8]uint16
+
+// lookAhead is how many steps addAffines reads past its last. They may hold anything.
+const lookAhead = 2
 
 var (
 	identity     = point8{y: one[0], z: one[0]}
 	identityRows = [8]row(slices.Repeat([]row{{5: 1, 10: 1}}, 8))
 )
-
-// setNegative needs an xy2d as mul leaves it, whose limbs are below those of 2p.
-func (a *affine) setNegative(of *affine) {
-	const first, rest = 2 * (limbMask - 18), 2 * limbMask
-	t := &of.xy2d
-	a.yMinusX, a.yPlusX, a.xy2d = of.yPlusX, of.yMinusX, limbs{first - t[0], rest - t[1], rest - t[2], rest - t[3], rest - t[4]}
-}
 
 // gather loads each lane of p from its row.
 func gather(p *point8, rows *[8]*row) {
@@ -61,14 +61,20 @@ func addPoints(p, q *point8, twoD *field8) {
 	}
 }
 
-// addAffine adds to p the points of a list that the first step names. It has those of the second
-// fetched into the cache, and they need not exist.
-func addAffine(p *point8, list *affine, steps *[2]step) {
+// addAffines takes at least one step from a point, and sets the trail to the sum after each. The point may be
+// in the trail. X, Y and Z may be loose, and are so in the trail, so any other use needs tighten.
+func addAffines(from *point8, trail []point8, list []affine, steps []step) {
+	_, _ = trail[len(steps)-1], steps[:len(steps)+lookAhead]
 	if hasIFMA {
-		addAffineIFMA(p, list, steps)
+		addAffinesIFMA(from, &trail[0], &list[0], steps)
 	} else {
-		addAffineAVX2(p, list, steps)
+		addAffinesAVX2(from, &trail[0], &list[0], steps)
 	}
+}
+
+func (p *point8) tighten() {
+	xyz := unsafe.Slice(&p.x, 3)
+	add(xyz, xyz, zero[:])
 }
 
 // double doubles p the given number of times, which must be at least one.
@@ -82,12 +88,13 @@ func double(p *point8, times int) {
 
 func (p *point8) add(q *point8) { addPoints(p, q, &twoD[0]) }
 
-// take copies one lane of q.
-func (p *point8) take(q *point8, lane int) {
+// take copies one lane of p.
+func (r *row) take(p *point8, lane int) {
 	lane &= 7
-	for i := range p.x {
-		p.x[i][lane], p.y[i][lane], p.z[i][lane], p.t[i][lane] = q.x[i][lane], q.y[i][lane], q.z[i][lane], q.t[i][lane]
-	}
+	r[0], r[1], r[2], r[3], r[4] = p.x[0][lane], p.x[1][lane], p.x[2][lane], p.x[3][lane], p.x[4][lane]
+	r[5], r[6], r[7], r[8], r[9] = p.y[0][lane], p.y[1][lane], p.y[2][lane], p.y[3][lane], p.y[4][lane]
+	r[10], r[11], r[12], r[13], r[14] = p.z[0][lane], p.z[1][lane], p.z[2][lane], p.z[3][lane], p.z[4][lane]
+	r[15], r[16], r[17], r[18], r[19] = p.t[0][lane], p.t[1][lane], p.t[2][lane], p.t[3][lane], p.t[4][lane]
 }
 
 // smallLanes returns a bit for each lane whose point is of small order. It spoils p.

@@ -1,6 +1,10 @@
 package verify
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
 
 // summer is the scratch space for a sum of many terms, by Pippenger's method with one digit of the scalars in each lane.
 //
@@ -8,18 +12,29 @@ import "math"
 // its sum holds every point whose digit is at least that large. So adding those sums gives each point as often as its digit says.
 type summer struct {
 	digits []digits // by term
-	// Each lane has a list for each size, of places in lanes.points. No point is in two terms.
-	first   [8][256]uint16
-	next    [][8]uint16 // by point
-	passed  []mark
-	atLeast []point8 // by size
+	groups []group  // likewise
+	// ends counts each lane's digits by size, and then says where their steps end.
+	ends    [8][256]uint16
+	steps   []step
+	marks   []mark   // in the order of their strides
+	marked  []uint16 // by stride, where its marks end
+	atLeast [][8]row // by size
 }
 
-// mark is a size that a lane has passed.
-type mark struct{ lane, size uint8 }
+// group is eight digits of a term: their sizes, and what the even lanes and then the odd ones put in a step.
+type group struct {
+	sizes  [8]uint8
+	places [16]byte
+}
 
-// nowhere ends a list. It is past the places of B, of each signature's key and R, and of the spare point.
-const nowhere, _ = math.MaxUint16, uint(math.MaxUint16 - 2*(2*maxWaiting+2))
+// mark is a size that a lane has passed, and where in the trail.
+type mark struct{ lane, size, slot uint8 }
+
+// stride is how many steps are taken at once. Their trail must stay in the nearest cache.
+const stride = 8
+
+// A step has room for B, and for each signature's key and R.
+const _ = uint(math.MaxUint16 - 2*(2*maxWaiting+1))
 
 func (l *lanes) vanishes(short, long []term) bool {
 	return l.vanishesBy(bestWidth(len(short), len(long)), short, long)
@@ -47,21 +62,23 @@ func (l *lanes) vanishesBy(width int, short, long []term) bool {
 	for i := range short {
 		l.digits[len(long)+i].set(&short[i].scalar, width)
 	}
-	l.next, l.atLeast = resize(l.next, len(l.points)/2), resize(l.atLeast, 1<<(width-1)+1)
+	l.atLeast = resize(l.atLeast, 1<<(width-1)+1)
 	l.result = identity
 	for g := groups(scalarBits, width) - 1; g >= 0; g-- {
-		for lane := range l.first {
-			for size := range l.atLeast {
-				l.first[lane][size] = nowhere
-			}
+		l.groups = l.groups[:0]
+		for lane := range l.ends {
+			clear(l.ends[lane][:len(l.atLeast)+1])
 		}
-		l.list(long, l.digits, g, width)
+		l.count(long, l.digits, g, width)
 		if g < groups(weightBits, width) {
-			l.list(short, l.digits[len(long):], g, width)
+			l.count(short, l.digits[len(long):], g, width)
 		}
+		l.sort()
 		l.walk()
 		for size := 1; size < len(l.atLeast); size++ {
-			l.result.add(&l.atLeast[size])
+			gather(&l.p, rowsOf(&l.atLeast[size]))
+			l.p.tighten()
+			l.result.add(&l.p)
 		}
 		if g > 0 {
 			double(&l.result, 8*width)
@@ -71,53 +88,92 @@ func (l *lanes) vanishesBy(width int, short, long []term) bool {
 	return l.result.smallLanes()&1 == 1
 }
 
-// list puts each term's point, or its negative, in the list for the size of its digit 8g+j, in every lane j.
-func (l *lanes) list(terms []term, digits []digits, g, width int) {
-	for i := range terms {
-		point := terms[i].point
+// count takes each term's digit 8g+j into lane j.
+func (s *summer) count(terms []term, digits []digits, g, width int) {
+	from := len(s.groups)
+	s.groups = slices.Grow(s.groups, len(terms))[:from+len(terms)]
+	all, n := s.groups[from:], &s.ends
+	for i := range all {
+		const ones = 0x0001000100010001
 		sizes, negative := digits[i].eight(g, width)
-		next, places := &l.next[point], uint16(2*point)
-		for lane := range next {
-			first := &l.first[lane][uint8(sizes)]
-			next[lane], *first = *first, places+uint16(uint8(negative))
-			sizes, negative = sizes>>8, negative>>8
-		}
+		r, place := &all[i], uint64(2*terms[i].point)*ones
+		binary.LittleEndian.PutUint64(r.sizes[:], sizes)
+		binary.LittleEndian.PutUint64(r.places[:], place+negative&ones)
+		binary.LittleEndian.PutUint64(r.places[8:], place+negative>>8&ones)
+		n[0][uint8(sizes)]++
+		n[1][uint8(sizes>>8)]++
+		n[2][uint8(sizes>>16)]++
+		n[3][uint8(sizes>>24)]++
+		n[4][uint8(sizes>>32)]++
+		n[5][uint8(sizes>>40)]++
+		n[6][uint8(sizes>>48)]++
+		n[7][uint8(sizes>>56)]++
 	}
 }
 
-// walk sets atLeast from size 1 up. It chooses each step one ahead, so that its points can be fetched meanwhile.
-func (l *lanes) walk() {
-	// A lane that has ended adds the spare point for ever.
-	spare := uint16(len(l.points) - 2)
-	var steps [2]step
-	var sizes [8]uint8
-	var places [8]uint16
-	for lane := range sizes {
-		l.next[spare/2][lane], l.first[lane][0] = spare, spare
-		sizes[lane] = uint8(len(l.atLeast) - 1)
-		places[lane] = l.first[lane][sizes[lane]]
+// sort sets the steps and the marks. No branch depends on a digit, since half of those would be guessed wrong.
+func (s *summer) sort() {
+	half, terms := len(s.atLeast)-1, len(s.groups)
+	s.steps, s.marks, s.marked = resize(s.steps, terms+lookAhead)[:terms], resize(s.marks, 8*half), resize(s.marked, (terms+stride-1)/stride+2)
+	steps, marks, marked := s.steps, s.marks, s.marked
+	clear(marked)
+	for size := half; size > 0; size-- {
+		for lane := range s.ends {
+			ends := &s.ends[lane]
+			ends[size] += ends[size+1]
+			marked[(ends[size]+stride-1)/stride+1]++
+		}
 	}
-	l.running = identity
-	next := l.next
-	for left, begun := 8*(len(l.atLeast)-1), false; left > 0; begun = true {
-		passed := l.passed[:0]
-		steps[0] = steps[1]
-		for lane := range places {
-			place := places[lane]
-			for place == nowhere {
-				passed = append(passed, mark{uint8(lane), sizes[lane]})
-				sizes[lane]--
-				place = l.first[lane][sizes[lane]]
-			}
-			steps[1][lane], places[lane] = uint32(place), next[place/2][lane]
+	for i := 1; i < len(marked); i++ {
+		marked[i] += marked[i-1]
+	}
+	for lane := range s.ends {
+		for size := half; size > 0; size-- {
+			end := s.ends[lane][size] + stride - 1
+			marks[marked[end/stride]] = mark{uint8(lane), uint8(size), uint8(end % stride)}
+			marked[end/stride]++
 		}
-		if begun {
-			addAffine(&l.running, &l.points[0], &steps)
+	}
+	for lane := range s.ends {
+		s.ends[lane][0] = uint16(terms)
+	}
+	deal(steps, s.groups, &s.ends)
+}
+
+// deal fills each size's steps from their end.
+func deal(steps []step, all []group, ends *[8][256]uint16) {
+	for i := range all {
+		r := &all[i]
+		put := func(lane, at int) {
+			end := &ends[lane][r.sizes[lane]]
+			*end--
+			steps[*end][lane] = binary.LittleEndian.Uint16(r.places[at:])
 		}
-		for _, m := range passed {
-			l.atLeast[m.size].take(&l.running, int(m.lane))
+		put(0, 0)
+		put(1, 8)
+		put(2, 2)
+		put(3, 10)
+		put(4, 4)
+		put(5, 12)
+		put(6, 6)
+		put(7, 14)
+	}
+}
+
+// walk sets atLeast from size 1 up.
+func (l *lanes) walk() {
+	last, steps, done := &l.trail[stride-1], l.steps, uint16(0)
+	*last = identity
+	for _, end := range l.marked {
+		for _, m := range l.marks[done:end] {
+			l.atLeast[m.size][m.lane].take(&l.trail[m.slot], int(m.lane))
 		}
-		l.passed, left = passed, left-len(passed)
+		if done = end; len(steps) == 0 {
+			return
+		}
+		count := min(stride, len(steps))
+		addAffines(last, l.trail[:], l.points, steps[:count])
+		steps = steps[count:]
 	}
 }
 
