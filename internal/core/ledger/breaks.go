@@ -40,7 +40,7 @@ func (o *Orderer) watch(names []order.Name) {
 	w := &o.breaks
 	at := -w.untilSample
 	w.untilSample += sampleStride
-	if names[at-1] != noName && names[at] != noName && len(w.watched) < maxWatched {
+	if names[at-1] != done && names[at] != done && len(w.watched) < maxWatched {
 		w.watched = append(w.watched, neighbours{first: names[at-1], second: names[at]})
 	}
 }

@@ -59,6 +59,35 @@ var crowds = []crowd{
 	{name: "scramble5-loss0.01", faulty: 5, lie: scrambled, loss: 0.0001},
 }
 
+// slowCrowds are the retail burst, with the lanes of machines that fall behind in it.
+var slowCrowds = []crowd{
+	{name: "healthy"},
+	{name: "dead5", faulty: 5},
+	{name: "late1-3s", slow: slowness{lanes: 1, wait: 3 * second}},
+	{name: "late3-200ms", slow: slowness{lanes: 3, wait: 200 * ms, lag: 100 * ms}},
+	{name: "late5-1s", slow: slowness{lanes: 5, wait: second, lag: 300 * ms}},
+	{name: "late10-1s", slow: slowness{lanes: 10, wait: second, lag: 300 * ms}},
+	{name: "lag5-1s", slow: slowness{lanes: 5, lag: 1200 * ms}},
+	{name: "part5", slow: slowness{lanes: 5, refused: 0.5}},
+	{name: "relays3-1s", slow: slowness{lanes: 3, wait: 100 * ms, refused: 0.5, relay: second}},
+	{name: "relays6-500ms", slow: slowness{lanes: 6, wait: 300 * ms, refused: 0.5, relay: 500 * ms, lag: 300 * ms}},
+	{name: "relays10-1s", slow: slowness{lanes: 10, wait: 300 * ms, refused: 0.3, relay: second, lag: 300 * ms}},
+	{name: "dead5-late1-1s", faulty: 5, slow: slowness{lanes: 1, wait: second, lag: 300 * ms}},
+	{name: "dead5-relays1", faulty: 5, slow: slowness{lanes: 1, wait: 300 * ms, refused: 0.5, relay: 500 * ms, lag: 300 * ms}},
+	{name: "reverse5", faulty: 5, lie: reversing, inTurn: true},
+	{name: "scatter5", faulty: 5, lie: scattered, inTurn: true},
+}
+
+// BenchmarkRetail is BenchmarkCrowd with half of the calls single, on merged sessions or with each client on its own.
+func BenchmarkRetail(b *testing.B) {
+	for _, c := range slowCrowds {
+		c.lanes, c.rate, c.retail, c.regulars, c.spread, c.apart, c.loss = 21, 400e3, 0.42, 0.5, 20*ms, true, 0.0001
+		b.Run("apart/"+c.name, func(b *testing.B) { benchmarkCrowd(b, c) })
+		c.sessions = 4
+		b.Run("sessions/"+c.name, func(b *testing.B) { benchmarkCrowd(b, c) })
+	}
+}
+
 // hugePages gives the heap those of a node. A miss costs far more without them.
 var hugePages = sync.OnceFunc(func() { tune.DoorHeap(16 << 30) })
 
@@ -91,7 +120,7 @@ func BenchmarkCrowd(b *testing.B) {
 }
 
 func benchmarkCrowd(b *testing.B, c crowd) {
-	const length, warmUp = 3400 * ms, 1400 * ms
+	length, warmUp := 3400*ms+c.slow.lag+c.slow.relay, 1400*ms
 	hugePages()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"tidewater/internal/core/lane"
-	"tidewater/internal/core/order"
 	"tidewater/protocol"
 )
 
@@ -24,10 +23,9 @@ func (o *Orderer) readFirstEdition(segments [][]*lane.Segment, out *Ordered) {
 				c.entry, c.tx = c.entry+1, 0
 				continue
 			}
-			tx, at := entry.Run.Txs[c.tx], entry.Stamp+protocol.Stamp(c.tx)
-			if slot := o.admit(lane, tx, at, nil, o.rule.Lonely(lane) >= o.config.maxLonely, out).slot; slot != order.NoSlot {
-				o.rule.Report(lane, slot, at)
-			}
+			var s sight
+			s.read(o.naming, entry.Run.Txs[c.tx])
+			o.admit(lane, &s, entry.Stamp+protocol.Stamp(c.tx), o.rule.Lonely(lane) >= o.config.maxLonely, out)
 			c.tx, left = c.tx+1, left-1
 		}
 	})

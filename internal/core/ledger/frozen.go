@@ -60,11 +60,7 @@ func (z *Frozen) encode(naming Naming) (snapshot, signatures []byte) {
 			simd.Touch(&z.Refs[i])
 		}
 		pool.WarmTxs(txs[:len(part)])
-		for at, i := range part {
-			if naming.ByID(z.Refs[i]) {
-				warmHeader(txs[at])
-			}
-		}
+		warmHeaders(txs[:len(part)])
 		for at, i := range part {
 			switch tx := txs[at]; {
 			case !naming.ByID(z.Refs[i]):

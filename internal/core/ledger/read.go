@@ -12,8 +12,8 @@ import (
 	"tidewater/protocol"
 )
 
-// Reading waits for memory, not for arithmetic: each entry leads to a run, an entry of the order
-// and a row. So a batch of entries goes through one loop for each, and each is loaded ahead.
+// Reading waits for memory, not for arithmetic: each entry leads to a note and a slot of the order,
+// and a new one to its run, its unit and its header. So a batch of entries goes through one loop for each, and each is loaded ahead.
 
 // readSpan is the most entries in a batch.
 const readSpan = math.MaxUint8 + 1
@@ -26,16 +26,20 @@ type reading struct {
 	notes
 	unread   lane.Entries            // of the segment in hand, from the batch's first
 	listings [readSpan]order.Listing // one for each of the batch's entries, which holds a place if its note does not stand for it
-	strange  []int                   // the entries that have no note
-	several  []int                   // those whose notes are of several transactions
-	sights   []sight                 // of the strangers' transactions, in order
-	guesses  []order.Name            // of the slots that those will find
+	unnamed  [readSpan]uint8         // the entries that hold places
+	strange  []stranger
+	sights   []sight      // of the strangers' transactions, in order
+	guesses  []order.Slot // that those will find
 
-	admitted []order.Name      // of the run that is being admitted
-	singles  []order.Listing   // of the run that is being listed one by one
-	ignored  map[*pool.Tx]bool // in this block
-	early    []int             // the entries whose listings were out of turn
+	admitted   []order.Name // of the run that is being admitted
+	unforeseen []sight
+	singles    [1 << countBits]order.Listing // of the run that is being listed one by one
+	ignored    map[*pool.Tx]bool             // in this block
+	early      []int                         // the entries whose listings were out of turn
 }
+
+// A stranger is an entry that has no note.
+type stranger struct{ entry, txs int }
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -54,6 +58,8 @@ func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
 		c.entry += o.readBatch(lane, o.unread.Reports(), out)
 	})
 	o.unread = lane.Entries{}
+	clear(o.sights[:cap(o.sights)]) // or they would keep their units alive
+	clear(o.unforeseen[:cap(o.unforeseen)])
 }
 
 // interleave lets the lane whose next stamp is lowest read on, until all are read. Lanes at one site
@@ -95,189 +101,200 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 // readBatch reports some of the first entries, and returns how many.
 func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
-	o.rule.WarmListings(o.listings[:len(entries)])
 	if len(o.strange) > 0 {
 		entries = entries[:o.warmStrangers(len(entries))]
 	}
 	listings := o.listings[:len(entries)]
 	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
-	for _, i := range o.several {
-		if i >= len(entries) {
-			break
-		}
-		note := o.noteOf(entries[i].Number)
-		if o.sample(note); listings[i].Count == 0 {
-			o.rule.Warm(o.namesOf(note))
-		}
-	}
 
 	strange, sights := o.strange, o.sights
 	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
-		switch entry, note := &entries[i], o.noteOf(entries[i].Number); {
-		case listings[i].Count == 1:
+		switch {
+		case listings[i].Name != noName:
 			o.early = append(o.early, i)
-		case len(strange) > 0 && strange[0] == i:
-			strange, sights = strange[1:], o.admitRun(lane, o.unread.At(i), sights, out)
-		case note != nil && note.first == noName:
-		case note == nil || !note.isSeveral() || entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
-			o.admitRun(lane, o.unread.At(i), nil, out)
+		case len(strange) > 0 && strange[0].entry == i:
+			o.admitRun(lane, entries[i], sights[:strange[0].txs], out)
+			strange, sights = strange[1:], sights[strange[0].txs:]
 		default:
-			o.listEach(lane, entry.Stamp, note)
+			o.readNoted(lane, i, out)
 		}
 	}
 	o.skipEarly(lane, out)
-	for _, i := range o.strange {
-		if note := o.noteOf(entries[i].Number); note != nil && note.isSeveral() {
-			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
-				note.after |= whole
-			}
-		}
-	}
 	return len(entries)
 }
 
-// drawListings makes the entries' listings from their notes, and collects those that need more. It returns
+// drawListings makes the entries' listings from their notes, and collects the strangers. It returns
 // the number of entries that make a batch of a size to fit the cache.
 func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) int {
 	simd.TouchRing(o.ring, entries, unsafe.Offsetof(lane.Report{}.Number))
-	o.strange, o.several = o.strange[:0], o.several[:0]
+	o.strange = o.strange[:0]
 	work := 0
-	for i := o.drawSingles(entries, 0, frontier); i < len(entries); i = o.drawSingles(entries, i+1, frontier) {
-		l, note := &o.listings[i], o.noteOf(entries[i].Number)
-		switch l.Count, l.After = 0, noName; {
+	for _, i := range o.drawSingles(entries, frontier) {
+		switch note, _ := o.noteOf(entries[i].Number); {
 		case note == nil:
-			l.Name, l.After, o.strange = noName, noName, append(o.strange, i)
-		case l.At <= frontier || l.At < note.earliest || note.first == noName:
-		case note.after&whole != 0:
-			l.Count, o.several = int32(countOf(note)), append(o.several, i)
-		default:
-			o.several = append(o.several, i)
+			o.strange = append(o.strange, stranger{entry: int(i)})
+		case note.isSeveral():
 			simd.Touch(&o.namesOf(note)[0])
 			if work += countOf(note); work >= batchWork {
-				entries = entries[:i+1]
+				return int(i) + 1
 			}
 		}
 	}
 	return len(entries)
 }
 
-// drawSingles makes listings from index i on, up to and including the first that is not a timely one
-// of a single pending transaction, and returns its index.
-func (o *Orderer) drawSingles(entries []lane.Report, i int, frontier protocol.Stamp) int {
-	for ring := o.ring; i < len(entries); i++ {
-		entry, l := &entries[i], &o.listings[uint8(i)]
-		at, note := entry.Stamp, &ring[entry.Number&uint64(len(ring)-1)]
-		l.At, l.Name, l.After, l.Count = at, note.first, note.after, 1
-		if note.number != entry.Number || note.isSeveral() || at <= frontier || at < note.earliest || note.first == noName {
-			break
+// drawSingles makes the listings of timely entries of single transactions that have notes. It gives the others
+// placeholders, and returns their indexes.
+func (o *Orderer) drawSingles(entries []lane.Report, frontier protocol.Stamp) []uint8 {
+	ring, pages, others := o.ring, o.pages, 0
+	listings := o.listings[:len(entries)]
+	for i := range listings {
+		number, at, l := entries[i].Number, entries[i].Stamp, &listings[i]
+		place := number & uint64(len(ring)-1)
+		page, note := &pages[place/pageNotes], &ring[place]
+		l.At, l.Name, l.After = at, note.name, note.after
+		if page.number != number/pageNotes || at < page.earliest || at <= frontier || l.Name == noName {
+			l.Name, o.unnamed[uint8(others)] = noName, uint8(i)
+			others++
 		}
 	}
-	return i
+	return o.unnamed[:others]
 }
 
-// warmStrangers loads the transactions of runs that have no note, and all that their searches will meet.
+// readNoted reports an entry that had a note, but no listing.
+func (o *Orderer) readNoted(lane, i int, out *Ordered) {
+	entry := o.unread.Reports()[i]
+	switch note, earliest := o.noteOf(entry.Number); {
+	case note != nil && note.name == done:
+	case note == nil || !note.isSeveral() || entry.Stamp <= o.frontiers[lane] || entry.Stamp < earliest:
+		o.admitRun(lane, entry, o.sightsOf(o.unread.Run(i)), out)
+	default:
+		o.sample(note)
+		o.listEach(lane, entry.Stamp, note)
+	}
+}
+
+// warmStrangers makes the sights of runs that have no note, and loads all that their searches will meet.
 // It returns how many of the batch's entries to keep, for that to fit the cache.
 func (o *Orderer) warmStrangers(kept int) int {
 	// These are on the stack, where the collector need not watch each pointer that is stored.
 	var runRoom [readSpan]*pool.Run
 	var txRoom [readSpan]*pool.Tx
 	runs, txs := runRoom[:len(o.strange)], txRoom[:0]
-	for at, i := range o.strange {
-		runs[at] = o.unread.Run(i)
+	for at, s := range o.strange {
+		runs[at] = o.unread.Run(s.entry)
 	}
 	// The only transaction of a run lies right after it.
-	for offset := uintptr(0); offset < unsafe.Sizeof(pool.Run{})+unsafe.Sizeof(pool.Tx{}); offset += 64 {
+	for offset := unsafe.Offsetof(pool.Run{}.Txs); offset < unsafe.Sizeof(pool.Run{})+unsafe.Sizeof(pool.Tx{}); offset += 64 {
 		simd.TouchPointed(runs, 0, offset)
 	}
 	for at, run := range runs {
-		if txs = append(txs, run.Txs...); len(txs) >= batchWork {
-			o.strange, kept = o.strange[:at+1], o.strange[at]+1
+		if o.strange[at].txs = len(run.Txs); len(run.Txs) == 1 {
+			txs = append(txs, run.Txs[0])
+		} else if txs = append(txs, run.Txs...); len(txs) >= batchWork {
+			o.strange, kept = o.strange[:at+1], o.strange[at].entry+1
 			break
 		}
 	}
 	pool.WarmTxs(txs)
+	warmHeaders(txs)
 	o.sights, o.guesses = slices.Grow(o.sights[:0], len(txs))[:len(txs)], o.guesses[:0]
-	for _, tx := range txs {
-		warmHeader(tx)
-	}
 	var cellRoom [3 * readSpan]*uint32
 	cells := cellRoom[:0]
 	for i, tx := range txs {
 		s := &o.sights[i]
-		s.set(o.naming.Of(tx))
-		cells = append(cells, o.pending.firstCell(s.hash), o.ordered.firstCell(&s.place))
-		if s.read(tx); s.linked {
+		s.read(o.naming, tx)
+		if cells = append(cells, o.pending.firstCell(s.hash), o.ordered.firstCell(&s.place)); s.linked {
 			cells = append(cells, o.pending.firstCell(s.after.hash))
 		}
 	}
 	loadEach(cells)
+	cells = cells[:0]
 	for i := range o.sights {
 		s := &o.sights[i]
 		if slot, found := o.pending.guess(s.hash); found {
-			o.guesses = append(o.guesses, order.Name(slot))
+			o.guesses = append(o.guesses, slot)
 			simd.Touch(&o.pending.held[slot])
 		}
 		if !s.linked {
 			continue
 		}
 		if slot, found := o.pending.guess(s.after.hash); found {
-			o.guesses = append(o.guesses, order.Name(slot))
+			o.guesses = append(o.guesses, slot)
 		} else {
-			simd.Touch(o.ordered.firstCell(&s.after.place))
+			cells = append(cells, o.ordered.firstCell(&s.after.place))
 		}
 	}
 	o.rule.Warm(o.guesses)
-	o.rule.WarmRefs(o.guesses)
+	loadEach(cells)
 	return kept
 }
 
-func warmHeader(tx *pool.Tx) {
-	if header := tx.Header(); header != nil {
+// warmHeaders loads those of the bundles among some units that are loaded.
+func warmHeaders(txs []*pool.Tx) {
+	var room [readSpan]*protocol.BundleHeader
+	headers := room[:0]
+	for _, tx := range txs {
+		if header := tx.Header(); header != nil {
+			headers = append(headers, header)
+		}
+	}
+	for _, header := range headers {
 		simd.Load(&header[0])
 		simd.Load(&header[len(header)/2])
 		simd.Load(&header[len(header)-4])
 	}
 }
 
-// admitRun reports a run's transactions one by one. It takes their sights, if any are given, from
-// the front, and returns the rest.
-func (o *Orderer) admitRun(lane int, entry lane.Entry, sights []sight, out *Ordered) []sight {
-	names, txs, lasts, after := o.admitted[:0], entry.Run.Txs, entry.Number != 0 && !o.config.plain, noName
-	for i, tx := range txs {
-		var s *sight
-		if len(sights) > 0 {
-			s, sights = &sights[0], sights[1:]
-		}
-		at := entry.Stamp + protocol.Stamp(i)
-		got, name := o.admit(lane, tx, at, s, false, out), noName
-		if got.slot != order.NoSlot {
-			name = o.rule.Name(got.slot)
-			o.rule.Report(lane, got.slot, at)
-		}
-		names, lasts, after = append(names, name), lasts && got.lasts, got.after
+// sightsOf returns those of a run that was not loaded ahead, until the next call.
+func (o *Orderer) sightsOf(run *pool.Run) []sight {
+	o.unforeseen = slices.Grow(o.unforeseen[:0], len(run.Txs))[:len(run.Txs)]
+	for i, tx := range run.Txs {
+		o.unforeseen[i].read(o.naming, tx)
 	}
-	if lasts {
-		o.takeNote(entry.Number, txs, names, after)
-	}
-	if cap(names) != cap(o.admitted) {
-		o.admitted = names
-	}
-	return sights
+	return o.unforeseen
 }
 
-// listEach reports the transactions of a noted run that is not one chain, or is so no longer.
-func (o *Orderer) listEach(lane int, at protocol.Stamp, note *note) {
-	note.after &^= whole
-	singles := o.singles[:0]
-	for i, name := range o.namesOf(note) {
-		if name != noName && o.rule.Holds(name) {
-			singles = append(singles, order.Listing{})
-			l := &singles[len(singles)-1]
-			l.At, l.Name, l.Count = at+protocol.Stamp(i), name, 1
+// admitRun reports a run's transactions one by one, and notes it.
+func (o *Orderer) admitRun(lane int, entry lane.Report, sights []sight, out *Ordered) {
+	lasts := entry.Number != 0 && !o.config.plain
+	if len(sights) == 1 {
+		if got := o.admit(lane, &sights[0], entry.Stamp, false, out); got.name != noName && lasts {
+			o.takeNote(entry.Number, got, o.earliestOf(&sights[0], got.name))
 		}
+		return
 	}
-	if o.singles = singles; len(singles) == 0 {
-		note.first = noName
+	names, earliest := o.admitted[:0], protocol.Stamp(0)
+	for i := range sights {
+		name := o.admit(lane, &sights[i], entry.Stamp+protocol.Stamp(i), false, out).name
+		names, lasts, earliest = append(names, name), lasts && name != noName, max(earliest, o.earliestOf(&sights[i], name)-protocol.Stamp(i))
+	}
+	if o.admitted = names; lasts {
+		o.noteSeveral(entry.Number, names, earliest)
+	}
+}
+
+// earliestOf returns the stamp from which a note may stand for a unit.
+func (o *Orderer) earliestOf(s *sight, name order.Name) protocol.Stamp {
+	if name == done {
+		return 0
+	}
+	return o.config.Genesis.Params.EarliestStamp(s.expiry)
+}
+
+// listEach reports the transactions of a noted run of several.
+func (o *Orderer) listEach(lane int, at protocol.Stamp, note *note) {
+	names := o.namesOf(note)
+	for len(names) > 0 && !o.rule.Holds(names[0]) {
+		names, at = names[1:], at+1
+	}
+	if len(names) == 0 {
+		note.name, note.after = done, noName
+		return
+	}
+	singles := o.singles[:len(names)]
+	for i, name := range names {
+		singles[i].At, singles[i].Name = at+protocol.Stamp(i), name
 	}
 	o.rule.ReportAll(lane, singles, 0)
 }

@@ -220,7 +220,7 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 		noting := newNode(t, config, s)
 		config.plain = true
 		plain := newNode(t, config, s)
-		gotDone, wantDone := map[protocol.Ref]bool{}, map[protocol.Ref]bool{}
+		gotDone, wantDone, isDone := map[protocol.Ref]bool{}, map[protocol.Ref]bool{}, map[*pool.Run]bool{}
 		for i, step := range s.steps {
 			got, _ := noting.run(step)
 			want, _ := plain.run(step)
@@ -235,11 +235,14 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 				!bytes.Equal(snapshotOf(noting.orderer), snapshotOf(plain.orderer)) {
 				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)
 			}
-		}
-		for _, run := range noting.runs {
-			if note := noting.orderer.noteOf(run.Number()); len(run.Txs) > 1 && note != nil {
-				noted[note.first == noName]++
+			for _, run := range noting.runs { // now, since a page of notes may soon give way to another
+				if note, _ := noting.orderer.noteOf(run.Number()); len(run.Txs) > 1 && note != nil {
+					isDone[run] = note.name == done
+				}
 			}
+		}
+		for _, is := range isDone {
+			noted[is]++
 		}
 		if !slices.Equal(noting.feed, plain.feed) {
 			t.Fatalf("seed %d: the feeds differ", seed)

@@ -37,7 +37,6 @@ func (o *Order) refreshIndex(end Stamp) {
 	if o.owesAll {
 		end = Missing - 1 // that rule owes all that f+1 lanes list
 	}
-	o.nursery.shrink()
 	o.ripen(end)
 	switch x := &o.index; {
 	case x.live == 0:
@@ -64,12 +63,24 @@ func (o *Order) rebase(to Stamp) bool {
 	if max(to-x.base, x.base-to) <= nearRange/2 {
 		return false
 	}
-	for id := range o.entries {
-		if e := &o.entries[id]; e.length > 0 {
-			o.setStamps(e, o.peek(entryID(id)), scale{to})
+	from := o.grid
+	x.base, o.grid.base, o.grid.far = to, to, map[int]Stamp{}
+	for number := range o.bands {
+		for s := range slotsOf(number, o.bands[number].pending) {
+			from.read(o.peeked, s)
+			for lane, at := range o.peeked {
+				o.grid.put(s, lane, at)
+			}
 		}
 	}
-	x.base = to
+	for tile := range o.nursery.wake {
+		o.nursery.wake[tile] = math.MinInt32
+	}
+	for id := range o.entries {
+		if e := &o.entries[id]; e.length > 0 {
+			o.copyHead(e)
+		}
+	}
 	return true
 }
 
@@ -94,10 +105,7 @@ func (o *Order) gatherFresh() {
 		e, codes := &o.entries[id], c.codesOf(int64(item))
 		cells := o.cells(e)
 		for lane := range codes {
-			codes[lane], cells[lane*fan] = cells[lane*fan], missingCode
-		}
-		if !e.indexed() {
-			o.nursery.free.give(int(^e.column))
+			codes[lane] = cells[lane*fan]
 		}
 		c.items, c.owed = append(c.items, int64(item)), append(c.owed, o.isOwed(e))
 	}

@@ -5,14 +5,15 @@ import "math/bits"
 // Cleared returns Settled, or just under the lowest (f+1)-th stamp of anything pending if that is
 // earlier. Of each lane it counts only stamps above the given one. Call it before the next block's reports.
 func (o *Order) Cleared(above []Stamp) Stamp {
+	o.catchUp()
+	if o.ripen(o.settled); len(o.fresh) > 0 { // the rest of entries that Drop has cut
+		o.gatherFresh()
+		o.insertFresh()
+	}
 	c := clearing{o, above, o.settled}
 	if o.index.live > 0 {
 		c.aim()
 		c.descend(o.index.top(), 0)
-	}
-	o.ripen(c.until)
-	for _, id := range o.fresh { // parts of entries that Drop has split
-		c.examine(id)
 	}
 	return c.until
 }

@@ -1,42 +1,29 @@
 package order
 
-import "slices"
-
 // Drop forgets pending transactions between two blocks, and frees their slots. They block nothing
 // from then on, and are owed no longer.
 func (o *Order) Drop(slots ...Slot) {
 	o.catchUp()
-	queued := false
 	for _, s := range slots {
-		if o.entries[s].entry != noEntry {
-			id := o.isolate(s)
+		b, bit := o.bandOf(s), bitOf(s)
+		if b.entered&bit != 0 {
+			id := o.entryOf(s)
 			e := &o.entries[id]
-			if int(e.listings) <= o.f {
-				e.lanes.count(o.lonely, -1)
-			} else if !e.indexed() {
-				queued = true
+			if o.shorten(e, int(s-e.head)); e.length == 0 {
+				o.retire(id)
+				if Slot(id) != s {
+					o.freeSlots.give(int(id))
+				}
 			}
-			o.retire(id)
 		}
+		if b.waiting&bit == 0 {
+			o.endLoneliness(int(s>>6), bit)
+		}
+		o.owed -= oneIf(b.owed&bit != 0)
+		b.waiting, b.owed = b.waiting&^bit, b.owed&^bit
 		o.freeSlot(s)
-		o.newest = NoSlot
+		o.freeSlots.give(int(s))
 	}
-	if queued {
-		gone := func(id entryID) bool { return o.entries[id].length == 0 }
-		o.fresh = slices.DeleteFunc(o.fresh, gone)
-	}
-}
-
-// isolate gives a listed transaction an entry of its own.
-func (o *Order) isolate(s Slot) entryID {
-	id := o.entries[s].entry
-	if o.entries[id].head != s {
-		id = o.split(id, o.offset(s))
-	}
-	if o.entries[id].length > 1 {
-		o.split(id, 1)
-	}
-	return id
 }
 
 // Owes reports whether the last batch is still open.

@@ -29,8 +29,8 @@ type level struct {
 	masks [][maskKinds]uint16 // by tile: the columns with such an entry at or below them
 }
 
-// index holds the ripe entries: see nursery. A leaf's column is one entry's stamps, as codes, and
-// for most entries the only copy. An inner column holds the lane-wise minima of the codes below it, so
+// index holds the ripe entries: see nursery. A leaf's column is one entry's stamps, as codes.
+// An inner column holds the lane-wise minima of the codes below it, so
 // one with too many dissenters against it has no blocker below it. An empty column has missing codes.
 //
 // Minima may lag behind removals, and the shape of the tree may differ between operators.
@@ -70,11 +70,7 @@ func (x *index) tile(depth, tile int) []int32 {
 
 // column returns the codes of a level's column. Each lane's comes fan after the last.
 func (x *index) column(depth, column int) []int32 {
-	return x.columnOf(x.levels[depth].codes, column)
-}
-
-func (x *index) columnOf(tiles []int32, column int) []int32 {
-	return tiles[column>>4*x.tileCells+column&(fan-1):][:x.tileCells-fan+1]
+	return x.levels[depth].codes[column>>4*x.tileCells+column&(fan-1):][:x.tileCells-fan+1]
 }
 
 // lower brings one lane of a column, and of those above it, down to code.
@@ -114,11 +110,12 @@ func (x *index) fillLeaf(k simd.Kernel, ids []entryID, codes [][]int32, owed uin
 // nextColumn returns where the next leaf begins.
 func (x *index) nextColumn() int {
 	if x.next%groupSize == 0 {
-		group := x.freeGroups.take(len(x.entries) / groupSize)
-		if x.next = group * groupSize; x.next == len(x.entries) {
+		group, found := x.freeGroups.take(len(x.entries) / groupSize / 8)
+		if !found {
+			group = len(x.entries) / groupSize
 			x.addGroup()
 		}
-		x.next += opened
+		x.next = group*groupSize + opened
 	}
 	return x.next &^ opened
 }

@@ -101,11 +101,11 @@ func (o *Order) rise(id entryID, by int) {
 	if e.row != nowhere {
 		shift(o.row(e.row), Stamp(by))
 	}
-	for lane := range o.n {
-		if cell := &cells[lane*fan]; e.far {
-			*cell = x.code(o.row(e.row)[lane])
-		} else if *cell != missingCode {
-			*cell += int32(by)
+	if e.far {
+		o.copyHead(e)
+	} else {
+		for cell := 0; cell < len(cells); cell += fan {
+			cells[cell] += int32(by * oneIf(cells[cell] != missingCode))
 		}
 	}
 	e.key += Stamp(by)
@@ -134,13 +134,14 @@ func (o *Order) lowestKey() Stamp {
 		}
 	}
 	for tile, wake := range o.nursery.wake {
-		waiting := o.nursery.waiting[tile]
+		waiting := o.waitingIn(tile)
 		if wake > bound || waiting == 0 {
 			continue
 		}
-		for i, code := range o.median.Of(o.kernel, o.nurseryTile(tile)) {
+		for i, code := range o.median.Of(o.kernel, o.grid.tile(tile)) {
 			if code <= bound && waiting>>i&1 != 0 {
-				lowest, bound = min(lowest, o.searcher.nth(o.peek(o.nursery.entries[tile*fan+i]), 2*o.f)), code
+				o.grid.read(o.peeked, Slot(tile*fan+i))
+				lowest, bound = min(lowest, o.kernel.Nth(o.peeked, 2*o.f)), code
 			}
 		}
 	}

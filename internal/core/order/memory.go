@@ -41,21 +41,39 @@ type freeSet struct {
 	cursor int // in words
 }
 
-// take returns a free number. If that is length, the table's present length, the table must grow.
-func (f *freeSet) take(length int) int {
+// seek moves the cursor to a word that has a free number. It begins another round only if more than spare are free.
+// If it returns false, the table must grow.
+func (f *freeSet) seek(spare int) bool {
 	for {
 		for ; f.cursor < len(f.words); f.cursor++ {
-			if word := f.words[f.cursor]; word != 0 {
-				f.words[f.cursor] &= word - 1
-				f.count--
-				return 64*f.cursor + bits.TrailingZeros64(word)
+			if f.words[f.cursor] != 0 {
+				return true
 			}
 		}
-		if f.count <= length/8 {
-			return length
+		if f.count <= spare {
+			return false
 		}
 		f.cursor = 0
 	}
+}
+
+func (f *freeSet) take(spare int) (number int, found bool) {
+	if !f.seek(spare) {
+		return 0, false
+	}
+	word := f.words[f.cursor]
+	f.words[f.cursor], f.count = word&(word-1), f.count-1
+	return 64*f.cursor + bits.TrailingZeros64(word), true
+}
+
+// takeWord takes all the free numbers of the next word that has any. It returns no bits if the table must grow.
+func (f *freeSet) takeWord(spare int) (word int, numbers uint64) {
+	if !f.seek(spare) {
+		return 0, 0
+	}
+	word, numbers = f.cursor, f.words[f.cursor]
+	f.words[word], f.count, f.cursor = 0, f.count-bits.OnesCount64(numbers), word+1
+	return word, numbers
 }
 
 func (f *freeSet) give(number int) {

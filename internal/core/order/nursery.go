@@ -8,125 +8,76 @@ import (
 	"tidewater/internal/core/order/simd"
 )
 
-// nursery holds the codes of entries that are not in the index, in tiles like its leaves. Its columns are
-// handed out in order of arrival, so a lane's reports mostly fall in few cache lines. An entry's
-// column is the complement of its place here.
+// nursery watches the waiting transactions: those that f+1 lanes list, and that have no entry.
 //
-// An entry is ripe once f+1 of its stamps are at or below the watermark. Until then it is not ready, and blocks
-// nothing that is: a ready entry has 2f+1 such stamps, and a blocker leads it in all but f of those lanes.
-// So only ripe entries are indexed. They are far fewer, and more lanes have listed them.
+// One is ripe once f+1 of its stamps are at or below the watermark. Until then it is not ready, and blocks
+// nothing that is: a ready one has 2f+1 such stamps, and a blocker leads it in all but f of those lanes.
+// So only ripe ones get entries, and are indexed. They are far fewer, and most lanes have listed them.
 type nursery struct {
-	codes   []int32
-	entries []entryID // by column, if that is waiting
-	waiting []uint16  // by tile: the columns that f+1 lanes list, and that are not in Order.fresh
-	wake    []int32   // by tile: none of those has a lower (f+1)-th lowest code
-	free    freeSet
-	low     *simd.Selector // of that code
+	wake  []int32        // by tile of the grid: no waiting column has a lower (f+1)-th lowest code
+	low   *simd.Selector // of that code
+	query []int32
 }
 
-func (o *Order) nurseryTile(tile int) []int32 {
-	return o.nursery.codes[tile*o.index.tileCells:][:o.index.tileCells]
-}
-
-// await takes an entry of the nursery that f+1 lanes list. Whatever writes its codes must lower the wake.
-func (v *nursery) await(id entryID, column int32) {
-	v.entries[^column] = id
-	v.waiting[^column>>4] |= 1 << (^column & (fan - 1))
-}
-
-// shrink forgets the tiles if all are empty, so that those of a past burst are not looked through in every block.
-func (v *nursery) shrink() {
-	if v.free.count == len(v.entries) {
-		v.codes, v.entries, v.waiting, v.wake, v.free = v.codes[:0], v.entries[:0], v.waiting[:0], v.wake[:0], freeSet{words: v.free.words[:0]}
+// lower takes a bound on the new codes of some waiting slots of a band.
+func (v *nursery) lower(band int, slots uint64, code int32) {
+	for tile := band * bandTiles; slots != 0; tile, slots = tile+1, slots>>fan {
+		if uint16(slots) != 0 {
+			v.wake[tile] = min(v.wake[tile], code)
+		}
 	}
 }
 
-// ripen adds to o.fresh every entry of the nursery with f+1 stamps at or below until, and perhaps others that have f+1.
+func (o *Order) waitingIn(tile int) uint16 { return tileOf(o.bands[tile/bandTiles].waiting, tile) }
+
+// ripen gives an entry in o.fresh to every transaction with f+1 stamps at or below until, and perhaps to others that have f+1.
 func (o *Order) ripen(until Stamp) {
-	v, reached := &o.nursery, o.index.code(until)
+	v, g := &o.nursery, &o.grid
+	reached := g.code(until)
 	woken := slices.DeleteFunc(o.wakeTiles(v.wake, reached), func(tile int32) bool {
 		v.wake[tile] = missingCode
-		return v.waiting[tile] == 0
+		return o.waitingIn(int(tile)) == 0
 	})
+	for lane := range v.query {
+		v.query[lane] = reached
+	}
+	var last *entry
 	for i, tile := range woken {
-		simd.TouchAll(o.nurseryTile(int(woken[min(i+1, len(woken)-1)])))
-		var ripe uint16
-		ripe, v.wake[tile] = reachedAmong(v.low.Of(o.kernel, o.nurseryTile(int(tile))), reached)
-		for columns := ripe & v.waiting[tile]; columns != 0; columns &= columns - 1 {
-			o.fresh = append(o.fresh, v.entries[int(tile)*fan+bits.TrailingZeros16(columns)])
+		simd.TouchAll(g.tile(int(woken[min(i+1, len(woken)-1)])))
+		var ripe [fan]uint16
+		codes, waiting := g.tile(int(tile)), o.waitingIn(int(tile))
+		if o.kernel.Scan(&ripe, codes, 1, v.query, 3*o.f); waiting&^ripe[0] != 0 {
+			_, v.wake[tile] = reachedAmong(v.low.Of(o.kernel, codes), reached)
 		}
-		v.waiting[tile] &^= ripe
-	}
-}
-
-// cells returns the codes of an entry. Each lane's comes fan after the last.
-func (o *Order) cells(e *entry) []int32 {
-	if e.indexed() {
-		return o.index.column(0, int(e.column))
-	}
-	return o.index.columnOf(o.nursery.codes, int(^e.column))
-}
-
-// enterNursery gives an entry a column in which every lane is missing.
-func (o *Order) enterNursery(e *entry) {
-	v, tileCells := &o.nursery, o.index.tileCells
-	size := len(v.codes) / o.n
-	column := v.free.take(size)
-	if column == size {
-		v.codes, v.entries = extendWith(v.codes, tileCells, missingCode), extend(v.entries, fan)
-		v.waiting, v.wake = append(v.waiting, 0), append(v.wake, missingCode)
-		for spare := column + 1; spare < column+fan; spare++ {
-			v.free.give(spare)
+		for columns := ripe[0] & waiting; columns != 0; columns &= columns - 1 {
+			last = o.enter(Slot(int(tile)*fan+bits.TrailingZeros16(columns)), last)
 		}
-		v.free.cursor = column / 64
-	}
-	e.column = ^int32(column)
-}
-
-func (o *Order) leaveNursery(e *entry) {
-	erase(o.cells(e))
-	o.nursery.waiting[^e.column>>4] &^= 1 << (^e.column & (fan - 1))
-	o.nursery.free.give(int(^e.column))
-}
-
-func erase(cells []int32) {
-	for cell := 0; cell < len(cells); cell += fan {
-		cells[cell] = missingCode
 	}
 }
 
-// setStamps writes an entry's column. It leaves the entry a row only if one of them is far.
-func (o *Order) setStamps(e *entry, stamps []Stamp, by scale) {
-	codes, cells := o.encoded, o.cells(e)
-	if e.far = by.encode(o.kernel, codes, stamps, 0); !e.far {
-		o.freeRow(e)
-	} else if e.row == nowhere {
-		e.row = o.newRow(stamps)
+// enter adds a transaction to the last fresh entry if it continues that, and otherwise to a new one. It returns the entry.
+func (o *Order) enter(s Slot, last *entry) *entry {
+	b, bit := o.bandOf(s), bitOf(s)
+	owed := b.owed&bit != 0
+	b.waiting, b.entered, b.owed = b.waiting&^bit, b.entered|bit, b.owed&^bit
+	if last != nil && last.head+Slot(last.length) == s && last.length < maxRun && last.owed == owed && o.grid.follows(s) {
+		o.ranks[s], last.length, o.owed = last.length, last.length+1, o.owed-oneIf(owed)
+		return last
 	}
-	for lane, code := range codes {
-		cells[lane*fan] = code
-	}
-	if !e.indexed() {
-		o.nursery.wake[^e.column>>4] = math.MinInt32
-	}
+	e := &o.entries[s]
+	e.key, e.row, e.column, e.head, e.length = Missing, nowhere, nowhere, s, 1
+	e.owed, e.far, e.unready, e.risen = owed, o.grid.hasFar(s), false, false
+	o.ranks[s], o.fresh = 0, append(o.fresh, entryID(s))
+	return e
 }
 
-// stamps returns an entry's row, and gives it one if it has none.
-func (o *Order) stamps(id entryID) []Stamp {
-	e := &o.entries[id]
-	if e.row == nowhere {
-		e.row = o.newRow(o.blank)
-		o.index.decode(o.row(e.row), o.cells(e))
+// shorten leaves an entry with its first keep members, and returns the rest to the nursery.
+func (o *Order) shorten(e *entry, keep int) {
+	owed := oneIf(o.isOwed(e))
+	for s := e.head + Slot(keep); s < e.head+Slot(e.length); s++ {
+		b, bit := o.bandOf(s), bitOf(s)
+		b.waiting, b.entered, b.owed, o.owed = b.waiting|bit, b.entered&^bit, b.owed|bit*uint64(owed), o.owed+owed
+		o.nursery.wake[s>>4] = math.MinInt32
 	}
-	return o.row(e.row)
-}
-
-// peek returns an entry's stamps. Unless it has a row, they last only until the next call.
-func (o *Order) peek(id entryID) []Stamp {
-	e := &o.entries[id]
-	if e.row != nowhere {
-		return o.row(e.row)
-	}
-	o.index.decode(o.peeked, o.cells(e))
-	return o.peeked
+	e.length = uint8(keep)
 }

@@ -11,19 +11,32 @@ import (
 // checkNursery finds what would leave a blocker out of the index only if some entry happened to have it.
 func (o *Order) checkNursery() error {
 	o.catchUp()
-	v := &o.nursery
-	for id := range o.entries {
-		e := &o.entries[id]
-		if e.length == 0 || e.indexed() {
+	v, owed := &o.nursery, 0
+	for s := range Slot(len(o.refs)) {
+		b, bit := o.bandOf(s), bitOf(s)
+		pending, waiting, entered := b.pending&bit != 0, b.waiting&bit != 0, b.entered&bit != 0
+		if oneIf(waiting)+oneIf(entered) != oneIf(pending && o.Listers(s) > o.f) {
+			return fmt.Errorf("a slot with %d listers is pending, waiting and entered: %t, %t, %t", o.Listers(s), pending, waiting, entered)
+		}
+		if owed += oneIf(b.owed&bit != 0); !pending {
 			continue
 		}
-		column, low := ^e.column, nthLowest(o.peek(entryID(id)), o.f+1)
-		switch waiting := v.waiting[column/fan]>>(column%fan)&1 != 0; {
-		case waiting != (low != Missing && !slices.Contains(o.fresh, entryID(id))):
-			return fmt.Errorf("an entry with %d listings is waiting: %t", e.listings, waiting)
-		case waiting && (v.entries[column] != entryID(id) || v.wake[column/fan] > o.index.code(low)):
-			return fmt.Errorf("the nursery hides an entry that ripens at %d", low)
+		stamps := o.Stamps(s, nil)
+		if low := nthLowest(stamps, o.f+1); waiting && v.wake[s/fan] > o.index.code(low) {
+			return fmt.Errorf("the nursery hides a transaction that ripens at %d", low)
 		}
+		if !entered {
+			continue
+		}
+		e := &o.entries[o.entryOf(s)]
+		want := slices.Clone(o.peek(o.entryOf(s)))
+		if shift(want, Stamp(s-e.head)); !slices.Equal(stamps, want) {
+			return fmt.Errorf("a transaction has the stamps %v, and by its entry %v", stamps, want)
+		}
+		owed += oneIf(s == e.head && o.isOwed(e))
+	}
+	if owed != o.owed {
+		return fmt.Errorf("%d are owed, and %d counted", owed, o.owed)
 	}
 	return nil
 }

@@ -73,7 +73,7 @@ func sortByKey(records, spare []keyed) (_, _ []keyed) {
 // current reports whether a record has its entry's key.
 func (o *Order) current(r keyed) bool {
 	e := &o.entries[r.id]
-	return e.key == r.key && e.length > 0 && int(e.listings) > 2*o.f
+	return e.key == r.key && e.length > 0
 }
 
 // findRoot brings the ready entry with the lowest key, and then the lowest reference, to the front

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -36,8 +37,13 @@ const (
 // in the order in which Restore will visit them.
 func (z *Frozen) AppendSnapshot(b []byte) (_ []byte, listed []int32) {
 	n := len(z.frontiers)
+	lanes, lengths, unlisted := z.sorted()
+	stamps := 0
+	for i, length := range lengths {
+		stamps += z.Listers(i) * oneIf(length > 0)
+	}
 	// A stamp takes about three bytes.
-	b = slices.Grow(b, len(z.Refs)*(1+len(protocol.Ref{}))+len(z.rows)*3+4096)
+	b = slices.Grow(b, len(z.Refs)*(1+len(protocol.Ref{}))+stamps*3+4096)
 	b = append(b, snapshotVersion, byte(n))
 	b = binary.AppendVarint(b, int64(z.debt))
 	for _, frontier := range z.frontiers {
@@ -48,27 +54,26 @@ func (z *Frozen) AppendSnapshot(b []byte) (_ []byte, listed []int32) {
 	written, listed := make([]Stamp, n), make([]int32, 0, len(z.Refs))
 	var row, last []Stamp
 	var lastLength Stamp
-	lanes, unlisted := z.sorted()
 	for _, lane := range lanes {
 		for i, next := range lane {
 			z.warm(lane[i:])
-			e := &z.entries[next.id]
-			row = z.Stamps(int(e.head), row[:0])
+			head, length := int32(next.id), int32(lengths[next.id])
+			row = z.Stamps(int(head), row[:0])
 			var flags byte
-			if e.owed {
+			if z.places[head].owed {
 				flags = flagOwed
 			}
 			if follows(row, last, lastLength) {
 				flags |= flagFollows
 			}
-			for member := e.head; member < e.head+int32(e.length); member++ {
+			for member := head; member < head+length; member++ {
 				b = append(append(b, flags), z.Refs[member][:]...)
 				if flags&flagFollows == 0 {
 					b = appendRow(b, row, written)
 				}
 				flags, listed = flags|flagFollows, append(listed, member)
 			}
-			row, last, lastLength = last, row, Stamp(e.length)
+			row, last, lastLength = last, row, Stamp(length)
 		}
 	}
 	for _, ref := range unlisted {
@@ -87,34 +92,38 @@ func follows(row, last []Stamp, by Stamp) bool {
 	return last != nil
 }
 
-// warm starts to load what the entries after the first will need.
+// warm starts to load what the runs after the first will need.
 func (z *Frozen) warm(next []keyed) {
-	if len(next) > 2*lookahead {
-		simd.Touch(&z.entries[next[2*lookahead].id])
-		e := &z.entries[next[lookahead].id]
-		simd.Touch(&z.Refs[e.head])
-		simd.Touch(&z.entryOf[e.head])
-		if e.row != nowhere {
-			simd.Prefetch(z.row(e))
-		}
+	if len(next) > lookahead {
+		simd.Touch(&z.Refs[next[lookahead].id])
 	}
 }
 
-// sorted returns the entries by the lowest lane that lists them, and the transactions that none lists.
-func (z *Frozen) sorted() (lanes [][]keyed, unlisted []protocol.Ref) {
-	lanes = make([][]keyed, len(z.frontiers))
-	for id := range z.entries {
-		if e := &z.entries[id]; e.listings > 0 {
-			lanes[e.lane] = append(lanes[e.lane], keyed{e.first, entryID(id)})
-		} else {
-			unlisted = append(unlisted, z.Refs[e.head])
+// sorted joins the transactions into runs like entries. It returns their heads by the lowest lane that
+// lists them, their lengths by head, and the transactions that no lane lists.
+func (z *Frozen) sorted() (lanes [][]keyed, lengths []uint8, unlisted []protocol.Ref) {
+	lanes, lengths = make([][]keyed, len(z.frontiers)), make([]uint8, len(z.places))
+	head := 0
+	for i, place := range z.places {
+		column := place.column
+		switch length := lengths[head]; {
+		case z.Listers(i) == 0:
+			unlisted = append(unlisted, z.Refs[i])
+		case length > 0 && length < maxRun && z.places[head].column+Slot(length) == column && z.places[head].owed == place.owed && z.grid.follows(column):
+			lengths[head]++
+		default:
+			lane := 0
+			for !z.Reported(lane, i) {
+				lane++
+			}
+			head, lengths[i], lanes[lane] = i, 1, append(lanes[lane], keyed{z.grid.stamp(column, lane), entryID(i)})
 		}
 	}
 	for lane, records := range lanes {
 		lanes[lane], _ = sortByKey(records, nil)
 	}
 	slices.SortFunc(unlisted, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
-	return lanes, unlisted
+	return lanes, lengths, unlisted
 }
 
 func appendRow(b []byte, row, written []Stamp) []byte {
@@ -155,7 +164,7 @@ func Restore(p Params, b []byte, visit func(protocol.Ref, Slot)) (*Order, error)
 		return nil, fmt.Errorf("order: bad snapshot: %w", err)
 	}
 	if visit != nil {
-		for s, ref := range o.refs {
+		for s, ref := range o.refs[:o.pending] {
 			visit(ref, Slot(s))
 		}
 	}
@@ -173,7 +182,7 @@ func (o *Order) restore(r *reader) error {
 		o.frontiers[lane] = r.number("frontier", -1, Missing-1)
 	}
 	o.watermark = max(0, o.searcher.nth(o.frontiers, o.f))
-	o.index.base = o.watermark
+	o.index.base, o.grid.base = o.watermark, o.watermark
 	count := r.number("transaction count", 0, Stamp(len(r.rest)/(1+len(protocol.Ref{}))))
 
 	row, written := slices.Clone(o.blank[:o.n]), make([]Stamp, o.n)
@@ -195,6 +204,9 @@ func (o *Order) restore(r *reader) error {
 	if r.err == nil && len(r.rest) > 0 {
 		return fmt.Errorf("%d bytes left over", len(r.rest))
 	}
+	for i := range o.touched { // the stamps came in no order
+		o.touched[i].code = math.MinInt32
+	}
 	return r.err
 }
 
@@ -212,28 +224,13 @@ func (o *Order) restoreTransaction(ref protocol.Ref, flags byte, row []Stamp) er
 		return fmt.Errorf("flags %#x on a transaction with %d listings", flags, listings)
 	}
 	s := o.Add(ref)
-	if flags&flagFollows != 0 && listings > 0 {
-		id := o.entries[s-1].entry
-		if e := &o.entries[id]; e.owed == owed && e.length < maxRun && int(e.listings) == listings {
-			o.join(s-1, s)
-			if listings <= o.f {
-				e.lanes.count(o.lonely, 1)
-			}
-			return nil
-		}
-	}
 	for lane, at := range row {
-		switch {
-		case at == Missing:
-		case o.entries[s].entry == noEntry:
-			o.listFirst(lane, s, at)
-			o.newest = NoSlot
-		default:
-			o.list(o.entries[s].entry, lane, at)
+		if at != Missing {
+			o.list(lane, s, at)
 		}
 	}
 	if owed {
-		o.entries[o.entries[s].entry].owed = true
+		o.bandOf(s).owed |= bitOf(s)
 		o.owed++
 	}
 	return nil

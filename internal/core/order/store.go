@@ -10,142 +10,161 @@ import (
 	"tidewater/protocol"
 )
 
-// maxRun bounds the transactions in an entry, and so the cost of splitting one.
+// maxRun bounds the transactions in an entry, and so the cost of cutting one.
 const maxRun = 255
 
-const (
-	noEntry  entryID = -1
-	finished entryID = -2 // the slot has been output
-	nowhere          = -1 // no row, column or place
-)
+const nowhere = -1 // no row, column or place
 
 type entryID int32
 
-// An entry is a run of pending transactions that the same lanes list back to back, each one tick
-// after the last: usually one client frame. No other stamp can lie between two members, so all
+const noEntry entryID = -1
+
+// An entry is a run of ripe transactions in consecutive slots, which the same lanes list back to back, each
+// one tick after the last: usually one client frame. No other stamp can lie between two members, so all
 // have the same blockers and block the same transactions, and the head has a greater lead than the
 // rest over anything. The rule can therefore only ever pick the head, and the entry stores and
 // indexes the head's stamps alone. How transactions are grouped never affects the output.
 //
-// An entry's number is the slot of the transaction that it began with, so that one cache line holds
-// all that a report of a frame needs.
+// An entry's number is the slot of the transaction that it began with, which is not free until the entry ends.
 type entry struct {
-	slot
-	key      Stamp   // the head's key, or Missing if that is not ready
-	lanes    laneSet // that list it
-	row      int32   // of the head's stamps: if one is far, or they were asked for
-	column   int32   // in the index, or else in the nursery
-	visit    int32   // in walk.visits, if that visit names this entry
-	head     Slot
-	length   uint8 // zero once all are output, and where no entry begins
-	listings uint8
-	owed     bool // until it is indexed
-	far      bool // its column has a code that is not near
-	unready  bool // it has risen above the watermark
-	risen    bool // ready, and in Order.roots under a lower key than it has
+	key     Stamp // the head's key, or Missing if that is not ready
+	row     int32 // of the head's stamps, if they were asked for
+	column  int32 // in the index, or nowhere while it is fresh
+	visit   int32 // in walk.visits, if that visit names this entry
+	head    Slot
+	length  uint8 // zero once all are output, and where no entry begins
+	owed    bool  // while it is fresh
+	far     bool  // its column may have a code that is not near
+	unready bool  // it has risen above the watermark
+	risen   bool  // ready, and in Order.roots under a lower key than it has
 }
 
 func (e *entry) indexed() bool { return e.column >= 0 }
 
-type laneSet [2]uint64
-
-func (l *laneSet) add(lane int)      { l[lane>>6&1] |= 1 << (lane & 63) }
-func (l *laneSet) has(lane int) bool { return l[lane>>6&1]>>(lane&63)&1 != 0 }
-
-func (l *laneSet) lowest() int {
-	if l[0] != 0 {
-		return bits.TrailingZeros64(l[0])
-	}
-	return 64 + bits.TrailingZeros64(l[1])
-}
-
-// count adds by to counts[lane] for each lane in the set.
-func (l *laneSet) count(counts []int, by int) {
-	for half, lanes := range l {
-		for ; lanes != 0; lanes &= lanes - 1 {
-			counts[64*half+bits.TrailingZeros64(lanes)] += by
-		}
-	}
-}
-
-// slot is what is kept for each transaction.
-type slot struct {
-	entry entryID
-	next  Slot   // in its entry
-	life  uint32 // counts the transactions that it has held, and is never zero
-	rank  uint8  // one more than that of the member before it, round and round
-}
-
-// store keeps slots, entries and rows of stamps in flat slices that hold no pointers.
+// store keeps transactions, entries and rows of stamps in flat slices that hold no pointers.
 type store struct {
 	lanes, stride int
 
-	refs    []protocol.Ref
-	entries []entry
-	rows    []Stamp
-	pending int
-	blank   []Stamp // a row with every lane missing
-	peeked  []Stamp // see peek
-	encoded []int32 // see setStamps
+	grid      grid
+	bands     []band
+	marks     [][]mark // by lane and band
+	lives     []uint32 // by slot: it counts the transactions that it has held, and is never zero
+	ranks     []uint8  // by slot, if that has an entry: the slot less the entry's number
+	refs      []protocol.Ref
+	entries   []entry
+	rows      []Stamp
+	pending   int
+	blank     []Stamp // a row with every lane missing
+	peeked    []Stamp // see peek
+	blankTile []int32
 
-	freeSlots freeSet
-	freeRows  []int32 // the last was used last, and may still be in the cache
+	freeSlots   freeSet
+	clearedBand int
+	cleared     uint64  // the slots of that band which Add hands out next
+	freeRows    []int32 // the last was used last, and may still be in the cache
 
 	lonely   []int
-	newest   Slot  // the last to get its first listing in this block
-	newestAt Stamp // that listing
-	open     openRun
-	writer
+	touched  []touch
+	late     []lateMark
+	toLeaves []leafWrite
+	plain    plainReader
 }
 
-func (s *store) initStore(lanes int) {
-	s.lanes, s.stride = lanes, simd.Padded(lanes)
-	s.blank = make([]Stamp, s.stride)
-	for i := range s.blank {
-		s.blank[i] = Missing
+func (o *Order) initStore(lanes int) {
+	o.lanes, o.stride, o.grid = lanes, simd.Padded(lanes), newGrid(lanes, scale{})
+	o.blank = slices.Repeat([]Stamp{Missing}, o.stride)
+	o.blankTile = slices.Repeat([]int32{missingCode}, o.grid.tileCells)
+	o.lonely, o.peeked, o.marks = make([]int, lanes), slices.Clone(o.blank)[:lanes], make([][]mark, lanes)
+	o.takeBand()
+}
+
+// takeBand finds more slots for Add. While half are free, few transactions outlast a round, and so a frame's slots are consecutive.
+func (o *Order) takeBand() {
+	if o.clearedBand, o.cleared = o.freeSlots.takeWord(len(o.refs) / 2); o.cleared == 0 {
+		o.clearedBand, o.cleared = len(o.bands), ^uint64(0)
+		o.bands, o.grid.codes = extendWith(o.bands, 1, band{}), extend(o.grid.codes, bandTiles*o.grid.tileCells)
+		o.lives, o.ranks = extendWith(o.lives, bandSlots, 1), extend(o.ranks, bandSlots)
+		o.entries, o.refs = extendWith(o.entries, bandSlots, entry{}), extend(o.refs, bandSlots)
+		o.nursery.wake = extendWith(o.nursery.wake, bandTiles, missingCode)
+		for lane, marks := range o.marks {
+			o.marks[lane] = extend(marks, 1)
+		}
 	}
-	s.lonely, s.peeked = make([]int, lanes), slices.Clone(s.blank)[:lanes]
-	s.encoded = make([]int32, lanes, s.stride)
-	s.newest, s.open.next = NoSlot, NoSlot
+	o.clearBand(o.clearedBand, o.cleared)
 }
 
 // Add makes a transaction pending. The caller must not add a reference that is pending already.
 func (o *Order) Add(ref protocol.Ref) Slot {
-	s := Slot(o.freeSlots.take(len(o.entries)))
-	if int(s) == len(o.entries) {
-		o.entries, o.refs = extend(o.entries, 1), extend(o.refs, 1)
-		o.entries[s].life = 1
+	if o.cleared == 0 {
+		o.takeBand()
 	}
-	o.entries[s].entry, o.entries[s].next, o.refs[s] = noEntry, NoSlot, ref
+	s := Slot(o.clearedBand*bandSlots + bits.TrailingZeros64(o.cleared))
+	o.cleared &= o.cleared - 1
+	o.bandOf(s).pending |= bitOf(s)
+	o.refs[s] = ref
 	o.pending++
 	return s
 }
 
-// newEntry takes one with no stamps yet.
-func (o *Order) newEntry(head Slot, length, listings uint8, lanes laneSet) *entry {
-	e := &o.entries[head]
-	e.entry, e.key, e.lanes, e.row, e.head = entryID(head), Missing, lanes, nowhere, head
-	e.length, e.listings, e.owed, e.far, e.unready, e.risen = length, listings, false, false, false, false
-	o.enterNursery(e)
-	return e
+// entryOf takes a transaction that has one.
+func (s *store) entryOf(member Slot) entryID {
+	return entryID(member) - entryID(s.ranks[member])
 }
 
-// join puts a transaction after the last member of an entry.
-func (s *store) join(last, member Slot) {
-	before, m := &s.entries[last], &s.entries[member]
-	before.next, m.entry, m.rank = member, before.entry, before.rank+1
-	s.entries[m.entry].length++
+// cells returns the codes of an entry's head. Each lane's comes fan after the last.
+func (o *Order) cells(e *entry) []int32 {
+	if e.indexed() {
+		return o.index.column(0, int(e.column))
+	}
+	return o.grid.column(e.head)
 }
 
-// newRow returns a new row that starts as a copy of from.
-func (s *store) newRow(from []Stamp) int32 {
+// stamps returns an entry's row, and gives it one if it has none.
+func (o *Order) stamps(id entryID) []Stamp {
+	e := &o.entries[id]
+	if e.row == nowhere {
+		e.row = o.newRow()
+		o.readHead(o.row(e.row), e)
+	}
+	return o.row(e.row)
+}
+
+// peek returns an entry's stamps. Unless it has a row, they last only until the next call.
+func (o *Order) peek(id entryID) []Stamp {
+	e := &o.entries[id]
+	if e.row != nowhere {
+		return o.row(e.row)
+	}
+	o.readHead(o.peeked, e)
+	return o.peeked
+}
+
+// readHead prefers the index, which a search has just loaded.
+func (o *Order) readHead(row []Stamp, e *entry) {
+	if e.far {
+		o.grid.read(row, e.head)
+	} else {
+		o.index.decode(row, o.cells(e))
+	}
+}
+
+// copyHead writes an entry's column again, from the grid.
+func (o *Order) copyHead(e *entry) {
+	cells, from := o.cells(e), o.grid.column(e.head)
+	for cell := 0; cell < len(cells); cell += fan {
+		cells[cell] = from[cell]
+	}
+	e.far = o.grid.hasFar(e.head)
+}
+
+// newRow returns a row whose stamps are unspecified.
+func (s *store) newRow() int32 {
 	if len(s.freeRows) == 0 {
-		s.freeRows, s.rows = append(s.freeRows, int32(len(s.rows)/s.stride)), extend(s.rows, s.stride)
+		s.freeRows, s.rows = append(s.freeRows, int32(len(s.rows)/s.stride)), extendWith(s.rows, s.stride, Missing)
 	}
 	left := len(s.freeRows) - 1
 	row := s.freeRows[left]
 	s.freeRows = s.freeRows[:left]
-	copy(s.row(row)[:s.stride], from[:s.stride])
 	return row
 }
 
@@ -186,12 +205,6 @@ func (s *store) warmKeyed(records []keyed) {
 	simd.TouchNumbered(s.entries, records, unsafe.Offsetof(keyed{}.id))
 }
 
-// offset is the number of transactions ahead of member in its entry.
-func (s *store) offset(member Slot) int {
-	m := &s.entries[member]
-	return int(m.rank - s.entries[s.entries[m.entry].head].rank)
-}
-
 // lowerRef breaks every tie in the rule.
 func (s *store) lowerRef(a, b entryID) bool {
 	return bytes.Compare(s.refs[s.entries[a].head][:], s.refs[s.entries[b].head][:]) < 0
@@ -209,27 +222,19 @@ func shift(row []Stamp, by Stamp) {
 	}
 }
 
-// freeEntry takes back an entry that has no members left.
-func (s *store) freeEntry(id entryID) {
-	e := &s.entries[id]
-	e.length, e.lanes = 0, laneSet{}
-	s.freeRow(e)
-	s.freeSlots.give(int(id))
-}
-
 func (s *store) freeRow(e *entry) {
 	if e.row != nowhere {
 		s.freeRows, e.row = append(s.freeRows, e.row), nowhere
 	}
 }
 
-// freeSlot takes back a transaction's slot, unless its entry goes by that number.
+// freeSlot ends a transaction's life. The caller gives the slot back.
 func (s *store) freeSlot(member Slot) {
-	slot := &s.entries[member].slot
-	if slot.entry != entryID(member) {
-		s.freeSlots.give(int(member))
+	if len(s.grid.far) > 0 {
+		s.grid.forgetFar(member)
 	}
-	slot.entry = finished
-	slot.life = max(slot.life+1, 1)
+	b := s.bandOf(member)
+	b.pending, b.entered = b.pending&^bitOf(member), b.entered&^bitOf(member)
+	s.lives[member] = max(s.lives[member]+1, 1)
 	s.pending--
 }

@@ -1,0 +1,73 @@
+package order
+
+import "tidewater/internal/core/order/simd"
+
+// A lateMark has the slots of a band that a lane has listed since they got their entries.
+type lateMark struct {
+	lane, band int32
+	slots      uint64
+}
+
+// A leafWrite is a code on its way to the index. Many miss the cache, and in a tight loop of their own the misses overlap.
+type leafWrite struct{ cell, leaf, lane, code int32 }
+
+const leafWrites = 256
+
+// updateEntries gives entries their late stamps from the grid, and cuts each where a lane parts its members.
+func (o *Order) updateEntries() {
+	g, x, writes := &o.grid, &o.index, o.toLeaves[:0]
+	for i, late := range o.late {
+		o.warmLate(o.late[min(i+2, len(o.late)-1)])
+		lane, end := int(late.lane), Slot(0)
+		for s := range slotsOf(int(late.band), late.slots) {
+			if s < end || o.bandOf(s).entered&bitOf(s) == 0 {
+				continue
+			}
+			e := &o.entries[o.entryOf(s)]
+			for end = e.head + 1; end < e.head+Slot(e.length); end++ {
+				if !g.followsIn(lane, end) {
+					o.shorten(e, int(end-e.head))
+					break
+				}
+			}
+			o.freeRow(e)
+			leaf, code := e.column>>4, g.codes[g.cell(e.head, lane)]
+			if isFar(code) {
+				e.far = true
+			}
+			writes = append(writes, leafWrite{leaf*int32(x.tileCells) + late.lane*fan + e.column&(fan-1), leaf, late.lane, code})
+		}
+		if len(writes) >= leafWrites {
+			x.write(writes)
+			writes = writes[:0]
+		}
+	}
+	x.write(writes)
+	o.toLeaves, o.late = writes, o.late[:0]
+}
+
+func (o *Order) warmLate(late lateMark) {
+	first := Slot(late.band) * bandSlots
+	for s := first; s < first+bandSlots; s += fan {
+		if tileOf(late.slots, int(s/fan)) != 0 {
+			simd.Touch(&o.grid.codes[o.grid.cell(s, int(late.lane))])
+			simd.TouchAll(o.entries[s : s+fan])
+		}
+	}
+}
+
+// write takes new codes in some leaves.
+func (x *index) write(writes []leafWrite) {
+	leaves, above, wake, tileCells := x.levels[0].codes, x.levels[1].codes, x.wake, x.tileCells
+	simd.TouchNumbered(leaves, writes, 0)
+	for _, w := range writes {
+		leaf, lane := int(w.leaf), int(w.lane)
+		wake[leaf] = min(wake[leaf], w.code)
+		if above[leaf>>4*tileCells+lane*fan+leaf&(fan-1)] > w.code {
+			x.lower(1, leaf, lane, w.code)
+		}
+	}
+	for _, w := range writes {
+		leaves[w.cell] = w.code
+	}
+}
