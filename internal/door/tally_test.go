@@ -261,3 +261,19 @@ func TestADoorPromisesNoTallyIfItsCoreKeepsNone(t *testing.T) {
 	r.lanePasses()
 	w.expectTold("head", "head")
 }
+
+func TestATallyFollowsARefusalThatIsYetToBeTold(t *testing.T) {
+	r := newRig(t, func(_ *door.Config, c *desk.Config) { c.Aside = func(func()) {} })
+	w, tx := r.dial(1), r.Sign(1, 8)
+	w.submit(tx)
+	r.run()
+	r.take()
+	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(tx), Code: protocol.CodeBusy}})
+	r.take()
+	r.run()
+	w.expectTold()
+	w.submit(r.SignUntil(2, 8, r.clock()+60*60*protocol.Second)) // which the desk decides alone
+	w.probe()
+	r.run()
+	w.expectTold("expiry_too_far", "busy", "2", "head")
+}

@@ -24,6 +24,7 @@ func (n *node) openDoor() {
 	others := remote.New(n.Genesis, n.otherDoors)
 	inner := desk.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger, Metrics: n.metrics.registry,
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Passes: n.passes.book, Agree: n.agree},
+		Aside:      func(work func()) { go work() },
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change: answer.Call(n.postChange), Corroborate: others.Statements, Clocks: recency.Nodes{Sources: others.Clocks},
 		Sections:      others.Sections(false),

@@ -25,7 +25,7 @@ const maxEvents = 4096
 const lanesPerPass = 64
 
 // runReplica is the replica's goroutine. Client frames wake it only as AwaitDoors
-// says: they are stamped already, and every pass takes those that are ready.
+// says: they are stamped already, and every pass takes those that are ready, up to a limit.
 func (n *node) runReplica(ctx context.Context) {
 	ticker, due := wait.NewTimer(), protocol.Stamp(0)
 	defer ticker.Close()
@@ -35,7 +35,16 @@ func (n *node) runReplica(ctx context.Context) {
 	var now replica.Moment
 	// Votes wait for the doors for at most MaxTrail, which is less than the lane
 	// may wait. Otherwise a burst at one door could unseat a leader.
-	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(deskapi.MaxTrail), 0)) }
+	// Frames that only wait for the next pass are awaited all the same, since they cost less than to fetch them.
+	var reached protocol.Stamp
+	taken := func() {
+		if n.desk.Cut() {
+			reached = max(reached, now.Clock)
+		} else {
+			reached = now.Clock + max(now.Trail-protocol.SpanOf(deskapi.MaxTrail), 0)
+		}
+		n.taken.reach(reached)
+	}
 	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
 	var handed <-chan struct{}
 	rations := 1
@@ -97,6 +106,9 @@ func Until(due protocol.Stamp, pass replica.Moment) time.Duration {
 // waiting for. It returns a channel that should start the next pass even
 // without an event, or nil.
 func AwaitDoors(r *replica.Replica, own *door.Door, d *desk.Desk) <-chan struct{} {
+	if d.Cut() {
+		return d.Framed()
+	}
 	if age, further, awaits := r.AwaitsDoors(); awaits {
 		own.Hurry(age)
 		return d.Handed(further)

@@ -40,8 +40,9 @@ func (p *process) doorConfig() door.Config {
 func (p *process) openDoor() {
 	inner := desk.Config{Genesis: p.genesis, Backend: backend{p}, Archive: p.archive, Now: p.since, Admission: admit.Config{Seed: p.Seed | 1},
 		Go: func(work func()) { p.after(0, func() { work(); p.door.Flush() }) }}
+	inner.Aside = inner.Go
 	if p.Cramped {
-		inner.Limits = desk.Limits{FirstWindow: deskapi.Credit{Items: 3, Bytes: 600}, Window: deskapi.Credit{Items: 8, Bytes: 1500}, Watches: 4, MailBytes: 1 << 10}
+		inner.Limits = desk.Limits{FirstWindow: deskapi.Credit{Items: 3, Bytes: 600}, Window: deskapi.Credit{Items: 8, Bytes: 1500}, Take: 2, Watches: 4, MailBytes: 1 << 10}
 	}
 	p.poll = admit.NewPoll(p.Operators, p.operator)
 	if p.Slowness > 0 {

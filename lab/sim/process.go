@@ -137,6 +137,9 @@ func (p *process) pass() {
 	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {
 		p.check()
 	}
+	if p.desk.Cut() {
+		p.post(func() {})
+	}
 	after := p.replica.Counts()
 	if p.spend(p.costOfPass(arrivals, before, after)); after.Joins > before.Joins {
 		p.aimer.cue(p, Jumps)

@@ -13,6 +13,8 @@ type Limits struct {
 	// FirstWindow and Window are what may wait for the backend: from each door when it
 	// joins, and from all doors together in the end.
 	FirstWindow, Window deskapi.Credit
+	// Take is about the most items that one Take lists, unless it is zero.
+	Take int
 	// Watches bounds the receipts awaited by the streams that had them admitted, and
 	// again those awaited in any other way.
 	Watches int
@@ -30,6 +32,7 @@ func limitsFor(memory int64) Limits {
 	return Limits{
 		FirstWindow: deskapi.Credit{Items: 1 << 15, Bytes: 16 << 20},
 		Window:      deskapi.Credit{Items: window >> 14, Bytes: window >> 6},
+		Take:        1 << 14,
 		Watches:     int(bytes >> 12),
 		MailBytes:   int(bytes >> 5),
 		PageBytes:   int(bytes >> 7),

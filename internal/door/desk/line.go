@@ -17,6 +17,7 @@ type Line struct {
 	http     Source     // of all its HTTP submissions
 	queue    queue      // under the merge's lock
 	flushing sync.Mutex // see flushInTurn
+	verdicts verdicts
 
 	offset offset       // belongs to Hand
 	delay  atomic.Int64 // half of the last round trip
@@ -31,7 +32,7 @@ type Line struct {
 func (d *Desk) Attach(door deskapi.Door) *Line {
 	l := &Line{desk: d, door: door, clients: map[deskapi.Stream]*Client{}}
 	l.judge.desk, l.judge.line = d, l
-	credit := d.merge.join(&l.queue, d.config.Now(), door, d.config.Limits)
+	credit := d.merge.join(&l.queue, d.config.Now(), l, d.config.Limits)
 	d.mu.Lock()
 	d.lines = append(d.lines, l)
 	d.mu.Unlock()
@@ -86,6 +87,9 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 	}
 	j.out.flush() // before Take can tell the door that these frames are decided
 	late := d.merge.add(&l.queue, j.offset, batch, j.entries, j.spent, &j.out.Delivery)
+	if j.out.Undecided > 0 {
+		l.tell()
+	}
 	d.metrics.late.Add(float64(late))
 	j.finish()
 }

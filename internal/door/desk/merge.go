@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,7 @@ type merge struct {
 	awaited  time.Duration  // see Handed
 	sent     time.Duration  // when the latest batch was
 	stirred  bool           // one has come since the last Take
+	cut      bool           // see Cut, whose caller alone writes it
 
 	handed, framed chan struct{} // see Handed and Framed
 
@@ -51,7 +53,7 @@ type merge struct {
 // queue is one door's part of the merge. Its times are by the door's stopwatch, so one
 // connection's frames keep their order however the estimate of the offset moves. Until the door is heard, they are by the desk's.
 type queue struct {
-	door    deskapi.Door
+	line    *Line
 	entries []entry // by the time of reading
 	next    int     // the first that Take has not listed
 	left    bool
@@ -82,14 +84,15 @@ type entry struct {
 }
 
 type grant struct {
-	door deskapi.Door
-	news deskapi.Delivery
+	line      *Line
+	credit    deskapi.Credit
+	undecided uint64
 }
 
-func (m *merge) join(q *queue, now time.Duration, door deskapi.Door, limits Limits) deskapi.Credit {
+func (m *merge) join(q *queue, now time.Duration, line *Line, limits Limits) deskapi.Credit {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	q.door, q.window.size, m.limits, m.queues = door, limits.FirstWindow, limits, append(m.queues, q)
+	q.line, q.window.size, m.limits, m.queues = line, limits.FirstWindow, limits, append(m.queues, q)
 	q.sent, q.complete = now, now
 	return q.window.grant()
 }
@@ -117,7 +120,7 @@ func (m *merge) lastFrontier() protocol.Stamp {
 func (m *merge) add(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit, news *deskapi.Delivery) int {
 	sortEntries(entries)
 	lease, late := m.enqueue(q, offset, batch, entries, spent, news)
-	q.door.Renew(lease)
+	q.line.door.Renew(lease)
 	m.noteHanded()
 	if m.holdsFrames() {
 		wait.Wake(m.framed)
@@ -144,7 +147,10 @@ func (m *merge) noteHanded() {
 	}
 }
 
-// Framed is ready once a door has been heard since the last Take, while frames wait for it.
+// Cut reports whether the last Take stopped at Limits.Take, and left frames that were ready. Only its caller may ask.
+func (d *Desk) Cut() bool { return d.merge.cut }
+
+// Framed is ready once a door has been heard since the last Take, while frames wait for it. It is ready at once if that was Cut.
 func (d *Desk) Framed() <-chan struct{} { return d.merge.framed }
 
 func (m *merge) holdsFrames() bool {
@@ -215,10 +221,12 @@ func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	wait.Clear(m.framed)
 	now, stamp := paired(d.config.Now, clock)
 	frontier := m.take(now, stamp)
-	for i := range m.grants {
-		m.grants[i].door.Deliver(&m.grants[i].news)
+	for _, g := range m.grants {
+		g.line.noteTaken(g.credit, g.undecided)
 	}
-	m.grants = m.grants[:0]
+	if m.grants = empty(m.grants); m.cut {
+		wait.Wake(m.framed)
+	}
 	return frontier - 1
 }
 
@@ -230,8 +238,15 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	}
 	until := m.until(now)
 	floor := min(m.frontier, clock) // the clock may have been set back at start-up
+	room := cmp.Or(m.limits.Take, math.MaxInt)
+	m.cut = false
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
+		if room <= 0 { // as if the door had read no further, so the rest keep their stamps
+			until, m.cut = e.read+q.offset, true
+			break
+		}
+		room -= int(e.cost.items)
 		floor = max(floor, min(e.stamp, clock))
 		if e.late || q.doubted && e.read > q.complete {
 			e.draft.TurnAway(int(e.frame), floor)
@@ -243,21 +258,32 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	m.taken, m.frontier = now, max(floor, clock-protocol.SpanOf(now-until))
 	m.reached, m.stirred = now-(clock-m.frontier).Duration(), false
 	for _, q := range m.queues {
-		news := deskapi.Delivery{Undecided: q.tally.take(q.entries, q.next)}
+		news := grant{line: q.line, undecided: q.tally.take(q.entries, q.next)}
 		var freed deskapi.Credit
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
 		}
-		if q.entries, q.next = slices.Delete(q.entries, 0, q.next), 0; until > q.complete+q.offset {
+		if q.dropListed(); until > q.complete+q.offset {
 			q.passed = max(q.passed, until-q.offset)
 		}
-		news.Credit = q.window.release(freed, m.limits, len(m.queues))
-		if (news.Credit.Items > 0 || news.Undecided > 0) && !q.left {
-			m.grants = append(m.grants, grant{q.door, news})
+		news.credit = q.window.release(freed, m.limits, len(m.queues))
+		if (news.credit.Items > 0 || news.undecided > 0) && !q.left {
+			m.grants = append(m.grants, news)
 		}
 	}
 	m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return q.left && len(q.entries) == 0 })
 	return m.frontier
+}
+
+// dropListed moves no more entries than were listed.
+func (q *queue) dropListed() {
+	if len(q.entries) <= 2*q.next {
+		q.entries = slices.Delete(q.entries, 0, q.next)
+	} else {
+		clear(q.entries[:q.next])
+		q.entries = q.entries[q.next:]
+	}
+	q.next = 0
 }
 
 // until returns the time up to which all doors let the lane advance.

@@ -22,7 +22,7 @@ func TestTheVoterIsWokenOnlyOnceEveryDoorHasPassedWhatItAwaits(t *testing.T) {
 		m.add(&queues[door], 0, &deskapi.Batch{Sent: sent, Pending: sent - complete}, nil, deskapi.Credit{}, new(deskapi.Delivery))
 	}
 	for door := range queues {
-		m.join(&queues[door], 0, quietDoor{}, Limits{})
+		m.join(&queues[door], 0, &Line{door: quietDoor{}}, Limits{})
 		hand(door, 10*ms, 2*ms)
 	}
 	m.take(11*ms, protocol.Second)
