@@ -22,7 +22,7 @@ import (
 // written. One iteration is a second, after seven that fill the pool: give it -benchtime 4x and two cores.
 func BenchmarkPass(b *testing.B) {
 	tune.DoorHeap(16 << 30) // for its huge pages, which an operator has too
-	for _, c := range []struct{ units, dead int }{{126_000, 0}, {261_000, 0}, {261_000, 5}, {446_000, 0}} {
+	for _, c := range []struct{ units, dead int }{{126_000, 0}, {206_000, 0}, {261_000, 0}, {261_000, 5}, {446_000, 0}} {
 		b.Run(fmt.Sprintf("units=%d/dead=%d", c.units, c.dead), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -135,6 +135,7 @@ func (p *passBench) seal() {
 
 func (p *passBench) tick() {
 	p.pool.Tick(p.now.Since)
+	p.pool.Trails((p.now.Clock - p.execution.result().Time).Duration())
 	p.execution.letGo()
 	p.lanes.Tick()
 	p.fetchAndRelay()

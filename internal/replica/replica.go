@@ -206,6 +206,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 // Tick is the Event of time passing: see NextTick.
 func (r *Replica) Tick() {
 	r.pool.Tick(r.now.Since)
+	r.pool.Trails((r.now.trueClock() - r.execution.result().Time).Duration())
 	r.execution.letGo()
 	r.lanes.Tick()
 	r.exchange.chaseWaiting()
