@@ -14,6 +14,7 @@ type pendingSet struct {
 	held  []held       // by slot
 	cells []pendingCell
 	count int
+	most  int // that count has been
 }
 
 type held struct {
@@ -81,6 +82,7 @@ func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, lane int, calls uint16, k
 			}
 		}
 	}
+	p.most = max(p.most, p.count)
 	h := &p.held[slot]
 	h.tx, h.lane, h.calls, h.key = tx, int16(lane), calls, *key
 	p.insert(pendingCell{h.hash, uint32(slot) + 1})

@@ -6,13 +6,13 @@ import "slices"
 // save their state in between. A savepoint is a Checkpoint that has no bytes, and is good only for Rewind.
 // Operators take them at different blocks, and none affects a result.
 
-// A savepoint is taken once savepointWork units have been output for each slot, of which half are free. It then costs about a
-// fiftieth of the stage, and a Rewind orders again up to four times what it may have to load.
-const savepointWork = 2
+// A savepoint is taken once savepointWork units have been output for each that it may have to copy. It then costs about a
+// fiftieth of the stage, and a Rewind orders again up to four times what it has to load.
+const savepointWork = 4
 
 // beginSavepoint ends a block that takes no checkpoint. It returns the Orderer's part of a savepoint, or nil if none is due.
 func (o *Orderer) beginSavepoint(out *Ordered) *Checkpoint {
-	if o.unsaved += len(out.Txs); o.unsaved <= savepointWork*len(o.pending.held) {
+	if o.unsaved += len(out.Txs); o.unsaved <= savepointWork*o.pending.most {
 		return nil
 	}
 	c := o.save(out)
