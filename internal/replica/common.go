@@ -115,19 +115,19 @@ func (c *common) failOn(err error) Event {
 func (c *common) leastHeight() uint64 { return lane.LeastHeight(c.seat.committee, c.Self) }
 
 // keep logs a segment and adds it to its lane. See history.Recorder.Segment for bodies.
-// It returns the entries that the relay should see, which must not be changed.
-func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
-	triage := s.Triage
-	if !triage.Stands(c.pool, c.recorder.Floor()) {
+// It returns how many of its runs it has had to load.
+func (c *common) keep(s *lane.Segment, bodies bool) (loaded int) {
+	if !s.Triage.Stands(c.pool, c.recorder.Floor()) {
 		s.Triage = nil
 	}
-	c.counts.Loaded += uint64(s.Revive(c.pool))
+	loaded = s.Revive(c.pool)
+	c.counts.Loaded += uint64(loaded)
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
 	c.grown = true
 	c.forecast.earn(s.Txs, c.Genesis.N())
 	c.forecast.earnBytes(s, c.Genesis.N())
-	return triage.Unsated(&s.Entries)
+	return loaded
 }
 
 func (c *common) out(lane int) bool { return c.standing.Grade(lane) == standing.Out }

@@ -37,17 +37,19 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 	}
 	delay := xc.wants.Delay(from)
 	c.soonest = min(c.soonest, delay)
-	// The doors may yet bring the runs, and a nearer peer is likely to name them soon.
-	doors := max(min(xc.now.Trail.Duration(), nearHead/2), w.doors)
-	return xc.now.Since >= w.since+grace+doors+(delay-c.soonest)/2
+	// What the doors have read they will check in any case, and the own lane waits for it too. A leader would lose its seat by then.
+	patience := doorsPatience
+	if xc.detour.leader == xc.Self && !xc.state.leftBehind() {
+		patience = nearHead / 2
+	}
+	doors := max(min(xc.now.Trail.Duration(), patience), w.doors)
+	// A nearer peer is likely to name the runs soon. That counts from the segment's turn, or in a backlog all would wait for the farthest.
+	return xc.now.Since >= max(w.since+grace+doors, w.turn)+(delay-c.soonest)/2
 }
 
 // noteDoors takes how far the links are unread. Whatever has held them up has left as much in the clients' sockets. The doors
-// must read and check that in any case, and to fetch it too would cost as much again. If no block waits for this operator, nor is what they are checking fetched.
+// must read and check that in any case, and to fetch it too would cost as much again.
 func (xc *exchange) noteDoors(unread time.Duration) {
-	if xc.state.leftBehind() {
-		unread = max(unread, xc.now.Trail.Duration())
-	}
 	xc.wants.doorsDue = max(xc.wants.doorsDue, xc.now.Since+min(unread, doorsPatience))
 }
 
@@ -62,7 +64,7 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 	var names []pool.Name
 	var txs int
 	var fair bool
-	xc.lend(w, Serve, func() {
+	xc.lend([]*waiting{w}, Serve, func() {
 		fair = !w.LacksNamed() // a false name with a true key would make whoever gave that run seem late
 		// All but one lane lack only what is on its way. Anything else of theirs can wait until that is due.
 		if sample := w.Sample(xc.pool, sampled); len(sample) > sampled/2 && bulk.Covers(round, sample) {

@@ -143,14 +143,17 @@ func TestAFreshLinkCarriesSeveralRoomsInBulkBeforeItsFirstConfirmation(t *testin
 }
 
 func TestAFloodIsNotAskedForWhileTheDoorsMayStillHoldIt(t *testing.T) {
-	for trail, wait := range map[time.Duration]time.Duration{80 * time.Millisecond: 80 * time.Millisecond, time.Second: nearHead / 2} {
+	for _, c := range []struct {
+		trail, wait time.Duration
+		leader      int
+	}{{80 * time.Millisecond, 80 * time.Millisecond, 0}, {time.Second, nearHead / 2, 0}, {600 * time.Millisecond, 600 * time.Millisecond, 1}} {
 		b := newBench(t)
-		b.now.Trail = protocol.SpanOf(trail)
+		b.now.Trail, b.exchange.detour.leader = protocol.SpanOf(c.trail), c.leader
 		b.allHear(singles(1000))
-		b.pass(grace + wait - 1)
+		b.pass(grace + c.wait - 1)
 		early := b.counts.Wanted
 		if b.pass(1); early > 0 || b.counts.Wanted != 1000 {
-			t.Errorf("with doors %v late, it asked for %d early and %d in all", trail, early, b.counts.Wanted)
+			t.Errorf("%+v: it asked for %d early and %d in all", c, early, b.counts.Wanted)
 		}
 	}
 }
@@ -185,5 +188,59 @@ func TestALiarCannotMakeAnHonestHolderSeemLate(t *testing.T) {
 	b.hear(liar, pool.Named, twins...)
 	if b.pass(waitAgain); b.exchange.wants.Delay(honest) != b.RoundTrip(honest) {
 		t.Errorf("it is expected to take %v", b.exchange.wants.Delay(honest))
+	}
+}
+
+func TestALongBacklogThatLacksLittleIsAskedForAtOnce(t *testing.T) {
+	const length, lacks, segments = 4096, 600, 32
+	b, runs := newBench(t), singles(length*segments)
+	for part := range slices.Chunk(runs, length) {
+		b.adopt(part[lacks:])
+		b.hear(1, pool.Short, part...)
+	}
+	if b.pass(2 * grace); b.counts.Wanted != lacks*segments {
+		t.Errorf("it asked for %d of %d", b.counts.Wanted, lacks*segments)
+	}
+}
+
+func TestABacklogIsNotAskedOfTheFarthestPeerFirst(t *testing.T) {
+	const length, far = 4096, 8
+	b, runs := newBench(t), singles(windowTxs+2*length)
+	parts := slices.Collect(slices.Chunk(runs, length))
+	for i, part := range parts {
+		if b.hear(1, pool.Short, part...); i > 0 { // so its window reaches further
+			b.hear(far, pool.Short, part...)
+		}
+	}
+	b.now.Since += waitAgain
+	b.pass(grace)
+	if asked := b.answerWants(runs, func(int) bool { return false }); asked[1] == 0 || asked[far] > 0 {
+		t.Errorf("it asked %v", asked)
+	}
+}
+
+// The passes of a full machine are long, so there are few of them.
+func TestALanesBacklogIsStoredInAFewPassesOnceItsFramesCome(t *testing.T) {
+	const length, segments = 4096, 24
+	b, runs := newBench(t), singles(length*segments)
+	for part := range slices.Chunk(runs, length) {
+		b.hear(1, pool.Short, part...)
+	}
+	b.adopt(runs)
+	var events []Event
+	for range 4 {
+		b.exchange.beginPass(0)
+		for _, event := range events {
+			event()
+		}
+		b.exchange.retryWaiting()
+		events = nil
+		for _, do := range b.sent.work {
+			events = append(events, do())
+		}
+		b.sent.work = nil
+	}
+	if stored := len(b.lanes.From(1, 1)); stored != segments {
+		t.Errorf("%d of %d segments are stored", stored, segments)
 	}
 }

@@ -17,6 +17,9 @@ const (
 	maxWaitingBytes = 32 << 20
 )
 
+// maxLineTxs bounds the segments that a stage takes together, at about 20 ms of work.
+const maxLineTxs = 1 << 17
+
 // inbox holds the segments that wait. It only keeps their order and their count: exchange_waiting.go works on them.
 type inbox struct {
 	senders []sender // by peer
@@ -43,8 +46,11 @@ type queue struct {
 
 type waiting struct {
 	*lane.Packed
+	queue                 *queue
 	since, wantAt, dropAt time.Duration
+	turn                  time.Duration // when it came within its queue's window
 	doors                 time.Duration // how long it gives the doors to read their backlog
+	lacking               int           // about how many transactions, as of when it was last not away
 	wanted                int           // transactions
 	lacked                int           // runs, when dropAt was set
 	bulk                  bool          // it lacks too much to state wants
@@ -77,6 +83,18 @@ func (q *queue) above(height uint64) int {
 	return sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].Height > height })
 }
 
+// lineFrom returns a segment and those behind it that are not away, up to maxLineTxs.
+func (q *queue) lineFrom(first *waiting) []*waiting {
+	line, txs := []*waiting{first}, first.Txs
+	for _, w := range q.waiting[q.above(first.Height):] {
+		if txs += w.Txs; w.away || txs > maxLineTxs {
+			break
+		}
+		line = append(line, w)
+	}
+	return line
+}
+
 func (q *queue) empty() bool { return len(q.waiting) == 0 }
 
 // add reports whether there was room for a segment.
@@ -88,8 +106,9 @@ func (in *inbox) add(from int, w *waiting) bool {
 	if w.wantAt = w.since; from == w.Lane { // or else it was fetched, and is late already
 		w.wantAt += grace
 	}
-	q.waiting = slices.Insert(q.waiting, q.above(w.Height), w)
+	q.waiting, w.queue = slices.Insert(q.waiting, q.above(w.Height), w), q
 	s.count(1, w)
+	w.weigh()
 	in.resumed -= w.Len() // so segments can leave as fast as they come
 	return true
 }
@@ -109,18 +128,20 @@ func (in *inbox) rank(peers []int) {
 	slices.SortStableFunc(in.queues, func(a, b *queue) int { return cmp.Compare(rank[a.from], rank[b.from]) })
 }
 
-// sift drops the segments of q for which done holds, until it has kept depth of them or a window.
+// sift drops the segments of q for which done holds, until it has kept depth of them or they lack a window.
 func (in *inbox) sift(q *queue, depth int, done func(*waiting) bool) {
 	kept, seen, txs := 0, 0, 0
 	for ; seen < len(q.waiting) && kept < depth && txs < windowTxs; seen++ {
 		if w := q.waiting[seen]; done(w) {
 			in.senders[q.from].count(-1, w)
 		} else {
-			q.waiting[kept], kept, txs = w, kept+1, txs+w.Txs
+			q.waiting[kept], kept, txs = w, kept+1, txs+w.lacking
 		}
 	}
 	q.waiting = slices.Delete(q.waiting, kept, seen)
 }
+
+func (w *waiting) weigh() { w.lacking = w.Txs * w.Lacks() / max(w.Len(), 1) }
 
 func (in *inbox) spent() bool { return in.resumed >= maxResumed }
 

@@ -93,16 +93,18 @@ func (xc *exchange) superseded(from int, w *waiting) bool {
 	return true
 }
 
-func (xc *exchange) accept(from int, w *waiting) {
+// accept stores a segment, and returns how many of its runs that has had to load.
+func (xc *exchange) accept(from int, w *waiting) (loaded int) {
 	s, err := w.Unpack(xc.pool.Adopt)
 	if err != nil {
 		xc.misled(from, w)
-		return
+		return 0
 	}
 	if fork := xc.lanes.Conflict(&s.Header, s.Hash); fork != nil {
 		xc.accuse(fork)
 	}
-	unusual := xc.keep(s, false)
+	triage := s.Triage
+	loaded = xc.keep(s, false)
 	xc.listing.chargeEntries(&s.Header, s.Entries.Len(), s.Txs)
 	if s.Txs > 0 {
 		xc.lastWork = xc.now.Since
@@ -112,8 +114,11 @@ func (xc *exchange) accept(from int, w *waiting) {
 	}
 	// What the others make final without this node needs no relay. The sweep takes what is left.
 	if s.Lane != xc.Self && !xc.state.leftBehind() && !xc.parked {
-		xc.listing.noteEntries(s.Lane, unusual)
+		unsated := triage.Unsated(&s.Entries)
+		xc.listing.noteEntries(s.Lane, unsated)
+		loaded = max(loaded, len(unsated))
 	}
+	return loaded
 }
 
 func (xc *exchange) accuse(f *lane.Fork) {

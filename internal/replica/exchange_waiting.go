@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -18,12 +19,14 @@ import (
 const (
 	// Between ticks, a queue is tried again only until this many segments have failed.
 	retryDepth = 2
-	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
+	// A pass accepts waiting segments until it has loaded the runs of maxResumed entries, which takes about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
 	// That is one ration. A pass has another for each rationTime that the last took: see Rations.
 	rationTime = 15 * time.Millisecond
 	maxRations = 8
+	// Of the entries that need no loading, routineShare count as one.
+	routineShare = 8
 )
 
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
@@ -80,27 +83,40 @@ func (xc *exchange) retry(from int, w *waiting) bool {
 	case finding == lane.Laborious:
 		xc.guessOn(w)
 	case finding == lane.Complete && !xc.superseded(from, w):
-		xc.inbox.resumed += w.Len()
-		xc.accept(from, w)
+		xc.inbox.resumed += max(xc.accept(from, w), w.Len()/routineShare)
 	}
 	return finding == lane.Complete
 }
 
-// guessOn has the Find stage look up and hash a segment.
+// guessOn has the Find stage look up and hash a segment, and go on with those behind it until one lacks a run.
+// It takes two passes to lend a segment and store it. One at a time, a lane would slow down as passes grow longer.
 func (xc *exchange) guessOn(w *waiting) {
-	xc.lend(w, Find, func() { w.GuessOn(xc.pool) }, func() {})
+	line := w.queue.lineFrom(w)
+	xc.lend(line, Find, func() {
+		for _, w := range line {
+			if w.GuessOn(xc.pool); w.Lacks() > 0 {
+				return
+			}
+		}
+	}, func() {})
 }
 
-// lend gives a segment to a stage for some work. The pass that takes it back tries it again.
-func (xc *exchange) lend(w *waiting, stage Stage, work, back func()) {
-	if w.away {
-		panic("replica: a segment is lent to two stages")
+// lend gives segments to a stage for some work. The pass that takes them back tries them again.
+func (xc *exchange) lend(line []*waiting, stage Stage, work, back func()) {
+	for _, w := range line {
+		if w.away {
+			panic("replica: a segment is lent to two stages")
+		}
+		w.away = true
 	}
-	w.away = true
 	xc.Env.Go(stage, func() Event {
 		work()
 		return func() {
-			w.away, xc.inbox.stirred = false, true
+			for _, w := range line {
+				w.away = false
+				w.weigh()
+			}
+			xc.inbox.stirred = true
 			back()
 		}
 	})
@@ -132,6 +148,7 @@ type chase struct {
 
 // chase reports whether a segment need wait no longer.
 func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
+	w.turn = cmp.Or(w.turn, xc.now.Since)
 	switch due := (!w.bulk || xc.ripe(c, from, w)) && xc.now.Since >= w.wantAt; {
 	case w.away, w.bulk && !due: // those come in order, so retryWaiting will do
 		return false
