@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -115,7 +114,8 @@ func (b Bundle) checkLayout(maxPayload int) error {
 			return errBundleAccounts
 		}
 	}
-	var used [MaxBundleCalls]bool
+	var used [MaxBundleCalls / 64]uint64
+	unused := accounts
 	for range b.Header().CallCount() {
 		if len(packed) < CallOverhead {
 			return errBundleLength
@@ -129,12 +129,14 @@ func (b Bundle) checkLayout(maxPayload int) error {
 		case account >= accounts:
 			return errBundleAccounts
 		}
-		used[account], packed = true, packed[CallOverhead+length:]
+		unused -= int(^used[account/64] >> (account % 64) & 1)
+		used[account/64] |= 1 << (account % 64)
+		packed = packed[CallOverhead+length:]
 	}
 	if len(packed) > 0 {
 		return errBundleLength
 	}
-	if slices.Contains(used[:accounts], false) {
+	if unused > 0 {
 		return errBundleAccounts
 	}
 	return nil

@@ -19,8 +19,12 @@ func (b Bundle) Accounts() iter.Seq[PublicKey] {
 }
 
 // CountCalls adds the calls of each account to counts, which has an element for each, in the order of Accounts.
-// Only the header need be validated. It stops at a malformed call.
+// Only the header need be validated. The counts of a malformed bundle mean nothing.
 func (b Bundle) CountCalls(counts []uint16) {
+	if len(counts) == 1 {
+		counts[0] += uint16(b.Header().CallCount())
+		return
+	}
 	for packed := b.packedCalls(); len(packed) >= CallOverhead; {
 		account, end := int(binary.BigEndian.Uint16(packed[callAccount:])), CallOverhead+int64(binary.BigEndian.Uint32(packed[callLength:]))
 		if account >= len(counts) || end > int64(len(packed)) {

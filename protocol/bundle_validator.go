@@ -1,15 +1,13 @@
 package protocol
 
-import "tidewater/protocol/internal/hashes"
-
 // BundleValidator gives the verdicts of Genesis.ValidateBundle for many bundles, whose trees it hashes
 // side by side. The zero value is ready. It belongs to one goroutine, and reuses its memory.
 type BundleValidator struct {
 	failures []error
-	calls    []Call
 	nodes    []Hash // one for each call. A subtree's hash replaces that of its first call.
 	trees    []callTree
 	lefts    []int
+	joined   []Hash
 }
 
 // callTree is the nodes of one bundle.
@@ -22,20 +20,26 @@ func (v *BundleValidator) Validate(g *Genesis, bundles []Bundle) []error {
 }
 
 func (v *BundleValidator) validate(network Hash, maxPayload int, bundles []Bundle) []error {
-	v.failures, v.calls, v.trees = v.failures[:0], v.calls[:0], v.trees[:0]
+	failures, trees, calls := v.failures[:0], v.trees[:0], 0
 	for i, b := range bundles {
 		failure := b.validateShape(network, maxPayload)
-		if v.failures = append(v.failures, failure); failure == nil {
-			v.trees = append(v.trees, callTree{i, len(v.calls), b.Header().CallCount()})
-			for _, call := range b.Calls() {
-				v.calls = append(v.calls, call)
-			}
+		if failures = append(failures, failure); failure == nil {
+			trees = append(trees, callTree{i, calls, b.Header().CallCount()})
+			calls += b.Header().CallCount()
 		}
 	}
-	v.nodes = appendSums(v.nodes[:0], len(v.calls), func(b []byte, i int) []byte {
-		return append(v.calls[i].appendLeafHead(b), v.calls[i].Payload...)
+	v.failures, v.trees = failures, trees
+	var bundle Bundle
+	var packed []byte // its calls that are left
+	v.nodes = appendSums(v.nodes[:0], calls, func(b []byte, _ int) []byte {
+		if len(packed) == 0 {
+			bundle, trees = bundles[trees[0].bundle], trees[1:]
+			packed = bundle.packedCalls()
+		}
+		var call Call
+		call, packed = bundle.cutCall(packed)
+		return append(call.appendLeafHead(b), call.Payload...)
 	})
-	clear(v.calls)
 	for width := 1; v.join(width); {
 		width *= 2
 	}
@@ -55,8 +59,11 @@ func (v *BundleValidator) join(width int) bool {
 			v.lefts = append(v.lefts, tree.first+at)
 		}
 	}
-	hashes.Sum(len(v.lefts), func(b []byte, i int) []byte {
+	v.joined = appendAlikeSums(v.joined[:0], len(v.lefts), func(b []byte, i int) []byte {
 		return append(append(append(b, 1), v.nodes[v.lefts[i]][:]...), v.nodes[v.lefts[i]+width][:]...)
-	}, func(i int, sum [32]byte) { v.nodes[v.lefts[i]] = sum })
+	})
+	for i, left := range v.lefts {
+		v.nodes[left] = v.joined[i]
+	}
 	return len(v.lefts) > 0
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/prefetch"
 	"tidewater/protocol"
 )
 
@@ -23,7 +24,6 @@ type Batch struct {
 	bodies             []byte // used again and again
 
 	verifier  *verifier
-	bundles   []protocol.Bundle
 	items     []deskapi.Item
 	codes     []protocol.Code // each item's refusal, or zero
 	prints    []protocol.Ref  // of each item's bytes, which a bundle's Ref is not
@@ -39,9 +39,10 @@ type Batch struct {
 // verifier is the memory that a check needs.
 type verifier struct {
 	*protocol.TxVerifier
-	bundles protocol.BundleValidator
-	ids     []protocol.ID // of the bundles
-	prints  []protocol.Hash
+	validator protocol.BundleValidator
+	bundles   []protocol.Bundle
+	ids       []protocol.ID // of the bundles
+	prints    []protocol.Hash
 }
 
 // unchecked is the code of an item that follows a forgery. It gets no answer.
@@ -87,19 +88,44 @@ func (b *Batch) seal() {
 	}
 }
 
-// check names the batch's units, and gives each its code.
+// check names the batch's units, and gives each its code. A small batch's worth goes through all the steps while it is in the cache.
 func (d *Door) check(b *Batch) {
-	v := b.verifier
-	v.ids = v.ids[:0]
-	for i := range b.frames {
-		if f := &b.frames[i]; f.bundled {
-			b.bundles, v.ids = append(b.bundles, f.txs[:f.size:f.size]), append(v.ids, f.id)
+	d.checkPasses(b)
+	b.out.Owned = !d.config.Separate
+	for frames := range slices.Chunk(b.frames, d.config.Limits.SmallBatch) {
+		first := len(b.items)
+		d.validate(b, frames)
+		d.chargeRepeats(b, frames, first)
+		d.verify(b, first)
+		for i := first; b.out.Owned && i < len(b.items); i++ { // the desk takes one batch at a time, so its copies are made here
+			if b.codes[i] == 0 {
+				b.items[i].Body = slices.Clone(b.items[i].Body)
+			}
 		}
 	}
-	v.prints = protocol.AppendFingerprints(v.prints[:0], b.bundles, v.ids)
-	bundles, prints, failures := b.bundles, v.prints, v.bundles.Validate(d.config.Genesis, b.bundles)
-	for i := range b.frames {
-		f := &b.frames[i]
+	if len(b.waiting) > 0 {
+		d.settle(b)
+	}
+	d.sightings.noteGood(b.prints, b.codes)
+}
+
+// validate adds the units of some frames to the batch's items.
+func (d *Door) validate(b *Batch, frames []frame) {
+	v := b.verifier
+	bundles, ids := v.bundles[:0], v.ids[:0]
+	for i := range frames {
+		f := &frames[i]
+		if prefetch.Bytes(f.txs); f.bundled {
+			d.sightings.expect((*protocol.Ref)(&f.id))
+			bundles, ids = append(bundles, f.txs[:f.size:f.size]), append(ids, f.id)
+		}
+	}
+	v.bundles, v.ids = bundles, ids
+	defer clear(bundles)
+	v.prints = protocol.AppendFingerprints(v.prints[:0], bundles, ids)
+	prints, failures := v.prints, v.validator.Validate(d.config.Genesis, bundles)
+	for i := range frames {
+		f := &frames[i]
 		if f.bundled {
 			// No verdict rests on the ID, since anyone can put a true header before false calls or signatures.
 			b.name(f, deskapi.Item{Body: protocol.Unit(bundles[0]), ID: f.id, Ref: protocol.Ref(f.id)}, protocol.Ref(prints[0]), failures[0])
@@ -110,19 +136,8 @@ func (d *Door) check(b *Batch) {
 			var tx protocol.Tx
 			tx, rest, _ = protocol.CutTx(rest)
 			id, ref := tx.Names(d.network)
+			d.sightings.expect(&ref)
 			b.name(f, deskapi.Item{Body: protocol.Unit(tx), ID: id, Ref: ref}, ref, d.config.Genesis.ValidateTx(tx))
-		}
-	}
-	d.checkPasses(b)
-	d.chargeRepeats(b)
-	d.verify(b)
-	d.sightings.noteGood(b.prints, b.codes)
-	// The desk takes one batch at a time, so its copies are made here.
-	if b.out.Owned = !d.config.Separate; b.out.Owned {
-		for i, code := range b.codes {
-			if code == 0 {
-				b.items[i].Body = slices.Clone(b.items[i].Body)
-			}
 		}
 	}
 }
@@ -138,10 +153,10 @@ func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, fail
 // chargeRepeats makes connections pay for what no account will, and knows old forgeries without a check.
 // A copy of what came from another address costs the address nothing, or whoever could
 // outrun a trader's frames could have the trader held up.
-func (d *Door) chargeRepeats(b *Batch) {
-	d.sightings.warm(b.prints)
-	i := 0
-	for _, f := range b.frames {
+func (d *Door) chargeRepeats(b *Batch, frames []frame, first int) {
+	i := first
+	for at := range frames {
+		f := &frames[at]
 		var own, shared, resent int // the last is bytes that the address has sent before
 		for end := i + f.count; i < end; i++ {
 			ref, cost := &b.prints[i], itemCost*(f.calls/f.count)
@@ -168,9 +183,9 @@ func (d *Door) chargeRepeats(b *Batch) {
 	}
 }
 
-// verify goes through an unproven batch a little at a time, and spends no more on a stream that has forged.
-func (d *Door) verify(b *Batch) {
-	for i := range b.items {
+// verify gives the verifier the items from the first on. It settles an unproven batch a little at a time, and spends no more on a stream that has forged.
+func (d *Door) verify(b *Batch, first int) {
+	for i := first; i < len(b.items); i++ {
 		switch {
 		case b.codes[i] != 0 && b.codes[i] != checkedBefore:
 		case b.owners[i].dropped.Load() || b.forgers[b.owners[i]]:
@@ -188,9 +203,6 @@ func (d *Door) verify(b *Batch) {
 				d.settle(b)
 			}
 		}
-	}
-	if len(b.waiting) > 0 {
-		d.settle(b)
 	}
 }
 
@@ -214,7 +226,7 @@ func (d *Door) settle(b *Batch) {
 }
 
 func (b *Batch) reset() {
-	*b = Batch{bodies: b.bodies, bundles: empty(b.bundles), frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
+	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
 		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0], Passes: b.out.Passes[:0]}, replies: empty(b.replies), dismissals: empty(b.dismissals)}
 }
 

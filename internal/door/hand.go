@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/prefetch"
 	"tidewater/protocol"
 )
 
@@ -103,6 +104,7 @@ func (d *Door) hand(b *Batch) {
 	session, start := d.live(), 0
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
+		b.expect(i+ahead, start+ahead)
 		f, s := &b.frames[i], b.frames[i].stream
 		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Strand: f.strand}
 		switch {
@@ -144,6 +146,20 @@ func (d *Door) hand(b *Batch) {
 	}
 }
 
+// ahead is how many turns of a loop take as long as memory does to answer.
+const ahead = 12
+
+// expect starts to fetch a frame's stream, and what the desk reads of most items: the header, an account and a call's start.
+func (b *Batch) expect(frame, item int) {
+	if frame < len(b.frames) {
+		prefetch.Value(&b.frames[frame].stream.good)
+	}
+	if item < len(b.items) {
+		body := b.items[item].Body
+		prefetch.Bytes(body[:min(len(body), protocol.BundleHeaderSize+len(protocol.PublicKey{})+protocol.CallOverhead)])
+	}
+}
+
 // sift passes on the good units of a frame, which begin at start, and returns how many there are.
 func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
 	s, before := f.stream, len(b.out.Items)
@@ -161,7 +177,10 @@ func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
 		}
 	}
 	good := len(b.out.Items) - before
-	if s.good.Add(int64(signatures)); good < f.count {
+	if s.good.Load() < maxProof {
+		s.good.Add(int64(signatures))
+	}
+	if good < f.count {
 		s.session.refund(f.calls-calls, f.size-bytes)
 	}
 	if len(refusals) > 0 {

@@ -7,6 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"tidewater/internal/prefetch"
 	"tidewater/protocol"
 )
 
@@ -33,12 +34,10 @@ func (s *sightings) cell(ref *protocol.Ref, scope uint64) (cell *atomic.Uint32, 
 	return &s.cells[place>>32&uint64(len(s.cells)-1)], binary.LittleEndian.Uint32(ref[20:]) ^ uint32(scope)
 }
 
-// warm fetches the references' cells side by side. Each note would otherwise wait for memory in turn.
-func (s *sightings) warm(refs []protocol.Ref) {
-	for i := range refs {
-		cell, _ := s.cell(&refs[i], 0)
-		cell.Load()
-	}
+// expect starts to fetch a reference's cell. Each note would otherwise wait for memory in turn.
+func (s *sightings) expect(ref *protocol.Ref) {
+	cell, _ := s.cell(ref, 0)
+	prefetch.Value(cell)
 }
 
 // note records ref within a scope, and reports whether it was there.
@@ -56,7 +55,7 @@ func (s *sightings) noteGood(refs []protocol.Ref, codes []protocol.Code) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range refs {
-		if codes[i] == 0 {
+		if prefetch.Value(s.slot(&refs[min(i+ahead, len(refs)-1)])); codes[i] == 0 {
 			*s.slot(&refs[i]) = refs[i]
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/prefetch"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -19,9 +20,12 @@ const (
 	placesPerCall = 2
 	// A Table has about a million accounts in 4 MiB, and the IDs of the last few thousand cancels in 32 KiB.
 	buckets, ways, spentIDs = 1 << 16, 16, 1 << 12
+	mostOwed                = 64
 )
 
 type entry struct{ tag, places uint16 }
+
+type earning struct{ bucket, tag, calls uint16 }
 
 // Table has the places of the accounts that have ordered most or last. It is safe for concurrent use.
 type Table struct {
@@ -31,6 +35,7 @@ type Table struct {
 	buckets *[buckets][ways]entry // nil until the first call earns
 	spent   [spentIDs]uint64
 	evicted uint32
+	owed    []earning // empty between calls
 	calls   [protocol.MaxBundleCalls]uint16
 }
 
@@ -48,10 +53,11 @@ func New() *Table { return &Table{secret: maphash.MakeSeed()} }
 func (t *Table) Earn(scope uint64, calm bool, units ...protocol.Unit) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	defer t.settle()
 	for _, unit := range units {
 		bundle := unit.Bundle()
 		if bundle == nil {
-			t.add(holder{scope, unit.Tx().Account()}, 1)
+			t.credit(holder{scope, unit.Tx().Account()}, 1)
 			continue
 		}
 		header := bundle.Header()
@@ -62,28 +68,40 @@ func (t *Table) Earn(scope uint64, calm bool, units ...protocol.Unit) {
 		clear(calls)
 		bundle.CountCalls(calls)
 		for account := range bundle.Accounts() {
-			t.add(holder{scope, account}, int(calls[0]))
+			t.credit(holder{scope, account}, int(calls[0]))
 			calls = calls[1:]
 		}
 	}
 }
 
-func (t *Table) add(h holder, calls int) {
+// credit starts to fetch an account's bucket, and leaves the rest to settle, so that many fetches overlap.
+func (t *Table) credit(h holder, calls int) {
 	if t.buckets == nil {
 		t.buckets = new([buckets][ways]entry)
 	}
 	bucket, tag := t.locate(h)
-	at := indexOf(bucket, tag)
-	if at < 0 {
-		at = t.evict(bucket)
-		bucket[at] = entry{tag: tag}
+	prefetch.Value(&t.buckets[bucket])
+	if t.owed = append(t.owed, earning{bucket, tag, uint16(calls)}); len(t.owed) == mostOwed {
+		t.settle()
 	}
-	bucket[at].places = uint16(min(int(bucket[at].places)+placesPerCall*calls, math.MaxUint16))
 }
 
-func (t *Table) locate(h holder) (bucket *[ways]entry, tag uint16) {
+func (t *Table) settle() {
+	for _, e := range t.owed {
+		bucket := &t.buckets[e.bucket]
+		at := indexOf(bucket, e.tag)
+		if at < 0 {
+			at = t.evict(bucket)
+			bucket[at] = entry{tag: e.tag}
+		}
+		bucket[at].places = uint16(min(int(bucket[at].places)+placesPerCall*int(e.calls), math.MaxUint16))
+	}
+	t.owed = t.owed[:0]
+}
+
+func (t *Table) locate(h holder) (bucket, tag uint16) {
 	hash := maphash.Comparable(t.secret, h)
-	return &t.buckets[hash%buckets], uint16(hash >> 48)
+	return uint16(hash % buckets), uint16(hash >> 48)
 }
 
 func indexOf(bucket *[ways]entry, tag uint16) int {
@@ -116,7 +134,8 @@ func (t *Table) Spend(scope uint64, bundle protocol.Bundle, id *protocol.ID) boo
 		return false
 	}
 	for account := range bundle.Accounts() {
-		bucket, tag := t.locate(holder{scope, account})
+		place, tag := t.locate(holder{scope, account})
+		bucket := &t.buckets[place]
 		if at := indexOf(bucket, tag); at >= 0 && int(bucket[at].places) >= calls {
 			bucket[at].places -= uint16(calls)
 			t.spent[name%spentIDs] = name

@@ -70,7 +70,7 @@ func TestAMakerOutlastsACrowdOfFreshAccounts(t *testing.T) {
 	table := New()
 	table.Earn(0, true, protocol.Unit(signed(t, 0, 2, 0, false)))
 	for number := range 3 * buckets * ways {
-		table.add(fresh(number), 1)
+		table.credit(fresh(number), 1)
 	}
 	if !table.spends(0, signed(t, 1, 1, 0, true)) {
 		t.Error("it has lost its places")
@@ -78,8 +78,13 @@ func TestAMakerOutlastsACrowdOfFreshAccounts(t *testing.T) {
 }
 
 func BenchmarkEarn(b *testing.B) {
-	table, order := New(), protocol.Unit(signed(b, 0, 1, 64, false))
-	for scope := uint64(0); b.Loop(); scope++ {
-		table.Earn(scope, true, order)
+	table, orders := New(), make([]protocol.Unit, 1000)
+	for i := range orders {
+		orders[i] = protocol.Unit(signed(b, 0, 1, 64, false))
+		binary.BigEndian.PutUint64(orders[i][protocol.BundleHeaderSize:], uint64(i))
 	}
+	for scope := uint64(0); b.Loop(); scope++ {
+		table.Earn(scope%500, true, orders...)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(orders)), "ns/order")
 }
