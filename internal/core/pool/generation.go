@@ -18,6 +18,9 @@ const (
 	// Only the newest openGenerations can be rented, which is long enough for a run to go round the world.
 	// A run of an older one gets another seat, so that a late entry keeps no other run alive.
 	openGenerations = 4
+	// While final blocks trail by more, up to mostOpenGenerations are open. Their runs are held until they are ordered anyway,
+	// and the pool's goroutine would have to load the run of each entry that comes later.
+	mostOpenGenerations = 16
 	// Seconds of traffic end at once, and in format 1 to release them at once would stall votes. So
 	// a tick releases leastReleased, and as much more as would clear the rest in releaseTime.
 	leastReleased = 1024
@@ -72,7 +75,8 @@ type generations struct {
 	open  []*generation // oldest first
 	next  Seat
 	began time.Duration
-	ended [][]place // that are yet to be released, oldest first
+	span  time.Duration // that the open ones should cover
+	ended [][]place     // that are yet to be released, oldest first
 
 	_         [64]byte
 	firstOpen atomic.Uint64 // a Seat, which links read
@@ -90,7 +94,7 @@ func (p *Pool) beginGeneration() {
 	if last := len(gs.open) - 1; last >= 0 {
 		next.runs = make([]place, 0, len(gs.open[last].runs)*9/8)
 	}
-	if gs.open = append(gs.open, next); len(gs.open) > openGenerations {
+	for gs.open = append(gs.open, next); len(gs.open) > int(min(max(1+gs.span/generationSpan, openGenerations), mostOpenGenerations)); {
 		oldest := gs.open[0]
 		gs.open, oldest.closed = slices.Delete(gs.open, 0, 1), true
 		p.endIfUnrented(oldest)

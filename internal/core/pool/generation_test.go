@@ -112,3 +112,19 @@ func TestARentalTakesLittleMemoryHoweverManySeatsItSpans(t *testing.T) {
 		t.Errorf("a rental takes %d bytes", (after.TotalAlloc-before.TotalAlloc)/1000)
 	}
 }
+
+func TestASeatStaysOpenWhileFinalBlocksTrailButNotForEver(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{0: time.Second, 2 * time.Second: 2500 * time.Millisecond, time.Hour: 4 * time.Second} {
+		p := New()
+		for seat := p.Keep(p.Adopt(Draft(item(1, 1)))); p.Open(seat); p.Tick(p.now + 10*time.Millisecond) {
+			p.Trails(lag)
+		}
+		if p.now != want {
+			t.Errorf("with a lag of %v it closes after %v, want %v", lag, p.now, want)
+		}
+		p.Trails(0)
+		if p.Tick(p.now + generationSpan); len(p.generations.open) != openGenerations {
+			t.Errorf("%d generations are open once the lag of %v has ended", len(p.generations.open), lag)
+		}
+	}
+}

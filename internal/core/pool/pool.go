@@ -103,7 +103,10 @@ func (p *Pool) MayHaveLearnt(key Key, since uint64) bool {
 func (p *Pool) Bodies() uint64 { return p.bodies }
 
 // Trails tells how far the last final block is behind the time of the last Tick.
-func (p *Pool) Trails(lag time.Duration) { p.passed = p.now - max(lag, 0) - lingerPast }
+func (p *Pool) Trails(lag time.Duration) {
+	lag = max(lag, 0)
+	p.passed, p.generations.span = p.now-lag-lingerPast, lag+generationSpan
+}
 
 // Tick moves the pool's time on, and lets go of runs that have lingered, or whose rentals have ended.
 func (p *Pool) Tick(now time.Duration) {
