@@ -71,17 +71,18 @@ func BenchmarkGuess(b *testing.B) {
 		}
 	}
 	random.Shuffle(len(wires), reflect.Swapper(wires))
-	for _, late := range []bool{false, true} {
-		b.Run(fmt.Sprintf("late=%v", late), func(b *testing.B) {
+	for _, late := range []int{0, 1, entries} {
+		b.Run(fmt.Sprintf("late=%d", late), func(b *testing.B) {
 			confirmed := 0
 			for i := 0; b.Loop(); i++ {
 				p := ReadPacked(protocol.NewReader(wires[i%len(wires)]), w.g)
-				first := p.keys[0]
-				if late {
-					p.keys[0]++
+				for i := range late {
+					p.keys[i]++
 				}
-				p.Guess(w.pool, nil)
-				p.keys[0] = first
+				p.Guess(w.pool, func() {})
+				for i := range late {
+					p.keys[i]--
+				}
 				if p.GuessOn(w.pool); p.Confirmed() {
 					confirmed++
 				}

@@ -14,7 +14,9 @@ import (
 const (
 	// A segment of fewEntries is cheaper to leave to the pool's goroutine than to wait with.
 	fewEntries = 128
-	guessSpan  = 128
+	// So many runs lack only if the doors are late. They are too many to ask for one by one, so nobody needs their exact number.
+	manyEntries = 1024
+	guessSpan   = 128
 )
 
 // Packed is a segment as it travels: a header, and a mention for each entry. It becomes
@@ -34,6 +36,7 @@ type Packed struct {
 	shorts  int
 	missing []int // the entries that lack a run, once looked
 	looked  bool
+	skipped bool       // missing has many that Guess has not looked for
 	guessed *pool.Pool // in which Guess has looked, so there will be a triage
 	bytes   int
 	summer  *summer // nil until an entry is hashed
@@ -183,27 +186,17 @@ func (p *Packed) name(entry int) pool.Name {
 	return pool.Name{Key: p.keys[entry]}
 }
 
-// Guess does nearly all the work of unpacking, and is safe away from the pool's goroutine.
-// At the first run that it misses in a long segment, it calls await, unless that is nil, and looks again.
+// Guess does nearly all the work of unpacking, and is safe away from the pool's goroutine. At the first run that it misses in a long
+// segment, it calls await, unless that is nil, and looks again. If very many still lack, it takes all the rest for lacking.
 func (p *Packed) Guess(in *pool.Pool, await func()) {
-	var scout pool.Scout
 	p.guessed = in
-	scout.Start(in, p.keys, p.runs)
-	for from := 0; from < len(p.keys); from += pool.ScoutSpan {
-		to := min(from+pool.ScoutSpan, len(p.keys))
-		all := p.takeSpan(&scout, from, to)
-		if !all && await != nil && len(p.keys) > fewEntries {
+	p.sweep(0, func(from int) (goOn bool) {
+		if await != nil && p.Len() > fewEntries {
 			await()
-			await, p.missing = nil, p.missing[:0]
-			scout.Start(in, p.keys[from:], p.runs[from:])
-			p.takeSpan(&scout, from, to)
 		}
-		if len(p.missing) == 0 { // while the runs are in the cache
-			s := p.resume()
-			s.add(p.reports[:from], p.runs[:from]) // again, if a generation has closed meanwhile
-			s.addSpan(p.reports[from:], p.runs[from:to], scout.Fetch)
-		}
-	}
+		p.skipped = p.lacksMany(from)
+		return !p.skipped
+	})
 	if p.draftSpelled(); len(p.drafts) > 0 {
 		p.missing = slices.DeleteFunc(p.missing, p.found)
 	}
@@ -211,18 +204,78 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 	p.checkAhead()
 }
 
-// takeSpan takes a scout's next runs, and reports whether all were found.
-func (p *Packed) takeSpan(scout *pool.Scout, from, to int) (all bool) {
-	if scout.Next() && p.namedAt == nil {
-		return true
-	}
-	before := len(p.missing)
-	for entry := from; entry < to; entry++ {
-		if !p.offer(p.guessed, entry, p.runs[entry]) {
-			p.missing = append(p.missing, entry)
+// sweep looks for the runs that lack from an entry on, and hashes until it misses one. The entries before must have
+// theirs. At the first miss it calls missed, unless that is nil, with the start of the span that it may then look at again.
+func (p *Packed) sweep(from int, missed func(from int) (goOn bool)) {
+	var scout pool.Scout
+	p.missing = p.missing[:0]
+	for scout.Start(p.guessed, p.keys[from:], p.runs[from:]); from < p.Len(); from += pool.ScoutSpan {
+		to := min(from+pool.ScoutSpan, p.Len())
+		switch {
+		case p.takeSpan(&scout, from, to) && len(p.missing) == 0: // while the runs are in the cache
+			s := p.resume()
+			s.add(p.reports[:from], p.runs[:from]) // again, if a generation has closed meanwhile
+			s.addSpan(p.reports[from:], p.runs[from:to], scout.Fetch)
+		case missed != nil:
+			scout.Stop()
+			p.takeNamed(to, min(to+pool.ScoutSpan, p.Len()))
+			if missed(from) {
+				p.sweep(from, nil)
+			} else {
+				p.noteMissing(to, p.Len())
+			}
+			return
 		}
 	}
+}
+
+// lacksMany reports whether over manyEntries from one on seem to lack their runs.
+func (p *Packed) lacksMany(from int) bool {
+	var keys [pool.ScoutSpan]pool.Key
+	var runs [len(keys)]*pool.Run
+	rest, lacking := p.Len()-from, 0
+	if rest <= manyEntries {
+		return false
+	}
+	for i := range keys {
+		keys[i] = p.keys[from+i*rest/len(keys)]
+	}
+	p.guessed.Guess(keys[:], runs[:])
+	for i, run := range runs {
+		if run == nil && keys[i] != 0 {
+			lacking++
+		}
+	}
+	return lacking*rest/len(keys) > manyEntries
+}
+
+// takeSpan takes a scout's next runs, and reports whether all were found.
+func (p *Packed) takeSpan(scout *pool.Scout, from, to int) (all bool) {
+	before := len(p.missing)
+	if !scout.Next() || p.namedAt != nil {
+		p.takeNamed(from, to)
+		p.noteMissing(from, to)
+	}
 	return len(p.missing) == before
+}
+
+// takeNamed replaces the guesses for some entries by the runs that have their whole names, if they have those.
+func (p *Packed) takeNamed(from, to int) {
+	for entry := from; entry < to && p.namedAt != nil; entry++ {
+		if run := p.runs[entry]; p.namedAt[entry] > 0 && (run == nil || run.Digest != p.name(entry).Digest) {
+			p.runs[entry] = p.guessed.Correct(nil, p.name(entry))
+		}
+	}
+}
+
+func (p *Packed) noteMissing(from, to int) {
+	missing := slices.Grow(p.missing, to-from)
+	for entry := from; entry < to; entry++ {
+		if !p.found(entry) {
+			missing = append(missing, entry)
+		}
+	}
+	p.missing = missing
 }
 
 // offer gives an entry the pool's guess for its key, and reports whether the entry now has a run.
@@ -260,7 +313,10 @@ func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
 }
 
 // GuessAll looks for every run that is still lacking. Like Guess, it is safe away from the pool's goroutine.
-func (p *Packed) GuessAll(in *pool.Pool) { p.guessFrom(in, 0) }
+func (p *Packed) GuessAll(in *pool.Pool) {
+	p.skipped = false
+	p.guessFrom(in, 0)
+}
 
 // Sample looks up at most count of the lacking runs, evenly spread, and returns
 // the names of those that the pool still lacks.
@@ -285,7 +341,11 @@ func (p *Packed) Sample(in *pool.Pool, count int) (lacking []pool.Name) {
 func (p *Packed) GuessOn(in *pool.Pool) {
 	for nth := len(p.missing); nth > 0 && nth == len(p.missing); {
 		nth = max(nth-guessSpan, 0)
-		p.guessFrom(in, nth)
+		if p.guessFrom(in, nth); p.skipped && nth > 0 && nth == len(p.missing) { // the doors have caught up
+			p.skipped = false
+			p.sweep(p.missing[0], nil)
+			break
+		}
 	}
 	p.checkAhead()
 }
@@ -304,11 +364,7 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 func (p *Packed) listMissing() {
 	if !p.looked {
 		p.draftSpelled()
-		for i := range p.runs {
-			if !p.found(i) {
-				p.missing = append(p.missing, i)
-			}
-		}
+		p.noteMissing(0, p.Len())
 		p.looked = true
 	}
 }

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -90,5 +92,61 @@ func TestALinkAwaitsItsFramesOnceAndFindsAllThatCameMeanwhile(t *testing.T) {
 		if waits != 1 || p.Lacks() != lacking || p.Confirmed() != (lacking == 0) {
 			t.Errorf("from entry %d on: after %d waits it lacks %d runs, want %d", first, waits, p.Lacks(), lacking)
 		}
+	}
+}
+
+// Its runs come in any order and form, and it is searched as the replica does, after each part.
+func TestASegmentThatIsFarAheadOfTheDoorsGetsEveryRunInTheEnd(t *testing.T) {
+	random, skips := rand.New(rand.NewPCG(11, 12)), 0
+	for round := range 60 {
+		w, runs := newWorld(t), make([]*pool.Run, manyEntries/2+random.IntN(3*manyEntries))
+		var late []*pool.Run
+		first, share := random.IntN(len(runs)/2), random.IntN(5)
+		for i := range runs {
+			runs[i] = pool.Draft(pool.Stub(protocol.ID{byte(i), byte(i >> 8)}, protocol.Signature{1}))
+			if w.writers[1].List(runs[i], start); i >= first && random.IntN(4) < share {
+				late = append(late, runs[i])
+			} else {
+				w.makeRoutine([]*pool.Run{w.pool.Adopt(runs[i])})
+			}
+		}
+		if round%2 == 0 {
+			random.Shuffle(len(late), reflect.Swapper(late))
+		}
+		forms := []pool.Form{pool.Short, pool.Named, pool.Stubs}[:1+round%3]
+		p := ReadPacked(protocol.NewReader(w.writers[1].Seal(start, nothing).Pack(nil, func(i int) pool.Form { return forms[i%40%len(forms)] })), w.g)
+		if p.Guess(w.pool, func() {}); p.skipped {
+			skips++
+		} else if len(forms) < 3 && p.Lacks() != len(late) {
+			t.Fatalf("round %d: it lacks %d runs, want %d", round, p.Lacks(), len(late))
+		}
+		for tries, finding := 0, p.Search(w.pool); finding != Complete; tries, finding = tries+1, p.Search(w.pool) {
+			switch {
+			case tries > 100, finding == Lacking && len(late) == 0:
+				t.Fatalf("round %d: it is stuck with %d runs lacking", round, p.Lacks())
+			case finding == Laborious:
+				p.GuessOn(w.pool)
+			default:
+				count := min(1+random.IntN(2*manyEntries), len(late))
+				for _, run := range late[:count] {
+					w.pool.Adopt(run)
+				}
+				w.makeRoutine(late[:count])
+				late = late[count:]
+			}
+		}
+		s, err := p.Unpack(w.pool.Adopt)
+		if err != nil {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		w.lanes.Add(s)
+		for i, e := range s.Entries.All() {
+			if e.Run.Digest != runs[i].Digest {
+				t.Fatalf("round %d: entry %d has another's seat", round, i)
+			}
+		}
+	}
+	if skips < 10 {
+		t.Errorf("only %d links stopped early", skips)
 	}
 }

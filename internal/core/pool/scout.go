@@ -21,12 +21,13 @@ type Scout struct {
 	runs    []*Run
 	from    int // of the span that Next finishes; the spans after it have only their cells, and only their buckets
 	fetched bool
+	guessed uint64 // a bit for each run of that span which it has set
 
 	aims  [ScoutSpan]aim
 	cells [ScoutSpan]uint32
 }
 
-// Start begins to set runs[i] to what Pool.Guess gives for keys[i], but for keys that are zero.
+// Start begins to set each of runs that is nil to what Pool.Guess gives for its key.
 func (s *Scout) Start(p *Pool, keys []Key, runs []*Run) {
 	s.table, s.buckets, s.keys, s.runs = &p.runs, *p.runs.buckets.Load(), keys, runs[:len(keys)]
 	for s.from, s.fetched = -3*ScoutSpan, true; s.from < 0; {
@@ -45,20 +46,23 @@ func (s *Scout) count(ahead int) int {
 	return to - from
 }
 
-// Next finishes the next ScoutSpan runs, and reports whether all were found. Those after them are not to be read yet.
+// Next finishes the next ScoutSpan runs, and reports whether all were found. Those after them are not to be read before Stop.
 func (s *Scout) Next() (all bool) {
 	if !s.fetched {
 		s.load()
 	}
-	from, to := s.span(0)
-	all = confirm(s.keys[from:to], s.runs[from:to])
-	from, to = s.span(1)
+	all = s.Stop()
+	from, to := s.span(1)
 	values, runs := *s.table.values.Load(), s.runs[from:to] // after the slots, so it has all their places
-	for i, key := range s.keys[from:to] {
-		if key != 0 {
+	guessed := uint64(1)<<len(runs) - 1
+	for i, run := range runs {
+		if run == nil {
 			runs[i] = values[s.cells[i%ScoutSpan]].Load()
+		} else {
+			guessed &^= 1 << (i % ScoutSpan)
 		}
 	}
+	s.guessed = guessed
 	s.buckets.probe(s.aims[:s.count(2)], s.cells[:])
 	from, to = s.span(3)
 	s.table.aim(s.buckets, s.keys[from:to], s.aims[:])
@@ -98,13 +102,14 @@ func (s *Scout) load() {
 	}
 }
 
-// confirm drops each run that is bare or has not its key, unless that is zero. It reports whether there are runs for all.
-func confirm(keys []Key, runs []*Run) (all bool) {
-	all, runs = true, runs[:len(keys)]
-	for i, key := range keys {
+// Stop drops each run under way that is bare or has not its key. It reports whether their span has runs for all.
+func (s *Scout) Stop() (all bool) {
+	from, to := s.span(0)
+	runs, all := s.runs[from:to], true
+	for i, key := range s.keys[from:to] {
 		if run := runs[i]; run == nil {
 			all = false
-		} else if (run.Key() != key || run.state.Load()&stubless != 0) && key != 0 {
+		} else if (run.Key() != key || run.state.Load()&stubless != 0) && s.guessed&(1<<i) != 0 {
 			runs[i], all = nil, false
 		}
 	}
