@@ -68,7 +68,7 @@ func (l *Lanes) Stalled(lane, voter int) {
 	}
 }
 
-// review charges the lanes that others shun, and tells the standing which are current.
+// review charges the lanes that others shun, and tells the standing how each keeps up.
 func (l *Lanes) review() {
 	for lane := range l.chains {
 		c := &l.chains[lane]
@@ -89,7 +89,15 @@ func (l *Lanes) review() {
 	// the clock, it would be let in whenever this node was overloaded.
 	middle := highest(2*l.g.F()+1, l.g.N(), l.Frontier)
 	limit := max(reach, middle-protocol.SpanOf(ackPatience)) - neededSlack
-	l.standing.Review(func(lane int) bool { return l.chains[lane].acked.Frontier >= limit })
+	l.standing.Review(func(lane int) standing.Pace {
+		switch frontier := l.chains[lane].acked.Frontier; {
+		case frontier >= limit:
+			return standing.Current
+		case frontier >= limit-protocol.MaxLag && l.Silent(lane) < ackPatience/2:
+			return standing.Trailing
+		}
+		return standing.Stopped
+	})
 }
 
 // offered returns how far this node, as leader, takes a lane of its own accord.

@@ -208,3 +208,24 @@ func TestWhatAnOperatorSupportsIsWhatItAcknowledges(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkerIsLetOffForALaneThatHasStoppedButNotForASlowOne(t *testing.T) {
+	w := newWorld(t)
+	w.round(nothing, all...)
+	w.lanes.standing.Charge(4, standing.Forked)
+	var late []*Segment
+	for round := range 200 {
+		if late = append(late, w.round(nothing, 0, 1, 2)[3]); round >= 100 {
+			w.lanes.Add(late[round-100])
+			if w.lanes.Tick(); round > 100 && !w.lanes.out(4) {
+				t.Fatalf("it is let off in round %d, because one lane is 2 s late", round)
+			}
+		}
+	}
+	for range 60 {
+		w.round(nothing, 0, 1, 2)
+	}
+	if w.lanes.out(4) {
+		t.Error("it stays out, though the watermark stands still without it")
+	}
+}

@@ -71,9 +71,29 @@ func TestTheLeastOffendersAreLetOffAsTheWatermarkNeedsThem(t *testing.T) {
 		{[]int{8, 1}, []Grade{Good, Good, Good}},
 		{[]int{0, 1}, []Grade{Out, Out, Good}},
 	} {
-		table.Review(func(operator int) bool { return !slices.Contains(c.late, operator) })
+		table.Review(paceOf(c.late, Stopped))
 		if got := []Grade{table.Grade(0), table.Grade(1), table.Grade(2)}; !slices.Equal(got, c.want) {
 			t.Errorf("with %v late the grades are %v, want %v", c.late, got, c.want)
+		}
+	}
+}
+
+func paceOf(late []int, pace Pace) func(int) Pace {
+	return func(operator int) Pace {
+		if slices.Contains(late, operator) {
+			return pace
+		}
+		return Current
+	}
+}
+
+func TestASlowLaneLetsOffOnlyThoseThatMayBeHonest(t *testing.T) {
+	for offence, want := range map[Offence]Grade{Forked: Out, Lied: Out, Burdened: Good} {
+		table := New(5)
+		table.Charge(0, offence)
+		table.Charge(0, Stalled)
+		if table.Review(paceOf([]int{4}, Trailing)); table.Grade(0) != want {
+			t.Errorf("after %+v its grade is %v", offence, table.Grade(0))
 		}
 	}
 }
