@@ -13,7 +13,7 @@ import (
 const (
 	// maxSwept bounds the bodies asked for at one time.
 	maxSwept = 8192
-	// maxSweptLonely bounds how much of what f or fewer lanes list a sweep looks at.
+	// maxSweptLonely bounds how much of what is optional a sweep looks at.
 	maxSweptLonely = 1 << 16
 )
 
@@ -37,12 +37,19 @@ type sweep struct {
 	due, waited time.Duration
 }
 
+// optional reports whether it dies at its expiry if no more lanes list it.
+func (s swept) optional() bool { return s.lonely && !s.needed }
+
 func (sw *sweep) beginSweep(unreported []swept) {
-	if !sw.state.timely() || !sw.own.mayList() {
+	switch {
+	case !sw.own.mayList():
 		return
-	}
-	if sw.state == Trailing { // all but what has long been pending is final by now
+	case sw.state == Trailing: // all but what has long been pending is final by now
 		unreported = slices.DeleteFunc(unreported, func(s swept) bool { return (sw.execution.result().Time - s.stamp).Duration() < nearHead })
+	case sw.state == Late: // the rest must be ordered in any case, and holds the horizon until then
+		unreported = slices.DeleteFunc(unreported, swept.optional)
+	case sw.state != InStep:
+		return
 	}
 	var shares set.Set
 	for i := range unreported {
@@ -51,7 +58,7 @@ func (sw *sweep) beginSweep(unreported []swept) {
 	var taken [protocol.MaxOperators]int
 	sw.left, sw.shares, sw.began, sw.due, sw.waited = nil, shares.Len(), sw.now.trueClock(), 0, 0
 	for _, s := range unreported {
-		if taken[s.share] += s.tx.Calls(); !s.lonely || taken[s.share]*sw.shares <= maxSweptLonely {
+		if taken[s.share] += s.tx.Calls(); !s.optional() || taken[s.share]*sw.shares <= maxSweptLonely {
 			sw.left = append(sw.left, s)
 		}
 	}
@@ -82,7 +89,7 @@ func (sw *sweep) moveSweep() {
 			}
 		case !sw.relay.sound(tx, s.lonely), s.share != sw.Self && !s.needed && !sw.vetting.vouches(s.share, tx): // an ID that f+1 list is paid for, whatever its signatures
 			continue
-		case len(kept) == 0 && sw.own.room > 0 && (!s.lonely || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
+		case len(kept) == 0 && sw.own.room > 0 && (!s.optional() || sw.own.window.HasRoom()) && sw.own.mayList() && sw.conduct.affordsEntry(1, s.lonely):
 			if run := sw.pool.Single(tx); sw.relay.makeWay(run, sw.now.Clock, s.share) {
 				sw.relay.take(run, sw.now.Clock, pool.Stubs, func(int) bool { return false })
 			}

@@ -99,3 +99,19 @@ func TestASweepFetchesABundleThatIsLongerThanItsLanesShare(t *testing.T) {
 		t.Error("it is not wanted")
 	}
 }
+
+func TestALateNetworkSweepsWhatHoldsTheHorizonAndNothingElse(t *testing.T) {
+	c := newBench(t).onChain()
+	const needed = maxSweptLonely/protocol.MaxBundleCalls + 1
+	var pending []swept
+	for i := range needed + 3 {
+		s := c.pendingIn(c.pool.Adopt(pool.Draft(c.bundle("A", protocol.ID{}, time.Second, protocol.MaxBundleCalls))).Txs[0], 1, 1)
+		s.needed = i >= 3
+		pending = append(pending, s)
+	}
+	c.state = Late
+	c.listing.beginSweep(pending)
+	if c.settleDown(); len(c.entries()) != needed {
+		t.Errorf("it lists %d, want %d", len(c.entries()), needed)
+	}
+}

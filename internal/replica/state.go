@@ -14,8 +14,8 @@ type State uint8
 const (
 	// InStep publishes blocks as they become final. It relays whatever another lane lists.
 	InStep State = iota
-	// Late does so too, but blocks are over maxLag old by then, at every operator. It
-	// relays only what f+1 lanes list, which must be ordered anyway and so adds no load.
+	// Late does so too, but blocks are over maxLag old by then, at every operator. It relays only what f+1 lanes
+	// list, and sweeps up what absent lanes keep alive. Both must be ordered anyway, and so add no load.
 	Late
 	// Stalled sees no block become final, as when it or a quorum is cut off. It relays nothing.
 	Stalled
@@ -39,9 +39,6 @@ func (s State) leftBehind() bool { return s == Trailing || s == Joining }
 
 // refuses reports whether a replica whose feed is so old is too far behind to take clients' frames.
 func (s State) refuses(lag protocol.Stamp) bool { return s == Joining || s == Trailing && lag > maxLag }
-
-// timely reports whether the replica follows a network whose blocks become final in time.
-func (s State) timely() bool { return s == InStep || s == Trailing }
 
 // signs are all that the next state depends on.
 type signs struct {
