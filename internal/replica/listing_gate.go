@@ -59,6 +59,18 @@ func (gt *gate) mayFollow(id protocol.ID) bool {
 	return tx != nil && (tx.Reached == pool.Output || tx.Listed && tx.IsBundle()) || gt.execution.decided(id)
 }
 
+// behindTheDead reports whether a bundle that is out of turn follows one that waits for nothing but the horizon. That can
+// take seconds, in which its chain would fill the gate. A refusal stops the client, and the one that is held finds out when to go on.
+func (gt *gate) behindTheDead(run *pool.Run) bool {
+	after, _ := run.Txs[0].After()
+	previous := gt.pool.Known(protocol.Ref(after))
+	if previous == nil || !previous.IsBundle() {
+		return false
+	}
+	hole, linked := previous.After()
+	return linked && hole.UnitExpiry() < gt.execution.result().Time && !gt.mayFollow(hole)
+}
+
 // limit returns the bytes that may be held.
 func (gt *gate) limit() int { return min(cmp.Or(gt.HeldBytes, maxHeldBytes), maxHeldBytes) }
 

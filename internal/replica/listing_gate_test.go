@@ -493,3 +493,20 @@ func TestWhatOverflowedTheGateIsRelayedInItsTurn(t *testing.T) {
 	c.peerLists(2, chain...)
 	c.expectLane("ABCDEFGH")
 }
+
+func TestOnlyOneBundleIsHeldBehindADeadOne(t *testing.T) {
+	c := newBench(t).onChain()
+	lost := c.bundle("A", protocol.ID{}, time.Second, 1)
+	first := c.bundle("B", lost.ID, 10*time.Second, 1)
+	second := c.bundle("C", first.ID, 10*time.Second, 1)
+	c.execution.chain.result.Time = lost.ID.UnitExpiry() + 1 // and the horizon stays behind
+	var told refusals
+	for _, item := range []pool.Item{first, second} {
+		c.read(Frame{Stamp: c.now.Clock, Items: []pool.Item{item}, Client: &told})
+	}
+	if c.settleDown(); !slices.Equal(told, refusals{{ID: second.ID, Code: protocol.CodeBusy}}) {
+		t.Errorf("the client was told %v", told)
+	}
+	c.commitFor(2 * time.Second)
+	c.expectLane("B")
+}
