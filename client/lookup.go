@@ -85,7 +85,7 @@ func (c *Client) Expiries(ctx context.Context, node int) (*protocol.Expiries, er
 	if err := c.links[node].get(ctx, protocol.ExpiriesPath, word); err != nil {
 		return nil, err
 	}
-	if err := word.Closed.Validate(); err != nil {
+	if err := word.Validate(); err != nil {
 		return nil, forgeryError{err}
 	}
 	return word, nil

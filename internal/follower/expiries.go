@@ -26,7 +26,7 @@ func (f *follower) hearExpiries(ctx context.Context, upstream int) {
 		word, _ := f.client.Expiries(ctx, upstream) // the judge reports on nodes that do not answer
 		for waited := time.Duration(0); word != nil && f.archive.Size() < word.Size; waited += judgeInterval {
 			if waited > maxAge || !wait.Sleep(ctx, judgeInterval) {
-				word = &protocol.Expiries{Relayed: word.Relayed}
+				word = &protocol.Expiries{Drafts: make([]protocol.Periods, len(word.Drafts))}
 			}
 		}
 		f.words[upstream].Store(word)
@@ -34,25 +34,33 @@ func (f *follower) hearExpiries(ctx context.Context, upstream int) {
 }
 
 // vouchedClosed returns the expiries that liars cannot have closed alone. That takes f+1 words, or all of fewer named
-// upstreams that answer. Relayed words count only if no other upstream answers, since a ring would wait for itself.
-func (j *judge) vouchedClosed() protocol.Periods {
-	var direct, relayed []protocol.Periods
+// upstreams that answer. Followers that name each other would wait for each other, so they go by each other's drafts.
+func (j *judge) vouchedClosed() (closed protocol.Periods, drafts []protocol.Periods) {
+	var direct []protocol.Periods
+	var relayed [protocol.ExpiryDrafts][]protocol.Periods
 	for i := range j.words {
 		switch word := j.words[i].Load(); {
 		case word == nil:
-		case word.Relayed:
-			relayed = append(relayed, word.Closed)
-		default:
+		case len(word.Drafts) == 0 || j.certified == nil:
 			direct = append(direct, word.Closed)
+		default:
+			for round, draft := range word.Drafts {
+				relayed[round] = append(relayed[round], draft)
+			}
 		}
 	}
-	switch vouchers := j.config.Genesis.F() + 1; {
-	case j.certified == nil:
-		return vouched(slices.Concat(direct, relayed), vouchers)
-	case len(direct) > 0:
-		return vouched(direct, min(vouchers, len(direct)))
+	vouchers := j.config.Genesis.F() + 1
+	if j.certified == nil {
+		return vouched(direct, vouchers), nil
 	}
-	return vouched(relayed, 1)
+	agreed := func(words []protocol.Periods) protocol.Periods { return vouched(words, min(vouchers, len(words))) }
+	if closed = agreed(direct); len(direct) == 0 {
+		closed = vouched(relayed[0], 1)
+	}
+	for _, words := range relayed {
+		drafts, closed = append(drafts, closed), agreed(slices.Concat(direct, words))
+	}
+	return closed, drafts
 }
 
 // vouched returns the times that at least so many words have.

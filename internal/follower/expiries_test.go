@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -98,7 +99,11 @@ func TestOneUpstreamClosesNoExpiryThatAnotherLeavesOpen(t *testing.T) {
 	genesis, upTo := doortest.Start(t, nil).Genesis, func(end protocol.Stamp) protocol.Periods { return protocol.Periods{}.Add(0, end) }
 	type words = []*protocol.Expiries
 	says := func(end protocol.Stamp, relayed bool) *protocol.Expiries {
-		return &protocol.Expiries{Closed: upTo(end), Relayed: relayed}
+		word := &protocol.Expiries{Closed: upTo(end)}
+		if relayed {
+			word.Drafts = slices.Repeat([]protocol.Periods{upTo(end)}, protocol.ExpiryDrafts)
+		}
+		return word
 	}
 	liar, honest := says(1000, false), says(10, false)
 	for name, c := range map[string]struct {
@@ -112,7 +117,7 @@ func TestOneUpstreamClosesNoExpiryThatAnotherLeavesOpen(t *testing.T) {
 		"one has yet to answer":         {true, words{liar, {}}, 0},
 		"a liar that calls it relayed":  {true, words{says(1000, true), honest}, 10},
 		"one is down":                   {true, words{nil, honest}, 10},
-		"one of a ring waits for it":    {true, words{says(0, true), honest}, 10},
+		"a follower leaves it open":     {true, words{liar, says(10, true)}, 10},
 		"only the ring has an operator": {true, words{says(10, true), nil}, 10},
 	} {
 		f := &follower{config: Config{Genesis: genesis}, words: make([]atomic.Pointer[protocol.Expiries], len(c.words))}
@@ -122,8 +127,49 @@ func TestOneUpstreamClosesNoExpiryThatAnotherLeavesOpen(t *testing.T) {
 		if c.named {
 			f.config.Upstreams = make([]string, len(c.words))
 		}
-		if got := newJudge(f).vouchedClosed(); !slices.Equal(got, upTo(c.want)) {
+		if got, _ := newJudge(f).vouchedClosed(); !slices.Equal(got, upTo(c.want)) {
 			t.Errorf("%s: it closed %v", name, got)
+		}
+	}
+}
+
+// Each follower's upstreams are the operator, the liar, or other followers by their numbers. All must close just what the operator does.
+func TestALiarClosesNoExpiryThatAFollowerWithUpstreamsLeavesOpen(t *testing.T) {
+	const operator, liar, relayingLiar = -1, -2, -3
+	genesis, right, wrong := doortest.Start(t, nil).Genesis, protocol.Periods{}.Add(0, 10), protocol.Periods{}.Add(0, 1000)
+	for name, upstreams := range map[string][][]int{
+		"beside a follower":            {{operator}, {0, liar}},
+		"posing as a follower":         {{operator}, {0, relayingLiar}},
+		"two followers above":          {{operator}, {0, liar}, {1}, {2}},
+		"at each step of a chain":      {{operator, liar}, {0, liar}, {1, liar}, {2, liar}},
+		"a ring":                       {{operator, 1}, {0, operator}},
+		"a ring with one operator":     {{operator, 2}, {0}, {1}},
+		"a ring with a liar":           {{operator, 1}, {0, liar}},
+		"a long chain with no liar":    {{operator}, {0}, {1}, {2}, {3}, {4}},
+		"a ring whose members all ask": {{operator, 1, 2}, {0, 2}, {0, 1}},
+	} {
+		words := map[int]*protocol.Expiries{operator: {Closed: right}, liar: {Closed: wrong},
+			relayingLiar: {Closed: wrong, Drafts: slices.Repeat([]protocol.Periods{wrong}, protocol.ExpiryDrafts)}}
+		for number := range upstreams {
+			words[number] = &protocol.Expiries{Drafts: make([]protocol.Periods, protocol.ExpiryDrafts)}
+		}
+		for range len(upstreams) + protocol.ExpiryDrafts + 1 {
+			heard := maps.Clone(words)
+			for number, named := range upstreams {
+				f := &follower{config: Config{Genesis: genesis, Upstreams: make([]string, len(named))}, words: make([]atomic.Pointer[protocol.Expiries], len(named))}
+				for i, upstream := range named {
+					f.words[i].Store(heard[upstream])
+				}
+				closed, drafts := newJudge(f).vouchedClosed()
+				if words[number] = (&protocol.Expiries{Closed: closed, Drafts: drafts}); closed.Has(10) {
+					t.Fatalf("%s: follower %d believes the liar", name, number)
+				}
+			}
+		}
+		for number := range upstreams {
+			if got := words[number].Closed; !slices.Equal(got, right) {
+				t.Errorf("%s: follower %d has closed %v", name, number, got)
+			}
 		}
 	}
 }
@@ -146,7 +192,7 @@ func TestAnUpstreamSetsNoClockAndClosesNothingPastWhatIsSigned(t *testing.T) {
 		return len(word.Closed) > 0
 	})
 	head := f.client.Status()[0].Head
-	if latest := network.State().Clock + ahead/4; max(word.Closed.End(), head.Time, head.Clock) > latest || !word.Relayed {
+	if latest := network.State().Clock + ahead/4; max(word.Closed.End(), head.Time, head.Clock) > latest || len(word.Drafts) == 0 {
 		t.Errorf("at %v it says %+v and %+v", network.State().Clock, word, head)
 	}
 	if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(network.Sign(1, 8))); code == protocol.CodeExpired {

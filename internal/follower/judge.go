@@ -40,6 +40,7 @@ type verdict struct {
 	current bool
 	// closed has the expiries of what can no longer be ordered. Questions about those from decided on wait.
 	closed  protocol.Periods
+	drafts  []protocol.Periods
 	decided desk.Lingering
 	// These are what the upstream nodes ask of clients.
 	advice, allowance float32
@@ -66,10 +67,10 @@ func (v *verdict) meeting(met *claim, now time.Duration) verdict {
 
 func (v *verdict) state(now time.Duration) desk.State {
 	if v.met == nil {
-		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason, Lingering: &v.decided}
+		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason, Lingering: &v.decided, Drafts: v.drafts}
 	}
 	age := now - v.met.asOf
-	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed,
+	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed, Drafts: v.drafts,
 		Advice: v.advice, Allowance: v.allowance}
 	switch {
 	case v.doubt != "" && now > v.backedUntil:
@@ -156,13 +157,14 @@ func (j *judge) judge() error {
 func (j *judge) meet(met *claim, now time.Duration) verdict {
 	if j.certified == nil {
 		v := j.verdict.Load().meeting(met, now)
-		v.closed = j.vouchedClosed()
+		v.closed, _ = j.vouchedClosed()
 		return v
 	}
 	until, doubt := j.certified.backing()
 	v, certified := j.verdict.Load().meeting(j.certified.correct(met), now), j.certified.reached()
 	v.backedUntil, v.doubt = until, doubt
-	v.final, v.closed = min(v.final, certified), j.vouchedClosed().Before(certified)
+	v.closed, v.drafts = j.vouchedClosed()
+	v.final, v.closed = min(v.final, certified), v.closed.Before(certified)
 	return v
 }
 

@@ -67,6 +67,8 @@ type State struct {
 	Lingering *Lingering
 	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
 	Closed protocol.Periods
+	// Drafts are those of a follower with named upstreams: see protocol.Expiries.
+	Drafts []protocol.Periods
 	// Notary is nil but at an operator.
 	Notary Notary
 	// Horizon is that of the last block which the archive has been given, or zero. An ID that expires

@@ -26,7 +26,7 @@ func (d *Desk) getExpiries(*http.Request) (any, error) {
 		}
 		closed = closedBefore(end, ids, bodiless)
 	}
-	return protocol.Expiries{Size: d.config.Archive.Size(), Closed: closed, Relayed: d.config.Clocks.Relays}, nil
+	return protocol.Expiries{Size: d.config.Archive.Size(), Closed: closed, Drafts: state.Drafts}, nil
 }
 
 // closedBefore returns the times before end at which none of ids and refs expires. Of a
