@@ -69,6 +69,8 @@ type Config struct {
 	// RationOnlyFrom, if not nil, says that nothing before it is rationed, and all from it on. It is for an executor
 	// that cannot follow the edition, and must be a position that an executor's error or log gave.
 	RationOnlyFrom *uint64 `json:"rationOnlyFrom,omitempty"`
+	// RationOnlyCheck is what that error or log gave beside it. A folder takes no new RationOnlyFrom without it.
+	RationOnlyCheck string `json:"rationOnlyCheck,omitempty"`
 	// KeylessFrom, if not nil, is the position from which keyless deployments are executed.
 	// Executors that have not reached it may adopt it one at a time.
 	KeylessFrom *uint64 `json:"keylessFrom,omitempty"`

@@ -49,6 +49,8 @@ type editions struct {
 	certificate func(ctx context.Context, size uint64) (*protocol.Certificate, error)
 	// ofBlock returns the edition of a certificate's block.
 	ofBlock func(context.Context, *protocol.Certificate) (protocol.Edition, error)
+	// check is Chain.rationCheck.
+	check func(from uint64) string
 }
 
 // rations reports whether a position was ordered under rationEdition or a later one. It never guesses, and fails only when ctx ends.
@@ -67,7 +69,7 @@ func (e editions) rations(ctx context.Context, position uint64) (bool, error) {
 			warning.Do(func() {
 				_, epochFrom := seamsOf(e.genesis).termOf(never)
 				slog.Warn("the executor waits for a block that shows whether junk is rationed at this position; if no operator has one, see rationOnlyFrom in docs/evm.md",
-					"position", position, "currentEpochFrom", epochFrom, "error", err)
+					"position", position, "currentEpochFrom", epochFrom, "itsCheck", e.check(epochFrom), "error", err)
 			})
 		}
 	}

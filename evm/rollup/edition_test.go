@@ -40,7 +40,7 @@ func TestAPositionHasTheEditionOfItsTermOrNoAnswer(t *testing.T) {
 					<-ctx.Done()
 				}
 				return kept[c.Result.Height], ctx.Err()
-			}}
+			}, noCheck}
 		synctest.Test(t, func(t *testing.T) {
 			var got []string
 			for _, position := range []uint64{9, 10, 19, 20} {
@@ -69,7 +69,7 @@ func TestAReplayGetsPastJunkInAnEpochWhoseReportsArePruned(t *testing.T) {
 				return 0, protocol.CodePruned.Err()
 			}
 			return rationEdition, nil
-		}}
+		}, noCheck}
 	_, err := e.prove(t.Context(), 9, firstPatience)
 	knownbug.Always(t, err)
 }
@@ -94,3 +94,5 @@ func TestOnlyTheCertifiedBlockShowsAnEdition(t *testing.T) {
 		}
 	}
 }
+
+func noCheck(uint64) string { return "" }

@@ -58,7 +58,7 @@ func check(text []byte) error {
 	position := c.value(wholeNumber(0))
 	err := c.record(map[string]field{
 		"chainId": c.value(wholeNumber(1)), "baseFee": c.value(wholeNumber(1)), "feeRecipient": c.value(isAddress), "alloc": c.alloc,
-		"from": position, "rationFrom": position, "rationOnlyFrom": position, "keylessFrom": position,
+		"from": position, "rationFrom": position, "rationOnlyFrom": position, "rationOnlyCheck": c.value(isText), "keylessFrom": position,
 	}, "chainId", "baseFee", "feeRecipient", "alloc")
 	if rest := bytes.TrimSpace(text[c.InputOffset():]); err == nil && len(rest) > 0 {
 		return fmt.Errorf("line %d: more text follows the end of the object", c.lineAt(bytes.LastIndex(text, rest)))
@@ -169,6 +169,13 @@ func amount(bits int) func(json.Token) error {
 		}
 		return nil
 	}
+}
+
+func isText(token json.Token) error {
+	if text, _ := token.(string); text == "" {
+		return errors.New("it must be text in quotes")
+	}
+	return nil
 }
 
 func isAddress(token json.Token) error {

@@ -53,14 +53,14 @@ type source struct {
 
 // Follow executes the feed from the chain's cursor, until ctx ends or something fails.
 func (c *Chain) Follow(ctx context.Context, feed *client.Client, observer Observer) error {
-	c.rationing.log()
+	c.logRation(c.rationing.From)
 	genesis := feed.Genesis()
 	return c.follow(ctx, source{
 		follow: func(ctx context.Context, from uint64, handle func(entries) error, settled func(*protocol.Certificate) error) error {
 			return feed.FollowSettled(ctx, from, func(page *protocol.Proven) error { return handle(page.All()) }, settled)
 		},
 		seams:   func() seams { return seamsOf(genesis) },
-		rations: editions{genesis, feed.Certificate, fromReports(genesis)}.rations,
+		rations: editions{genesis, feed.Certificate, fromReports(genesis), c.rationCheck}.rations,
 	}, observer)
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -230,7 +229,7 @@ func TestExecutorsAgreeWhileTheyAdoptRationFromInTurn(t *testing.T) {
 		// A replay that cannot learn the editions needs only the value that the others log.
 		chain := must(Open(early, named, protocol.Hash{}))
 		logged := named
-		logged.RationOnlyFrom = new(chain.rationing.From)
+		logged.RationOnlyFrom, logged.RationOnlyCheck = new(chain.rationing.From), chain.rationCheck(chain.rationing.From)
 		must(0, chain.Close())
 		if replayed := n.executeWith(t, t.TempDir(), logged); replayed.head != live.head || replayed.asked > 0 {
 			t.Errorf("with a seam at %d, a replay from the logged position differs, or asks %d times: %v", seam, replayed.asked, replayed.err)
@@ -239,14 +238,39 @@ func TestExecutorsAgreeWhileTheyAdoptRationFromInTurn(t *testing.T) {
 }
 
 func TestAWrongRationOnlyFromIsRefused(t *testing.T) {
-	n, wrong := new(network), config
+	n, dir, other := new(network), t.TempDir(), config
 	n.slot(junk(1000, freshKeys), carried('a', 0, 1))
-	wrong.RationOnlyFrom = new(uint64(2000))
-	right, other := n.execute(t, t.TempDir()), n.executeWith(t, t.TempDir(), wrong)
-	must(0, right.err)
-	var seen error
-	if other.err == nil && other.head != right.head {
-		seen = errors.New("it gives another chain, with no error")
+	right := n.execute(t, dir)
+	other.ChainID++
+	chain, otherChain := must(Open(dir, config, protocol.Hash{})), must(Open(t.TempDir(), other, protocol.Hash{}))
+	check, foreign := chain.rationCheck(chain.rationing.From), otherChain.rationCheck(2000)
+	must(0, errors.Join(chain.Close(), otherChain.Close()))
+
+	file := config
+	for _, file.RationOnlyCheck = range []string{"", check, foreign} {
+		file.RationOnlyFrom = new(uint64(2000))
+		if _, err := Open(t.TempDir(), file, protocol.Hash{}); err == nil || !strings.Contains(err.Error(), "rationOnlyCheck") {
+			t.Errorf("with a check of %q, a made-up position gives %v", file.RationOnlyCheck, err)
+		}
 	}
-	knownbug.Always(t, seen)
+	file.RationOnlyFrom, file.RationOnlyCheck = new(uint64), check
+	if got := n.executeWith(t, t.TempDir(), file); got.err != nil || got.head != right.head {
+		t.Errorf("the logged pair gives another chain: %v", got.err)
+	}
+}
+
+func TestAFolderThatHasItsRationOnlyFromNeedsNoCheck(t *testing.T) {
+	for _, from := range []uint64{0, 2000} {
+		n, dir, file := new(network), t.TempDir(), config
+		chain := must(Open(dir, config, protocol.Hash{}))
+		file.RationOnlyFrom, file.RationOnlyCheck = &from, chain.rationCheck(from)
+		must(0, chain.Close())
+		for nonce := range uint64(2) {
+			n.slot(carried('a', nonce, 1))
+			if got := n.executeWith(t, dir, file); got.err != nil || len(got.executed) != 1 {
+				t.Errorf("with a ration from %d and a check of %q, it executes %v: %v", from, file.RationOnlyCheck, got.executed, got.err)
+			}
+			file.RationOnlyCheck = ""
+		}
+	}
 }

@@ -2,12 +2,14 @@ package rollup
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/bits"
 
+	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/params"
@@ -70,7 +72,7 @@ func (r *ration) countFrom(position uint64) {
 func (r *ration) reach(position, termStart uint64) {
 	if position == r.Latest && r.From == never {
 		r.From = position
-		r.log()
+		r.chain.logRation(r.From)
 	}
 	if position != termStart && position != r.Latest {
 		return
@@ -120,15 +122,21 @@ func (r *ration) decide(rations bool, termStart uint64) error {
 		return uncountedError{termStart}
 	default:
 		r.From = termStart
-		r.log()
+		r.chain.logRation(r.From)
 	}
 	return nil
 }
 
-func (r rationing) log() {
-	if r.From != never {
-		slog.Info("junk is rationed", "rationOnlyFrom", r.From)
+func (c *Chain) logRation(from uint64) {
+	if from != never {
+		slog.Info("junk is rationed", "rationOnlyFrom", from, "rationOnlyCheck", c.rationCheck(from))
 	}
+}
+
+// rationCheck goes with each rationOnlyFrom that an executor gives out. Nothing in the feed shows which value is right,
+// so a folder takes only one that an executor of this chain has named.
+func (c *Chain) rationCheck(from uint64) string {
+	return hex.EncodeToString(crypto.Keccak256(rationKey, rawdb.ReadCanonicalHash(c.db, 0).Bytes(), binary.BigEndian.AppendUint64(nil, from))[:8])
 }
 
 func (r *ration) admits(it *item) bool {
@@ -180,6 +188,9 @@ func (c *Chain) loadRationing(config Config) (rationing, error) {
 	}
 	if only < cursor && only != used.CreditFrom {
 		return used, fmt.Errorf("it has reached position %d with no ration, so the rollup file's rationOnlyFrom may not be earlier", cursor)
+	}
+	if only != never && only != used.From && config.RationOnlyCheck != c.rationCheck(only) {
+		return used, fmt.Errorf("the rollup file's rationOnlyCheck is missing, or is not that of a rationOnlyFrom of %d; copy both from the log or error of an executor of this chain, since a wrong position changes blocks", only)
 	}
 	if used.From, used.Named = only, only != never; used.Named {
 		used.CreditFrom = only

@@ -44,8 +44,8 @@ func (c *Chain) recount(ctx context.Context, feed source, observer Observer, lac
 			return c.write(c.Cursor(), &e.ration, nil, nil)
 		}
 	}
-	return fmt.Errorf("%s, and its credit cannot be counted: %w; if another executor goes on, copy its folder; once all have stopped so, give their rollup file the highest value that they name, here \"rationOnlyFrom\": %d",
-		lack.Error(), err, c.Cursor())
+	return fmt.Errorf("%s, and its credit cannot be counted: %w; if another executor goes on, copy its folder; once all have stopped so, give their rollup file the highest value that they name, with its check, here \"rationOnlyFrom\": %d, \"rationOnlyCheck\": %q",
+		lack.Error(), err, c.Cursor(), c.rationCheck(c.Cursor()))
 }
 
 // rewind makes e a recount that starts after the last block that ends by a position.
