@@ -49,7 +49,7 @@ func (x *Executor) Import(past Past) error {
 	for _, account := range slices.SortedFunc(maps.Keys(past.Nonces), func(a, b protocol.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
 		key := x.nonces.signers.Add(&account)
 		for _, nonce := range past.Nonces[account] {
-			_ = x.nonces.add(key, nonce) // a refused nonce is as good as spent
+			_ = x.nonces.add(key, nonce, func() bool { return false }) // a refused nonce is as good as spent
 		}
 	}
 	x.state.OldKeys = x.nonces.signers.Highest()

@@ -189,8 +189,8 @@ func (n *nonces) admit(key *protocol.PublicKey, owner protocol.PublicKey, until 
 }
 
 // isSurelyUnspent reports whether a stale nonce is neither in a lasting key's window nor among those that dropStale may have forgotten.
-// Those are all below the window's second default nonce, and a window that has only ever had one nonce has forgotten none.
-func (n *nonces) isSurelyUnspent(key flat.Ref, nonce uint64) bool {
+// Those are all below the window's second default nonce. Unless the old rules have had the key, that one is stale if there are any.
+func (n *nonces) isSurelyUnspent(key flat.Ref, nonce uint64, old bool) bool {
 	if key == 0 || n.signers.Peek(key).Value.Count == 0 {
 		return true
 	}
@@ -198,7 +198,8 @@ func (n *nonces) isSurelyUnspent(key flat.Ref, nonce uint64) bool {
 	spent := n.peekWindow(s)
 	first, _ := slices.BinarySearch(spent, leastDefault)
 	at, found := slices.BinarySearch(spent, nonce)
-	return !found && (at >= first+2 || len(spent) == 1 && first == 0 && at == 1 && !s.Filled)
+	whole := len(spent) == 1 && first == 0 && !s.Filled || !old && (len(spent) < first+2 || !n.isStale(spent[first+1]))
+	return !found && (at >= first+2 || whole)
 }
 
 // peekWindow is window for a caller that must leave a ring as it is.
@@ -210,7 +211,8 @@ func (n *nonces) peekWindow(s *signer) []uint64 {
 	return slices.Concat(ring[s.Oldest:], ring[:s.Oldest])
 }
 
-func (n *nonces) add(key flat.Ref, nonce uint64) error {
+// add spends a nonce. newRules is asked as Executor.NewRules is.
+func (n *nonces) add(key flat.Ref, nonce uint64, newRules func() bool) error {
 	s := n.signers.Value(key)
 	if s.Count == nonceWindow {
 		ring := n.many.At(s.Block)
@@ -226,7 +228,7 @@ func (n *nonces) add(key flat.Ref, nonce uint64) error {
 	}
 	spent := n.window(s)
 	if len(spent) == cap(spent) && key > firstKeys && !n.isStaleDefault(nonce) { // a stale one must stay above all that are dropped
-		spent = n.dropStale(s, spent)
+		spent = n.dropStale(s, spent, newRules)
 	}
 	at, err := s.find(spent, nonce)
 	switch {
@@ -245,7 +247,8 @@ func (n *nonces) add(key flat.Ref, nonce uint64) error {
 }
 
 // dropStale forgets stale nonces, which isSurelyUnspent then refuses. The lowest stays, since Filled speaks of it.
-func (n *nonces) dropStale(s *signer, spent []uint64) []uint64 {
+// The highest stays too, and shows where the forgotten end. So what an outage kept out is taken, though fresh calls pass it.
+func (n *nonces) dropStale(s *signer, spent []uint64, newRules func() bool) []uint64 {
 	from := 1
 	if !isDefault(spent[from]) {
 		from, _ = slices.BinarySearch(spent, leastDefault)
@@ -253,6 +256,10 @@ func (n *nonces) dropStale(s *signer, spent []uint64) []uint64 {
 	to := from
 	for to < len(spent) && n.isStale(spent[to]) {
 		to++
+	}
+	if to > from && newRules() {
+		first, _ := slices.BinarySearch(spent, leastDefault)
+		from, to = first+1, to-1
 	}
 	if to > from {
 		n.move(s, slices.Delete(spent, from, to))

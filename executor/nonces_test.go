@@ -170,8 +170,55 @@ func TestOrdersHaveLimits(t *testing.T) {
 	}
 }
 
+// An outage has kept some calls out. Their replacements come after the key's new calls, and keep their nonces.
+func TestALaterKeysOldNonceIsTakenThoughFreshOnesOvertakeIt(t *testing.T) {
+	x := withKeys(2*firstKeys, firstKeys)
+	sizes := []uint64{0, 1, 2, fewNonces, someNonces + 1, 2 * nonceWindow}
+	for i, before := range sizes {
+		for j, passing := range []uint64{1, fewNonces, someNonces + 1, nonceWindow - 10} {
+			key, old := keyOf(firstKeys+10*i+j), nonceAt(x.state.Time)
+			for nonce := range before {
+				must(0, spendFor(x, key, old+nonce))
+			}
+			x.state.Time += 2 * freshTime
+			for nonce := range passing {
+				must(0, spendFor(x, key, nonceAt(x.state.Time)+nonce))
+			}
+			if err := spendFor(x, key, old+before); err != nil {
+				t.Errorf("after %d calls, one that %d have passed gives %v", before, passing, err)
+			}
+			for nonce := range before + 1 {
+				if spendFor(x, key, old+nonce) == nil {
+					t.Fatalf("after %d calls and %d more, nonce %d was spent twice", before, passing, nonce)
+				}
+			}
+		}
+	}
+}
+
+func TestANonceThatTheOldRulesForgotStaysSpent(t *testing.T) {
+	x := withKeys(2*firstKeys, firstKeys)
+	x.oldRules = &oldRules{Until: 1}
+	for i := range uint64(2 * fewNonces) {
+		if i == fewNonces {
+			x.state.Time += 2 * freshTime
+		}
+		must(0, spendFor(x, desk, nonceAt(x.state.Time)+i))
+	}
+	if x.state.Next, x.cause.position = 1, 1; spendFor(x, desk, nonceAt(today)+2) == nil || !x.NewRules() || spendFor(x, desk, nonceAt(today)+2) == nil {
+		t.Error("it was spent twice")
+	}
+}
+
+// To tell it from the spent ones on either side, a venue would have to keep them all.
 func TestALaterKeysOldNonceIsRefusedOnceItIsOvertaken(t *testing.T) {
 	x := withKeys(2*firstKeys, firstKeys)
-	must(0, spendFor(x, desk, nonceAt(today)))
-	knownbug.Always(t, spendFor(x, desk, nonceAt(today-2*freshTime)))
+	for i := range uint64(2 * fewNonces) {
+		must(0, spendFor(x, desk, nonceAt(today)+2*i))
+	}
+	x.state.Time += 2 * freshTime
+	for i := range uint64(someNonces) {
+		must(0, spendFor(x, desk, nonceAt(x.state.Time)+i))
+	}
+	knownbug.Always(t, spendFor(x, desk, nonceAt(today)+5))
 }

@@ -66,7 +66,7 @@ func (x *Executor) NewRules() bool {
 	return true
 }
 
-// isOldKey reports whether a key's default nonces may have pushed its counters out of their window.
+// isOldKey reports whether the old rules have had a key. They may have pushed its counters out, or forgotten its last stale nonce.
 func (x *Executor) isOldKey(key flat.Ref) bool {
 	return key <= x.state.OldKeys || x.oldRules != nil && !x.state.NewRules
 }

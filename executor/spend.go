@@ -26,7 +26,7 @@ func (x *Executor) spend(call *Call, nonce uint64) error {
 	switch guest, later := n.standing(call.signer); {
 	case guest && !n.isFresh(nonce):
 		return ErrStaleNonce
-	case later && n.isStaleDefault(nonce) && (timeOf(nonce) < x.state.Forgotten || !n.isSurelyUnspent(call.signer, nonce) || !x.NewRules()):
+	case later && n.isStaleDefault(nonce) && (timeOf(nonce) < x.state.Forgotten || !n.isSurelyUnspent(call.signer, nonce, x.isOldKey(call.signer)) || !x.NewRules()):
 		return ErrStaleNonce
 	}
 	if call.signer == 0 {
@@ -39,7 +39,7 @@ func (x *Executor) spend(call *Call, nonce uint64) error {
 		x.splitWindow(call)
 		window = x.windowOf(&call.Key, call.signer, nonce)
 	}
-	return n.add(window, nonce)
+	return n.add(window, nonce, x.NewRules)
 }
 
 // checkSpent says why a key's nonce counts as spent, if it does.
