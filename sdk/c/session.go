@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -18,6 +19,7 @@ const maxSearches = 1 << 14
 // session is a client, and its searches for outcomes. A search outlasts the call that began it, or a program that polls would never learn.
 type session struct {
 	*client.Client
+	await func(context.Context, protocol.ID) (*protocol.Receipt, error)
 
 	mu       sync.Mutex
 	searches map[protocol.ID]*search
@@ -28,10 +30,12 @@ type search struct {
 	ended   chan struct{}
 	receipt *protocol.Receipt
 	err     error
+	// earlier is why the search before it learnt nothing, or nil.
+	earlier error
 }
 
 func newSession(c *client.Client) *session {
-	return &session{Client: c, searches: map[protocol.ID]*search{}, unread: map[protocol.ID]bool{}}
+	return &session{Client: c, await: c.Await, searches: map[protocol.ID]*search{}, unread: map[protocol.ID]bool{}}
 }
 
 func (s *session) outcome(id protocol.ID, timeout C.int64_t) (*protocol.Receipt, error) {
@@ -40,7 +44,11 @@ func (s *session) outcome(id protocol.ID, timeout C.int64_t) (*protocol.Receipt,
 		return nil, &client.UnknownError{ID: id, Cause: fmt.Errorf("the client is already looking for %d IDs, which is the limit", maxSearches)}
 	}
 	if _, inTime := receive(found.ended, timeout); !inTime {
-		return nil, &client.UnknownError{ID: id, Cause: context.DeadlineExceeded}
+		cause := context.DeadlineExceeded
+		if found.earlier != nil {
+			cause = fmt.Errorf("%w; an earlier search ended so: %w", cause, found.earlier)
+		}
+		return nil, &client.UnknownError{ID: id, Cause: cause}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -54,8 +62,17 @@ func (s *session) outcome(id protocol.ID, timeout C.int64_t) (*protocol.Receipt,
 func (s *session) search(id protocol.ID) *search {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	fresh := &search{ended: make(chan struct{})}
 	if begun := s.searches[id]; begun != nil {
-		return begun
+		if !s.unread[id] {
+			return begun
+		}
+		unknown, learntNothing := errors.AsType[*client.UnknownError](begun.err)
+		if !learntNothing {
+			return begun
+		}
+		fresh.earlier = unknown.Cause // that was so before this call, and may be no longer
+		s.forget(id)
 	}
 	for other := range s.unread {
 		if len(s.searches) < maxSearches {
@@ -66,10 +83,9 @@ func (s *session) search(id protocol.ID) *search {
 	if len(s.searches) >= maxSearches {
 		return nil
 	}
-	fresh := &search{ended: make(chan struct{})}
 	s.searches[id] = fresh
 	go func() {
-		fresh.receipt, fresh.err = s.Await(context.Background(), id)
+		fresh.receipt, fresh.err = s.await(context.Background(), id)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.unread[id] = true
