@@ -22,3 +22,15 @@ func TestACancelLeavesAConnectionTimeToCarryALargeFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedCancelIsOfferedAgainSoonHoweverLongItLives(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.judge, v.chain.Lifetime = shedAll, 20*time.Second
+	v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
+	for waited := time.Duration(0); waited < 10*time.Second; waited += advice.ReofferWithin {
+		before := len(v.copies[0])
+		if v.run(advice.ReofferWithin, 0); len(v.copies[0]) == before {
+			t.Fatalf("after %v, it sends no copy for %v", waited, advice.ReofferWithin)
+		}
+	}
+}

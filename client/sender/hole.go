@@ -15,8 +15,8 @@ import (
 // What is offered again was signed before the first refusal came back, and each try waits for the last one's refusals.
 // So a chain with a hole sends no faster than it did without.
 
-// A bundle that keeps calls waiting is offered again after at most so many doublings of quickRetry.
-const wantedDoublings = 2
+// A bundle that keeps calls waiting is offered again after at most so many doublings of quickRetry. A cancel is within advice.ReofferWithin.
+const wantedDoublings, cancelDoublings = 2, 3
 
 // refused reports whether the last copy of f is refused by its carrier, or by too many nodes to count on a relay.
 func (s *Sender) refused(f *Flight) bool {
@@ -77,8 +77,10 @@ func (s *Sender) resendDue(f *Flight, now time.Time) bool {
 		return (b.alone || f.leads() && (wanted || b.next != nil)) && waited > (f.lastExpiry-f.born).Duration()/2
 	case wanted:
 		return waited > quickRetry<<min(b.resends, wantedDoublings)
+	case b.alone:
+		return waited > quickRetry<<min(b.resends, cancelDoublings)
 	}
-	return (!b.shed() || b.alone || b.next != nil) && waited > quickRetry<<min(b.resends, maxDoublings)
+	return (!b.shed() || b.next != nil) && waited > quickRetry<<min(b.resends, maxDoublings)
 }
 
 // spares reports whether l needs no further copy of a bundle, since others refused it and l's node did not.

@@ -14,6 +14,8 @@ const (
 	LeastCancelLife = 500 * time.Millisecond
 	// RedialWithin is how long a client with a cancel waits for a dial or an answer, before it dials again beside that.
 	RedialWithin = time.Second
+	// ReofferWithin is the longest that a client leaves a cancel that a full door has turned away. One of 0.7.0 takes ResendWithin.
+	ReofferWithin = 500 * time.Millisecond
 	// ResendWithin is the longest that a client leaves a refused cancel before it sends it again.
 	ResendWithin = 3 * time.Second
 	// ReplaceWithin is how long it may take to get the proof that a cancel has expired, and to place another.

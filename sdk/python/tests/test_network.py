@@ -289,6 +289,13 @@ class ProxiedTest(NetworkCase):
         self.heal()
         await self.in_order(tickets)
 
+    async def test_a_refused_cancel_is_offered_again_however_long_it_lives(self) -> None:
+        self.refuse_all()
+        cancel = self.client.stream(lifetime_ms=25_000).send(Call(KEY, "cancel"), urgent=True)
+        await eventually(lambda: cancel._flight.tries > 10)  # with no limit, the tenth pause alone would outlast it
+        self.heal()
+        await cancel
+
     async def test_a_lone_refused_bundle_is_needed_once_it_holds_back_a_call(self) -> None:
         self.refuse_all()
         ticket = self.stream.send(*[Call(KEY, "x")] * 64)

@@ -19,6 +19,8 @@ const RELAY_RESEND_MS = 1500;
 const REFUSALS_MS = 500;
 /** A hole that keeps calls waiting is offered again after at most so many doublings of a sweep. */
 const WANTED_DOUBLINGS = 2;
+/** A cancel is after at most so many, since takers wait for it only so long once a door has room again. */
+const CANCEL_DOUBLINGS = 3;
 /** How long all nodes get to find a receipt before the client gives up on a transaction that it did not send them. */
 const INQUIRY_MS = 2000;
 /** Until so long after its expiry, the receipt of a call that was sent is probably only late, unless a node says that it has expired. */
@@ -178,7 +180,8 @@ export class Sweep {
   #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
     const wanted = chain.wants(parcel, this.#now - age), needed = wanted || chain.needs(parcel);
     if (parcel.refusal === "not_enabled") return false;
-    if (pending && widelyRefused(this.nodes, pending)) return (needed || !parcel.shed) && age > SWEEP_MS * 2 ** Math.min(attempts - 1, wanted ? WANTED_DOUBLINGS : Infinity);
+    const doublings = wanted ? WANTED_DOUBLINGS : parcel.alone ? CANCEL_DOUBLINGS : Infinity;
+    if (pending && widelyRefused(this.nodes, pending)) return (needed || !parcel.shed) && age > SWEEP_MS * 2 ** Math.min(attempts - 1, doublings);
     return needed && (parcel.alone !== undefined || chain.leads(parcel)) && !this.nodes.relayed && age > chain.lifetimeMs / 2;
   }
 

@@ -77,6 +77,22 @@ test("a stream signs nothing behind a hole, until an honest node has confirmed a
   stream.send(call);
 });
 
+test("a refused cancel is offered again within half a second, however long it lives", async (t) => {
+  const { clock, nodes, sender, written, hear } = stage(t), cancel = new Stream(nodes.genesis, new Chain(nodes, sender, 20_000), 0).send(call, { urgent: true }).seal();
+  await cancel.linked.then(() => cancel.left);
+  const copies = () => written[0].filter(([kind]) => kind === SUBMIT_BUNDLE).length;
+  for (let round = 0; round < 12; round++) {
+    const before = copies();
+    for (const link of nodes.links) await sender.frame(link, { kind: "refusals", refusals: [{ id: cancel.id, code: "busy" }] });
+    for (let step = 0; step < 10; step++) {
+      clock.now += 50;
+      hear();
+      t.mock.timers.tick(50);
+    }
+    assert.ok(copies() > before, `round ${round}`);
+  }
+});
+
 test("a stream goes on once the feed has passed it, though proofs are late", async (t) => {
   const { clock, hear, newStream } = stage(t), stream = newStream(), lost = stream.send(call).seal();
   await lost.linked.then(() => lost.left);

@@ -14,6 +14,7 @@ _OVERDUE_MS = 300  # a node that was asked owes a Head after so long, and the re
 _DOUBT_MS = 1000  # after so long, enough more are asked that one must be honest
 RESEND_MS = 3000  # TCP loses nothing silently, and resending sooner would only load a slow network
 _WANTED_DOUBLINGS = 2  # a hole that keeps calls waiting is offered again after at most so many doublings of a beat
+_CANCEL_DOUBLINGS = 3  # so is a cancel, since takers wait for it only so long once a door has room again
 _REFUSALS_MS = 500  # a bundle's refusals have come by then
 _SIGNING_MS = 4000  # an overloaded network gets so long to sign a statement, and then twice as long
 _PATIENCE_MS = 10_000
@@ -73,7 +74,8 @@ class Sweep:
     def _resend(self, flight: Flight, chain: Chain, age: float) -> None:
         """A bundle that some operator has admitted is relayed, and one that none has holds up its chain."""
         if self._nodes.nearly_all(len(flight.refusals)):
-            doublings = min(flight.tries - 1, _WANTED_DOUBLINGS) if flight.wanted else flight.tries - 1
+            most = _WANTED_DOUBLINGS if flight.wanted else _CANCEL_DOUBLINGS if flight.urgent else flight.tries
+            doublings = min(flight.tries - 1, most)
             due = (flight.needed or not flight.shed) and age > BEAT_MS << doublings
         else:
             due = flight.needed and not flight.follows and age > chain.lifetime_ms / 2
