@@ -1,8 +1,8 @@
 # Short stalls that recur hold takers for good
 
-This is open. A model tester of [the rule for stalls](cancels-through-any-stall.md) and of [room for cancels](room-for-cancels.md) found it on five real operators, which shared three busy cores. A taker was sent every 50 ms, with a delay of 200 ms. Receipts kept coming, and each row is one run.
+[Spells that recur](spells-that-recur.md) has the fix, its cost and what is left. A model tester of [the rule for stalls](cancels-through-any-stall.md) and of [room for cancels](room-for-cancels.md) found it on five real operators, which shared three busy cores. A taker was sent every 50 ms, with a delay of 200 ms. Receipts kept coming, and each row is one run.
 
-| Every 4 s, at two of the operators | Release 0.7.0 | Now |
+| Every 4 s, at two of the operators | Release 0.7.0 | Before the fix |
 |---|---|---|
 | A pause of 400 ms, while ordinary clients come and go | All 396 released, within 0.76 s | 322 of 396 still held after 20 s |
 | 40 forged bundles of 1,024 accounts each, with the urgent mark. That is 2.5 MB/s in all. | All 314 released, within 0.90 s | 257 of 313 still held after 16 s |
@@ -15,8 +15,4 @@ Each break holds an operator's marks for about 5.5 s, and the next break starts 
 - A stall of 300 ms is now a break if any connection ends beside it.
 - A door that is full for an instant counts a break for any bundle with the urgent mark. It has checked no signature or pass by then.
 
-`TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds` and `TestAForgeryThatAFullDoorTurnsAwayHoldsNoTaker` show the two, and are expected to fail.
-
-## A cure that was not tried
-
-A cancel that the first break kept out can be caught by the second too. So to mark what was final before the second break is not safe as it stands. It would be if a maker needed under 4 s of an open door, or if doors told makers to resend at once as they reopened.
+`TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds` and `TestAForgeryThatAFullDoorTurnsAwayHoldsNoTaker` show the two.

@@ -11,4 +11,4 @@
 
 The first idea was to date every mark later by as far as its own block moved the watermark. That would cost each taker on a quiet feed up to 200 ms, and was not tried.
 
-Operators do not know a venue's delay, so the wait needs a bound. A maker that is over 300 ms away, one way, can still lose like this after a stall of the leaders alone.
+Operators do not know a venue's delay, so the wait needs a bound. A maker that is over 300 ms away, one way, can still lose like this after a stall of the leaders alone. The bound is [now 2 s](spells-that-recur.md#the-rule).

@@ -72,6 +72,8 @@ On real processes, takers won 0 of 30 races in the short pause and 0 of 18 with 
 
 ## What is left
 
+[Spells that recur](spells-that-recur.md) has since mended the first two cases here, but for a maker that stays cut off.
+
 A maker whose connections die in silence during a stall that is no break gets only the time of listening. So does one that stays cut off for over about 2 s after a break. That is the first argument above. `TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall` shows it, and is expected to fail.
 
 Short stalls that recur [hold takers for good](bug-short-stalls-hold-takers-for-good.md).

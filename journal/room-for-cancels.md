@@ -45,7 +45,7 @@ Each ordered unit costs a node about 230 ns, on a busy machine with a cold table
 
 ## What is left
 
-- A maker that only replaces its quotes through a flooded follower spends its places, and earns none until the overload ends. `TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom` is expected to fail.
+- A maker that only replaces its quotes through a flooded follower spent its places, and earned none. It [now earns its cancels](bug-replaced-quote-had-no-room.md).
 - An account with one order can be pushed out of the table once a million others have ordered since. A node that starts knows only the last 262,144 positions.
 - Format 1 cancels, and calls of over 256 bytes, have no room.
 - A cancel that is refused for its pass is not reprieved.

@@ -2,13 +2,11 @@ package door_test
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/door/admit"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -164,23 +162,33 @@ func TestARestingOrdersCancelDrawsNoLotWhileTheNodeAdmitsAtAll(t *testing.T) {
 	}
 }
 
+// fill uses up the door's credit, since the lane takes nothing meanwhile.
+func (s *shedder) fill(w *wire) {
+	for before := w.refused(protocol.CodeBusy); w.refused(protocol.CodeBusy) == before; {
+		w.send(s.sign(0, protocol.MaxBundleCalls, nil))
+	}
+}
+
+func (s *shedder) holdsTakers() bool {
+	return s.desk.OpenFor() == 0 || s.desk.RoomFor() < advice.ReofferWithin
+}
+
 func TestTakersWaitOnlyIfAFullDoorTurnsACancelAway(t *testing.T) {
 	for _, urgent := range []bool{false, true} {
 		s := newShedder(t, calm)
 		w := s.dial(1)
-		for w.refused(protocol.CodeBusy) == 0 { // the lane takes nothing meanwhile, so the door's credit runs out
-			w.send(s.sign(0, protocol.MaxBundleCalls, nil))
-		}
+		s.pass(time.Second)
+		s.fill(w)
 		if urgent {
 			w.send(s.urgent(1000, 1, nil))
 		}
-		if s.pass(2 * admit.Interval); s.desk.OpenFor() == 0 != urgent {
-			t.Errorf("with a cancel among the refused: %v, takers have gone on for %v", urgent, s.desk.OpenFor())
+		if s.pass(2 * admit.Interval); s.holdsTakers() != urgent {
+			t.Errorf("with a cancel among the refused: %v, takers have gone on for %v", urgent, s.desk.RoomFor())
 		}
 	}
 }
 
-// In an overload a replacement earns no room, or a flood could live on its own reprieves.
+// In an overload a replacement earns room for its cancel, and for no other replacement, or a flood could live on its own reprieves.
 func TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom(t *testing.T) {
 	s := newShedder(t, admit.Level{Usual: 1e-6, Share: 1e-6})
 	s.rest(s.sign(1000, 1, nil))
@@ -189,11 +197,12 @@ func TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom(t *testing.T) {
 		t.Fatal("the first replacement is refused")
 	}
 	s.rest(first)
-	var seen error
-	if !s.admits(s.dial(1), s.urgent(1000, 1, nil)) {
-		seen = errors.New("the cancel of the new quote is refused")
+	if s.admits(s.dial(1), s.urgent(1000, 2, nil)) {
+		t.Error("a reprieve has paid for the next")
 	}
-	knownbug.Always(t, seen)
+	if !s.admits(s.dial(1), s.urgent(1000, 1, nil)) {
+		t.Error("the cancel of the new quote is refused")
+	}
 }
 
 func TestTheDeskLearnsThatAConnectionHasEndedThoughItSentNothing(t *testing.T) {
@@ -207,18 +216,30 @@ func TestTheDeskLearnsThatAConnectionHasEndedThoughItSentNothing(t *testing.T) {
 	}
 }
 
-// A full door checks no signature, so it believes anyone's mark.
 func TestAForgeryThatAFullDoorTurnsAwayHoldsNoTaker(t *testing.T) {
 	s := newShedder(t, calm)
+	s.pass(time.Second)
 	w, forged := s.dial(1), s.urgent(1000, 1, nil)
-	for w.refused(protocol.CodeBusy) == 0 {
-		w.send(s.sign(0, protocol.MaxBundleCalls, nil))
-	}
+	s.fill(w)
 	forged[len(forged)-20]++
 	w.send(forged)
-	var seen error
-	if s.pass(2 * admit.Interval); s.desk.OpenFor() == 0 {
-		seen = errors.New("takers wait for it")
+	if s.pass(2 * admit.Interval); s.holdsTakers() || w.refused(protocol.CodeBadSignature) != 1 {
+		t.Errorf("takers wait for it: %v, and %d are refused as forgeries", s.holdsTakers(), w.refused(protocol.CodeBadSignature))
 	}
-	knownbug.Always(t, seen)
+}
+
+// A maker's copies come ever more seldom, and the door is no more open between them.
+func TestTakersWaitWhileADoorStaysFullAfterItTurnedACancelAway(t *testing.T) {
+	s := newShedder(t, calm)
+	w := s.dial(1)
+	s.fill(w)
+	w.send(s.urgent(1000, 1, nil))
+	for sent, held := s.clock(), true; held; s.pass(time.Second) {
+		s.fill(w)
+		waited := (s.clock() - sent).Duration()
+		s.pass(2 * admit.Interval)
+		if held = s.holdsTakers(); held != (waited < advice.ResendWithin+advice.ReplaceWithin) {
+			t.Fatalf("%v after the cancel, takers wait: %v", waited, held)
+		}
+	}
 }

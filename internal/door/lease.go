@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/fifo"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // The lane waits at most deskapi.MaxHold for a door. After that it may list
@@ -32,9 +31,8 @@ const (
 
 // lease is what a session knows of the lane's patience.
 type lease struct {
-	lapsed atomic.Bool
-	// full says that a cancel was turned away since the last batch.
-	full atomic.Bool
+	lapsed   atomic.Bool
+	fullness fullness
 	// woke is when the door last went on, after standing still for so long that the node admits nothing.
 	woke atomic.Int64
 
@@ -81,16 +79,8 @@ func (l *lease) pop() (unheard, []protocol.ID) {
 
 // hand gives the desk a batch, and tells it whether clients are being turned away.
 func (s *session) hand(batch *deskapi.Batch) {
-	batch.Lapsed = s.lease.full.Swap(false) || s.lease.lapsed.Load() || s.door.draining.Load()
+	batch.Lapsed, batch.Full = s.lease.lapsed.Load() || s.door.draining.Load(), s.lease.fullness.untold.Swap(false)
 	s.desk.Hand(batch)
-}
-
-// turnAway sheds a frame for which the door has no time or credit. It cannot then tell a maker's cancel from a flood, so takers must wait.
-func (s *Stream) turnAway(f *frame, submit protocol.PackedSubmit, count *atomic.Uint64) {
-	if f.bundled && advice.Urgent(f.id.UnitExpiry()) {
-		s.session.lease.full.Store(true)
-	}
-	s.shed(f, submit, count)
 }
 
 // Renew implements deskapi.Door.

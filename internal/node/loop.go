@@ -79,6 +79,7 @@ func (n *node) runReplica(ctx context.Context) {
 		n.door.Pulse()
 		now.Clock = n.desk.Take(n.clock.Now)
 		now.Trail, now.OpenFor, now.CalmFor = n.clock.Now()-now.Clock, n.desk.OpenFor(), n.desk.CalmFor()
+		now.TimelyFor, now.RoomFor = n.desk.TimelyFor(), n.desk.RoomFor()
 		arrivals := n.intake.Arrivals
 		n.replica.Pass(now, arrivals, events)
 		if next := n.replica.NextTick(); tick || next < due {

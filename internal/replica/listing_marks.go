@@ -11,44 +11,19 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// reopening follows the makers' way back after a spell in which this operator refused cancels, whatever the cause.
-// A mark releases takers, so the lane makes none until a cancel that was kept going through that spell has come.
-type reopening struct {
-	refused time.Duration // when the spell ended
-	openFor time.Duration // as of the last pass
-	empty   time.Duration // when the feed was last empty, so that no maker had anything to cancel
-	// proven is when it could first prove never for each cancel that expired before it came again, or zero.
-	proven time.Duration
-}
-
-// over takes each final block's horizon, and reports whether the makers are back.
-func (r *reopening) over(now Moment, horizon protocol.Stamp) bool {
-	if r.refused <= r.empty {
-		return true
-	}
-	resent := r.refused + advice.ResendWithin
-	switch {
-	case horizon < now.trueClock()-protocol.SpanOf(now.Since-resent):
-		r.proven = 0
-	case r.proven < resent:
-		r.proven = now.Since
-	}
-	return r.proven >= resent && now.Since >= r.proven+advice.ReplaceWithin
-}
-
 // stillness follows the stalls in which this operator refuses nothing, but hears nothing either: it stands still, a door
 // hangs, or its network is cut. Cancels may be waiting then, so it listens for as long again before it marks.
 type stillness struct {
 	heard protocol.Stamp // how far its doors and most lanes have come
 	moved time.Duration  // when that last grew
-	// The last stall may have harmed makers from began on, and that shows by shown.
-	began, shown time.Duration
+	// The last stall may have harmed makers from began to ended, and any harm that can be seen shows by shown.
+	began, ended, shown time.Duration
 }
 
 // note takes each pass, and reports whether the operator is in a stall or listens after one.
 func (s *stillness) note(now time.Duration, heard protocol.Stamp) bool {
 	if still := now - s.moved; still >= advice.Hiccup {
-		s.began, s.shown = s.moved-advice.Hiccup, max(s.shown, now+min(still, maxLag.Duration()))
+		s.began, s.ended, s.shown = s.moved-advice.Hiccup, now, max(s.shown, now+min(still, maxLag.Duration()))
 	}
 	if heard != s.heard {
 		s.heard, s.moved = heard, now
@@ -60,19 +35,20 @@ func (s *stillness) listens(now time.Duration) bool { return now < s.shown }
 
 // bunching dates the marks of blocks that become final sooner after each other than their watermarks are apart, as
 // after any stall. A cancel that was sent before a taker was final still needs the time for its way, which the taker's
-// delay is to cover. So a mark waits from each earlier block for as long as the watermark has moved since, up to a Hiccup.
+// delay is to cover. So a mark waits from each earlier block for as long as the watermark has moved since.
+// That ends after maxLag, since a longer stall makes the operator refuse cancels, and so is a spell.
 type bunching struct {
-	recent []finalBlock // those with calls, of the last Hiccup
+	recent []finalBlock // those with calls, of the last maxLag
 }
 
 type finalBlock struct{ at, watermark protocol.Stamp }
 
 // date returns from when a watermark may be marked.
 func (b *bunching) date(now, watermark protocol.Stamp) protocol.Stamp {
-	longest, from := protocol.SpanOf(advice.Hiccup), now
-	b.recent = slices.DeleteFunc(b.recent, func(f finalBlock) bool { return (now - f.at).Duration().Abs() >= advice.Hiccup })
+	from := now
+	b.recent = slices.DeleteFunc(b.recent, func(f finalBlock) bool { return (now - f.at).Duration().Abs() >= maxLag.Duration() })
 	for _, f := range b.recent {
-		from = max(from, f.at+min(watermark-f.watermark, longest))
+		from = max(from, f.at+min(watermark-f.watermark, maxLag))
 	}
 	return from
 }
@@ -98,22 +74,38 @@ func (sg *signer) heard() protocol.Stamp {
 	return min(sg.now.Clock, frontiers[2*sg.Genesis.F()])
 }
 
-// noteRefusing is called in each pass, before the lane is sealed. A stall counts as refusing if it has cost a client its
-// cancel or its connection. Anyone can send a late cancel, so that counts at no other time. A door that hangs holds the
-// frontier back, and shows only later. So both drop the marks that the frontier has yet to reach.
+// noteRefusing is called in each pass, before the lane is sealed. A stall is a spell, since a maker's connections can
+// die in it unseen. If it has cost some client its cancel or its connection, it also sets back the makers of earlier ones,
+// and counts even if the rest between two ticks made it up. Anyone can send a late cancel, so that counts at no other time.
+// A door that hangs holds the frontier back, and shows only later. So all drop the marks that the frontier has yet to reach.
 func (sg *signer) noteRefusing() {
-	openFor, r := sg.now.OpenFor, &sg.reopening
+	now, openFor, r, stall := sg.now.Since, sg.now.OpenFor, &sg.reopening, &sg.stillness
 	if !sg.own.reporting() {
 		openFor = 0
 	}
-	listens := sg.stillness.note(sg.now.Since, sg.heard())
-	if listens && sg.now.Since-sg.now.CalmFor >= sg.stillness.began {
-		openFor = min(openFor, sg.now.CalmFor)
+	listens, full := stall.note(now, sg.heard()), r.fullness.note(now, now-sg.now.RoomFor)
+	harmed, late, from := now-sg.now.CalmFor, now-sg.now.TimelyFor, stall.began+advice.Hiccup
+	if sure := stall.ended-from >= advice.Hiccup+sg.period().Duration(); listens && (sure || harmed >= stall.began) {
+		if r.extend(max(stall.ended, harmed)); harmed >= stall.began {
+			r.suspend(from, now)
+		}
+		if late >= stall.began {
+			r.lose(late)
+		}
 	}
-	if listens || openFor < r.openFor {
+	if f := &r.fullness; full {
+		r.extend(f.last)
+		if r.suspend(f.began, now); f.last-f.began >= advice.Hiccup {
+			r.lose(f.last)
+		}
+	}
+	if broke := r.open(now, openFor); broke || listens || full {
 		sg.own.writer.Unmark()
+		r.sighted.Withdraw()
 	}
-	r.refused, r.openFor = max(r.refused, sg.now.Since-openFor), openFor
+	if !listens && !full {
+		r.rest(sg.now.Clock)
+	}
 }
 
 func (ls *listing) noteDecided(o *ledger.Ordered) {
@@ -127,10 +119,12 @@ func (sg *signer) notePublished(o *ledger.Ordered) {
 	if sg.execution.result().Size == 0 {
 		sg.reopening.empty, sg.stillness.shown = sg.now.Since, 0
 	}
-	if back := sg.reopening.over(sg.now, o.Horizon); back && !sg.stillness.listens(sg.now.Since) {
-		marks.Seen = o.Watermark
+	seen, from := sg.reopening.markable(sg.now, o.Horizon, o.Watermark), sg.bunching.date(sg.now.trueClock(), o.Watermark)
+	if !sg.stillness.listens(sg.now.Since) {
+		marks.Seen = seen
+		sg.reopening.sighted.Add(from, o.Watermark)
 	}
-	if from := sg.bunching.date(sg.now.trueClock(), o.Watermark); o.Rules.Marks {
+	if o.Rules.Marks {
 		sg.own.writer.Mark(marks, from)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater/client/sender"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -51,6 +50,7 @@ type race struct {
 	stall, mishap         string
 	length, into          time.Duration // of the stall, and from its start to the cancel
 	lifetime, delay, away time.Duration
+	every                 time.Duration // how often the stall and its mishap come again, or zero
 }
 
 func drawRace(seed uint64) race {
@@ -68,17 +68,45 @@ func drawRace(seed uint64) race {
 	r.into = pick(dice{random}, 0, r.length-20*ms, time.Duration(random.Int64N(int64(r.length))))
 	r.delay = r.away + 50*ms + spread(ms, pick(dice{random}, 200*ms, 200*ms, 10*second))
 	// A maker that stays cut off while the operators are well has no promise.
-	switch blacksOut := r.stall == "all pause" || r.stall == "cut off"; {
-	case r.length > 3*second && r.stall != "leaders stall", r.stall == "all pause" && r.length > second, r.stall == "blackout":
+	blacksOut := r.stall == "all pause" || r.stall == "cut off"
+	if r.length > 3*second && r.stall != "leaders stall" || blacksOut && r.length > advice.Hiccup+100*ms || r.stall == "blackout" {
 		r.mishap = pick(dice{random}, slices.Sorted(maps.Keys(mishaps))...)
-	case blacksOut && r.length > advice.Hiccup+100*ms:
-		r.mishap = pick(dice{random}, "nothing", "its bytes wait", "its dials hang")
 	}
 	return r
 }
 
 func (r race) String() string {
-	return fmt.Sprintf("seed %d, %s for %v, %s, cancel at %v, lifetime %v, delay %v, %v away", r.seed, r.stall, r.length, r.mishap, r.into.Round(ms), r.lifetime, r.delay, r.away)
+	return fmt.Sprintf("seed %d, %s for %v every %v, %s, cancel at %v, lifetime %v, delay %v, %v away", r.seed, r.stall, r.length, r.every, r.mishap, r.into.Round(ms), r.lifetime, r.delay, r.away)
+}
+
+func (r race) strike(w *world) {
+	switch r.stall {
+	case "cut off":
+		cutOff(w, r.length)
+	case "two pause":
+		w.afflict(Fault{Kind: Pause, Who: []int{3, 4}, For: r.length})
+	default:
+		stalls[r.stall](w, r.length)
+	}
+}
+
+func (w *world) repeat(every time.Duration, do func()) {
+	w.after(every, func() {
+		do()
+		w.repeat(every, do)
+	})
+}
+
+// comeAndGo has some client hang up at each operator five times a second, as on any busy network.
+func (w *world) comeAndGo() {
+	w.repeat(200*ms, func() {
+		for _, m := range w.machines[:w.Operators] {
+			if !m.process.paused {
+				wire := m.process.dial(0)
+				wire.after(20*ms, func() { wire.Close(0, "") })
+			}
+		}
+	})
 }
 
 var errOnItsWay = errors.New("a taker that became final while the cancel was on its way went first")
@@ -109,10 +137,13 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 		trade(w.now + second + w.upTo(100*ms))
 
 		end := w.now + r.length
-		if r.stall == "cut off" {
-			cutOff(w, r.length)
-		} else {
-			stalls[r.stall](w, r.length)
+		r.strike(w)
+		if r.every > 0 {
+			w.comeAndGo()
+			w.repeat(r.every, func() {
+				r.strike(w)
+				mishaps[r.mishap](maker, r.length)
+			})
 		}
 		trade(w.now + r.into)
 		mishaps[r.mishap](maker, r.length-r.into)
@@ -174,6 +205,29 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 	}
 }
 
+// The stalls never end, and each can catch the maker on its way back from the last.
+func TestTakersGoOnAndPassNoCancelThoughShortStallsRecur(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(12)
+	if *study {
+		seeds = 400
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, d := drawRace(seed+1), dice{rand.New(rand.NewPCG(seed, 1))}
+			r.stall, r.mishap = pick(d, "all pause", "two pause", "cut off"), pick(d, "nothing", "its bytes wait", "its dials hang")
+			r.length, r.delay = time.Duration(400+d.IntN(350))*ms, min(r.delay, second)
+			r.into, r.every = pick(d, 0, r.length-20*ms, r.length/2), 5*r.length+time.Duration(d.IntN(2000))*ms
+			ordered, resumed, beaten := r.run(t)
+			if beaten != nil {
+				t.Error(beaten)
+			}
+			t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
+		})
+	}
+}
+
 // The stall holds up only the taker. Its block and the next then come together, sooner than a far maker's cancel.
 func TestACancelThatIsOnItsWayAsAStallEndsGoesFirst(t *testing.T) {
 	t.Parallel()
@@ -181,6 +235,8 @@ func TestACancelThatIsOnItsWayAsAStallEndsGoesFirst(t *testing.T) {
 	for seed := range uint64(12) {
 		length := time.Duration(180+10*seed) * ms
 		races = append(races, race{seed: seed + 1, stall: "all pause", mishap: "nothing", length: length, into: length - 20*ms, lifetime: second, delay: 300 * ms, away: 280 * ms})
+		length, away := time.Duration(500+120*seed)*ms, time.Duration(450+80*seed)*ms
+		races = append(races, race{seed: seed + 1, stall: "leaders stall", mishap: "nothing", length: length, into: length - 20*ms, lifetime: 5 * second, delay: away + 50*ms, away: away})
 	}
 	for _, r := range races {
 		if _, _, beaten := r.run(t); beaten != nil {
@@ -189,12 +245,13 @@ func TestACancelThatIsOnItsWayAsAStallEndsGoesFirst(t *testing.T) {
 	}
 }
 
-// The operators see nothing of such a maker, and so cannot tell it from one that has no cancel.
+// The operators see nothing of such a maker, so they must give it its time after any stall.
 func TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall(t *testing.T) {
 	t.Parallel()
 	r := race{seed: 1, stall: "all pause", mishap: "its connections and dials hang", length: 600 * ms, lifetime: 2 * second, delay: 200 * ms, away: 10 * ms}
-	_, _, beaten := r.run(t)
-	knownbug.Always(t, beaten)
+	if _, _, beaten := r.run(t); beaten != nil {
+		t.Error(beaten)
+	}
 }
 
 // A late cancel or a lost connection holds takers only beside a stall, which no client can bring about.
@@ -223,13 +280,12 @@ func TestAStrangersLateCancelsAndHangUpsHoldNoTaker(t *testing.T) {
 	}
 }
 
-// Each pause is beside some lost connection, and so holds marks for longer than the time until the next.
+// Each pause is beside some lost connection, and so holds its takers for longer than the time until the next.
 func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
 	t.Parallel()
 	s := story(30 * second)
 	s.Seed, s.Tick, s.Delay = 1, 50*ms, 40*ms
 	w := newWorld(s, nil)
-	var seen error
 	outcome := w.guard(func() {
 		_, other, _, _ := w.quoteAndTake()
 		for step := range 100 {
@@ -246,11 +302,37 @@ func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
 			w.runUntil(w.now + 200*ms)
 		}
 		if !protocol.Releases(w.judge.head.Result.Settled(), w.trueTime()-8*protocol.Second, 200*ms) {
-			seen = errors.New("takers of 8 s ago are still held")
+			t.Error("takers of 8 s ago are still held")
 		}
 	})
 	if outcome.Violation != nil {
 		t.Fatal(outcome.Violation)
 	}
-	knownbug.Always(t, seen)
+}
+
+// Lanes stand still between two ticks, which is no stall.
+func TestTakersGoOnAtAnyTick(t *testing.T) {
+	t.Parallel()
+	for _, tick := range []time.Duration{100 * ms, 250 * ms, 400 * ms, second} {
+		s := story(30 * second)
+		s.Seed, s.Tick, s.Delay = 1, tick, 40*ms
+		w := newWorld(s, nil)
+		outcome := w.guard(func() {
+			w.begin()
+			w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
+			w.runUntil(8 * second)
+			trader := w.newStreamer(w.clients.key)
+			w.comeAndGo()
+			w.repeat(300*ms, func() { trader.send(1, nil) })
+			for w.runUntil(15 * second); w.now < 25*second; w.runUntil(w.now + 100*ms) {
+				if trail := (w.trueTime() - new(w.judge.sequence[w.judge.head.Result.Size-1]).Settled()).Duration(); trail > 1500*ms+6*tick {
+					t.Errorf("with a tick of %v, the settled time trails by %v", tick, trail)
+					return
+				}
+			}
+		})
+		if outcome.Violation != nil {
+			t.Fatal(tick, outcome.Violation)
+		}
+	}
 }

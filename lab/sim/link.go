@@ -28,7 +28,7 @@ func (l *doorLink) Hand(batch *deskapi.Batch) {
 		for i := range items {
 			items[i].Body = slices.Clone(items[i].Body)
 		}
-		l.onTheWay = append(l.onTheWay, &deskapi.Batch{Sent: batch.Sent, Pending: batch.Pending, Lapsed: batch.Lapsed,
+		l.onTheWay = append(l.onTheWay, &deskapi.Batch{Sent: batch.Sent, Pending: batch.Pending, Lapsed: batch.Lapsed, Full: batch.Full,
 			Events: slices.Clone(batch.Events), Items: items, IDs: slices.Clone(batch.IDs)})
 		return
 	}

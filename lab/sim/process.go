@@ -132,6 +132,7 @@ func (p *process) pass() {
 	p.passWait = p.now - p.passAsked
 	before := p.replica.Counts()
 	now := replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor(), CalmFor: p.desk.CalmFor()}
+	now.TimelyFor, now.RoomFor = p.desk.TimelyFor(), p.desk.RoomFor()
 	p.replica.Pass(now, arrivals, events)
 	p.setTimer(now)
 	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {

@@ -67,6 +67,9 @@ func (l *Line) Close() {
 func (l *Line) Hand(batch *deskapi.Batch) {
 	d, j := l.desk, &l.judge
 	d.passes.Learn(batch.Passes...)
+	if batch.Full {
+		d.opening.noteFull(d.config.Now())
+	}
 	if len(batch.Events) == 0 {
 		d.merge.add(&l.queue, l.measure(d.config.Now(), batch), batch, nil, deskapi.Credit{}, &j.out.Delivery)
 		return

@@ -67,8 +67,10 @@ type Batch struct {
 	// Pending is the age at Sent of the oldest frame that the door has read and not
 	// yet handed over, or zero if there is none.
 	Pending time.Duration
-	// Lapsed says that makers cannot count on the door: it is stopping, or has no room for a cancel, or no lease. It may be only the door that cannot hear.
+	// Lapsed says that makers cannot count on the door: it is stopping, or has no lease. It may be only the door that cannot hear.
 	Lapsed bool
+	// Full says that since the last batch the door has had no room for a cancel, which may be waiting to come again.
+	Full bool
 	// Private says that the door serves only some accounts, beside doors for the rest. The core's end of a link sets it.
 	Private bool
 	// Owned says that each item's body is an allocation of its own, which the desk may keep. It does not cross a link.

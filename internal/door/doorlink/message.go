@@ -35,6 +35,8 @@ const (
 	kindPasses = kindUndecided + 8
 	// kindIssuers comes before a delivery whose State has Issuers.
 	kindIssuers = kindUndecided + 9
+	// kindFull comes before a batch that is Full, and has no fields.
+	kindFull = kindUndecided + 10
 )
 
 const (
@@ -116,6 +118,9 @@ func (t times) append(b []byte) []byte {
 func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 	if batch.Lapsed {
 		b = end(begin(b, kindLapsed))
+	}
+	if batch.Full {
+		b = end(begin(b, kindFull))
 	}
 	b, start := begin(appendPasses(b, batch.Passes), kindBatch)
 	b = append(b, make([]byte, flowSize)...)
@@ -232,12 +237,12 @@ type decoder struct {
 	delivery deskapi.Delivery
 	state    deskapi.State
 	// These are what optional messages have said of the next batch or delivery.
-	undecided        uint64
-	needlessUntil    protocol.Stamp
-	lapsed, granting bool
-	grants           []deskapi.Grant
-	passes           []protocol.Pass
-	issuers          *protocol.Issuers
+	undecided              uint64
+	needlessUntil          protocol.Stamp
+	lapsed, full, granting bool
+	grants                 []deskapi.Grant
+	passes                 []protocol.Pass
+	issuers                *protocol.Issuers
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -284,6 +289,8 @@ func (d *decoder) readOptional(k kind) error {
 	switch r := protocol.NewReader(d.fields); k {
 	case kindLapsed:
 		d.lapsed = true
+	case kindFull:
+		d.full = true
 	case kindUndecided:
 		if len(d.fields) == 8 {
 			d.undecided = r.Uint64()
@@ -347,6 +354,7 @@ func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
 	b.Lapsed, b.Passes, d.lapsed, d.passes = d.lapsed, d.passes, false, nil
+	b.Full, d.full = d.full, false
 	r.Bytes(flowSize)
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))

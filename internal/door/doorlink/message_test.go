@@ -114,7 +114,7 @@ func decodeOne(genesis *protocol.Genesis, b []byte) (any, []byte, error) {
 func TestEveryValueArrivesAsItLeft(t *testing.T) {
 	genesis := genesisOf(t, "test")
 	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}, bundled(t, genesis, batchOf(t, genesis, 2)), deliveryOf(1, 100)
-	batch.Lapsed = true
+	batch.Lapsed, batch.Full = true, true
 	batch.Passes = slices.Repeat([]protocol.Pass{{Quota: protocol.LeastFree, Expiry: 5}}, 500) // more than one message holds
 	for _, c := range []struct {
 		value   any

@@ -25,7 +25,7 @@ const (
 
 type entry struct{ tag, places uint16 }
 
-type earning struct{ bucket, tag, calls uint16 }
+type earning struct{ bucket, tag, places uint16 }
 
 // Table has the places of the accounts that have ordered most or last. It is safe for concurrent use.
 type Table struct {
@@ -48,8 +48,8 @@ type holder struct {
 // New returns an empty Table.
 func New() *Table { return &Table{secret: maphash.MakeSeed()} }
 
-// Earn takes calls that have got in. An urgent bundle earns only if it may hold a replacement, and only while the node
-// is calm, so that in an overload no reprieve pays for the next.
+// Earn takes calls that have got in. An urgent bundle earns only if it may hold a replacement. Unless the node is calm,
+// it earns just the cancels of its new quotes. That is half of what it may have spent, so no flood lives on its reprieves.
 func (t *Table) Earn(scope uint64, calm bool, units ...protocol.Unit) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -57,31 +57,38 @@ func (t *Table) Earn(scope uint64, calm bool, units ...protocol.Unit) {
 	for _, unit := range units {
 		bundle := unit.Bundle()
 		if bundle == nil {
-			t.credit(holder{scope, unit.Tx().Account()}, 1)
+			t.credit(holder{scope, unit.Tx().Account()}, placesPerCall)
 			continue
 		}
 		header := bundle.Header()
-		if advice.Urgent(header.Expiry()) && (!calm || header.CallCount() == 1) {
+		urgent := advice.Urgent(header.Expiry())
+		if urgent && header.CallCount() == 1 {
 			continue
 		}
 		calls := t.calls[:header.AccountCount()]
 		clear(calls)
 		bundle.CountCalls(calls)
 		for account := range bundle.Accounts() {
-			t.credit(holder{scope, account}, int(calls[0]))
+			places := placesPerCall * int(calls[0])
+			if urgent && !calm {
+				places = int(calls[0]) / 2
+			}
+			if places > 0 {
+				t.credit(holder{scope, account}, places)
+			}
 			calls = calls[1:]
 		}
 	}
 }
 
 // credit starts to fetch an account's bucket, and leaves the rest to settle, so that many fetches overlap.
-func (t *Table) credit(h holder, calls int) {
+func (t *Table) credit(h holder, places int) {
 	if t.buckets == nil {
 		t.buckets = new([buckets][ways]entry)
 	}
 	bucket, tag := t.locate(h)
 	prefetch.Value(&t.buckets[bucket])
-	if t.owed = append(t.owed, earning{bucket, tag, uint16(calls)}); len(t.owed) == mostOwed {
+	if t.owed = append(t.owed, earning{bucket, tag, uint16(places)}); len(t.owed) == mostOwed {
 		t.settle()
 	}
 }
@@ -94,7 +101,7 @@ func (t *Table) settle() {
 			at = t.evict(bucket)
 			bucket[at] = entry{tag: e.tag}
 		}
-		bucket[at].places = uint16(min(int(bucket[at].places)+placesPerCall*int(e.calls), math.MaxUint16))
+		bucket[at].places = uint16(min(int(bucket[at].places)+int(e.places), math.MaxUint16))
 	}
 	t.owed = t.owed[:0]
 }

@@ -29,7 +29,7 @@ func TestOnlyWhatMayRestEarnsPlaces(t *testing.T) {
 		calls        int
 		urgent, calm bool
 		places       uint64
-	}{{1, false, false, 2}, {5, false, true, 10}, {1, true, true, 0}, {2, true, true, 4}, {2, true, false, 0}} {
+	}{{1, false, false, 2}, {5, false, true, 10}, {1, true, true, 0}, {2, true, true, 4}, {1, true, false, 0}, {2, true, false, 1}, {9, true, false, 4}} {
 		table, spent := New(), uint64(0)
 		table.Earn(7, test.calm, protocol.Unit(signed(t, 0, test.calls, 0, test.urgent)))
 		for table.spends(7, signed(t, spent, 1, 0, true)) {
@@ -70,7 +70,7 @@ func TestAMakerOutlastsACrowdOfFreshAccounts(t *testing.T) {
 	table := New()
 	table.Earn(0, true, protocol.Unit(signed(t, 0, 2, 0, false)))
 	for number := range 3 * buckets * ways {
-		table.credit(fresh(number), 1)
+		table.credit(fresh(number), placesPerCall)
 	}
 	if !table.spends(0, signed(t, 1, 1, 0, true)) {
 		t.Error("it has lost its places")
