@@ -36,7 +36,9 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 		n.lobby.enter(ctx, from, class, len(message), func() {
 			postTo(ctx, n.eventsOf(class), n.links.admit(ctx, from, class, len(message), func() replica.Event {
 				event, err := n.replica.Decode(from, message)
-				n.complain(from, err)
+				if n.complain(from, err); class == peer.Lane {
+					peer.Recycle(message)
+				}
 				return event
 			}))
 		})

@@ -12,7 +12,7 @@ import (
 	"tidewater/protocol"
 )
 
-// decode is Replica.Decode for the messages about segments and runs.
+// decode is Replica.Decode for the messages about segments and runs. It keeps no part of one, since the link reads another into its bytes.
 func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message)
 	var event Event
@@ -99,6 +99,8 @@ func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	guessed := (from != packed.Lane || !sender.ignored.Load()) && !xc.skips(&packed.Header)
 	if guessed {
 		packed.Guess(xc.pool, await)
+	} else {
+		packed.Detach()
 	}
 	if packed.False() {
 		return nil, errors.New("a segment lists what its header does not sign")

@@ -60,3 +60,12 @@ func TestASegmentNamesNoRecordThatWasGivenUpAfterItsLinkLooked(t *testing.T) {
 		t.Errorf("a restart would have to read from %d, below the floor of %d", s.Oldest, floor)
 	}
 }
+
+func TestASegmentThatItsLinkDidNotLookUpKeepsNothingOfItsMessage(t *testing.T) {
+	c := newBench(t).onChain()
+	item := c.chain("a")[0]
+	c.exchange.inbox.senders[1].ignored.Store(true)
+	if c.deliver(1, c.report(1, pool.Stubs, item)); c.lanes.Latest(1) == nil || c.pool.Known(item.Ref) == nil {
+		t.Error("the stub was read after the link had taken the message back")
+	}
+}

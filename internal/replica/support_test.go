@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,8 +113,11 @@ func (b *bench) sealedAs(author int, form func(entry int) pool.Form, runs ...*po
 // deliver reports whether a message got past Decode.
 func (b *bench) deliver(from int, message []byte) bool {
 	b.t.Helper()
+	message = slices.Clone(message)
 	event, err := b.Decode(from, message)
-	must(b.t, err)
+	if must(b.t, err); ClassOf(message[0]) == peer.Lane {
+		clear(message) // as the link does with its next
+	}
 	if event != nil {
 		event()
 	}

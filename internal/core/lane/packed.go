@@ -157,6 +157,13 @@ func (p *Packed) draftSpelled() {
 	}
 }
 
+// Detach copies what p still needs of the bytes that it was read from. After Guess that is nothing.
+func (p *Packed) Detach() {
+	for i := range p.named {
+		p.named[i].stubs = slices.Clone(p.named[i].stubs)
+	}
+}
+
 // Len returns the number of entries.
 func (p *Packed) Len() int { return len(p.reports) }
 

@@ -66,7 +66,7 @@ type Config struct {
 	// Listener accepts peers. Run closes it.
 	Listener net.Listener
 
-	// Handle receives each message and owns the bytes.
+	// Handle receives each message and owns the bytes. It may give them to Recycle.
 	// Calls for one peer and class never overlap. Blocking
 	// slows that connection only, but Handle must return once Run's context ends.
 	Handle func(from int, class Class, message []byte)

@@ -73,7 +73,7 @@ func (s *session) readCopy(size int, number uint64) error {
 		_, err := io.CopyN(io.Discard, s.secure, int64(size))
 		return err
 	}
-	body, err := s.readBody(size)
+	body, err := s.readBody(owner.link.class, size)
 	if err != nil {
 		return err
 	}

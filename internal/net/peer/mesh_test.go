@@ -389,7 +389,7 @@ func BenchmarkStream(b *testing.B) {
 			credit := make(chan struct{}, 256)
 			unlimited := func(c *Config) {
 				c.Limits[Lane] = Limits{Message: 1 << 20, Queue: 1 << 30, MessagesPerSecond: 1 << 29, BytesPerSecond: 1 << 40}
-				c.Handle = func(int, Class, []byte) { <-credit }
+				c.Handle = func(_ int, _ Class, message []byte) { Recycle(message); <-credit }
 			}
 			sender := n.start(0, unlimited)
 			joined(b, sender, n.start(1, unlimited))

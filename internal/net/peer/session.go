@@ -156,15 +156,15 @@ func (s *session) answerPing(sent uint64, hold time.Duration) {
 	}
 }
 
-func (s *session) readBody(size int) ([]byte, error) {
-	body := make([]byte, size)
+func (s *session) readBody(class Class, size int) ([]byte, error) {
+	body := newMessage(class, size)
 	_, err := io.ReadFull(s.secure, body)
 	return body, err
 }
 
 // readMessage delivers a message, unless it has a number and its copy came first.
 func (s *session) readMessage(size int, number *uint64) error {
-	body, err := s.readBody(size)
+	body, err := s.readBody(s.link.class, size)
 	if err != nil {
 		return err
 	}
@@ -173,6 +173,8 @@ func (s *session) readMessage(size int, number *uint64) error {
 	early, fresh := s.inlet.take(number)
 	if s.deliverEarly(early); fresh {
 		s.deliver(body)
+	} else {
+		Recycle(body)
 	}
 	return nil
 }
