@@ -271,7 +271,6 @@ func (n *node) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n.intake.Replica = n.replica
 	n.openExchange()
 	status := n.replica.Status()
 	n.status.Store(&status)

@@ -67,26 +67,24 @@ func (a *Arrival) Len() int { return len(a.run.Txs) }
 
 func (a *Arrival) admitted(i int) bool { return a.refused == nil || !a.refused[i] }
 
-// draft is Replica.Draft, and so must be safe from any goroutine.
-func (in *intake) draft(frames []Frame) []Arrival {
-	arrivals := make([]Arrival, 0, len(frames))
-	for i := range frames {
-		f := &frames[i]
-		for from := 0; from < len(f.Items); from += pool.MaxRun {
-			to := min(from+pool.MaxRun, len(f.Items))
-			a := Arrival{Stamp: f.Stamp, run: pool.Draft(f.Items[from:to]...), forward: f.Forward, confirm: f.Confirm, client: f.Client, reprieve: f.Reprieve}
-			if a.run.IsBundle() {
-				a.bundle = factsOf(a.run)
+// AppendDraft does all of the work on a frame that needs no state. It is safe from any goroutine, and keeps only the bodies and Refused.
+func AppendDraft(arrivals []Arrival, f *Frame) []Arrival {
+	for from := 0; from < len(f.Items); from += pool.MaxRun {
+		to := min(from+pool.MaxRun, len(f.Items))
+		arrivals = append(arrivals, Arrival{})
+		a := &arrivals[len(arrivals)-1]
+		a.Stamp, a.forward, a.confirm, a.client, a.reprieve = f.Stamp, f.Forward, f.Confirm, f.Client, f.Reprieve
+		a.run = pool.Draft(f.Items[from:to]...)
+		if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
+			a.refused = f.Refused[from:to]
+		}
+		if a.run.IsBundle() {
+			a.bundle.read(a.run)
+		}
+		for i, tx := range a.run.Txs {
+			if f.Checked || a.admitted(i) {
+				tx.Check.Settle(pool.Valid)
 			}
-			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
-				a.refused = f.Refused[from:to]
-			}
-			for i, tx := range a.run.Txs {
-				if f.Checked || a.admitted(i) {
-					tx.Check.Settle(pool.Valid)
-				}
-			}
-			arrivals = append(arrivals, a)
 		}
 	}
 	return arrivals

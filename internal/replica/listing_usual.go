@@ -3,6 +3,7 @@ package replica
 import (
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // Nearly every arrival is a bundle that the door has admitted, that is new to the pool and in its turn, and that comes while the lane is
@@ -19,10 +20,11 @@ type bundleFacts struct {
 	after  protocol.ID
 }
 
-func factsOf(bundle *pool.Run) bundleFacts {
+func (f *bundleFacts) read(bundle *pool.Run) {
 	tx := bundle.Txs[0]
-	after, linked := tx.After()
-	return bundleFacts{linked: linked, cost: float32(costOfUnit(tx)), key: bundle.Key(), expiry: tx.Expiry(), after: after}
+	header := tx.Header()
+	f.after, f.linked = header.After()
+	f.cost, f.key, f.expiry = advice.WeighBundle(header), bundle.Key(), tx.ID.UnitExpiry()
 }
 
 // takesUsual reports whether the lane is at ease. No arrival changes that.

@@ -269,8 +269,14 @@ func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 	return r.execution.positions(positions, ids)
 }
 
-// Draft does all of the work on frames that needs no state. It is safe from any goroutine, and keeps only the bodies and Refused.
-func (r *Replica) Draft(frames []Frame) []Arrival { return r.listing.draft(frames) }
+// Draft is AppendDraft for several frames.
+func (*Replica) Draft(frames []Frame) []Arrival {
+	arrivals := make([]Arrival, 0, len(frames))
+	for i := range frames {
+		arrivals = AppendDraft(arrivals, &frames[i])
+	}
+	return arrivals
+}
 
 // Room returns how many entries may wait to be final before clients are refused, if
 // none is lonely. It is safe from any goroutine.

@@ -48,7 +48,7 @@ func (p *process) openDoor() {
 	if p.Slowness > 0 {
 		inner.Backend, inner.Admission.Agree = strained{backend{p}}, p.agree
 	}
-	p.intake.Replica, p.desk, p.door = p.replica, desk.New(inner), door.New(p.doorConfig())
+	p.desk, p.door = desk.New(inner), door.New(p.doorConfig())
 	p.uplink = p.link(p.door)
 	p.every(admit.Interval, func() {
 		p.desk.Tick()
