@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/order"
@@ -99,12 +100,12 @@ func sortSwept(txs []swept) {
 // dead returns a test for IDs that no block after the last final checkpoint can order.
 func (ex *execution) dead() func(protocol.ID) bool {
 	last := ex.chain.retained[len(ex.chain.retained)-1]
-	lapsed := last.lapsed()
+	lapsed := sync.OnceValue(last.lapsed) // which loads all that is pending
 	return func(id protocol.ID) bool {
 		if last.checkpoint.Crossover().ByHorizon(id) {
 			return id.UnitExpiry() < last.checkpoint.Horizon
 		}
-		return lapsed(id)
+		return lapsed()(id)
 	}
 }
 

@@ -15,6 +15,8 @@ type intake struct {
 	gate     *gate
 	own      *ownLane
 	forms    *forms
+
+	troubled bool // many of the last arrivals were not usual
 }
 
 // Frame is what a door read from a client at one time.
@@ -95,24 +97,26 @@ func (in *intake) arrive(arrivals []Arrival) {
 	if len(arrivals) == 0 {
 		return
 	}
-	usual := in.takesUsual()
+	atEase, expected := in.takesUsual(), 0
 	for from := 0; from < len(arrivals); from += expectSpan {
-		part := arrivals[from:min(from+expectSpan, len(arrivals))]
-		if from == 0 || !usual || part[0].bundle.key == 0 {
-			in.expectDrafts(part)
+		part, unusual := arrivals[from:min(from+expectSpan, len(arrivals))], 0
+		if in.troubled {
+			in.expectUnusual(part)
 		}
 		in.expectPredecessors(part)
 		for i := range part {
-			if ahead := from + i + warmAhead/2; ahead < len(arrivals) {
-				in.expectBundle(&arrivals[ahead])
+			for ; expected < min(from+i+warmAhead/2, len(arrivals)); expected++ {
+				in.expectBundle(&arrivals[expected])
 			}
-			if a := &part[i]; !usual || !in.listUsual(a) {
+			if a := &part[i]; !atEase || !in.listUsual(a) {
 				in.admit(a)
+				unusual++
 			}
 			if in.gate.held.hasOpened() {
 				in.gate.listReady(part[i].Stamp)
 			}
 		}
+		in.troubled = unusual > len(part)/8
 		in.flushAhead()
 	}
 }

@@ -27,7 +27,8 @@ func (sg *signer) stranded() bool {
 func (sg *signer) restartLane(omit func(protocol.ID) bool) {
 	open, _ := sg.lanes.Open()
 	for _, s := range open { // those of chains that were replaced before are not listed again
-		for _, e := range s.Entries.All() {
+		for i, e := range s.Entries.All() {
+			s.Entries.WarmAhead(i)
 			markListed(e.Run, false)
 		}
 	}
@@ -129,7 +130,9 @@ func (sg *signer) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
 // chain's next bundle comes before the ledger has read the last, so it would otherwise never count again.
 func (sg *signer) forgetSuccessors() {
 	open, _ := sg.lanes.Open()
-	for _, e := range sg.own.writer.Chain(open) {
+	chain := sg.own.writer.Chain(open)
+	for i, e := range chain {
+		sg.expectEntries(chain, i)
 		if after, linked := e.Run.Txs[0].After(); linked && !sg.gate.mayFollow(after) {
 			markListed(e.Run, false)
 		}

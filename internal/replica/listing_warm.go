@@ -33,13 +33,33 @@ func warmUnheard(entries []lane.Entry) {
 // expectRelays takes up to expectSpan entries, and loads what it takes to list them.
 func (rl *relay) expectRelays(entries []lane.Entry) {
 	var room [expectSpan]*pool.Run
-	var keys [expectSpan]pool.Key
-	runs, predecessors := room[:0], keys[:0]
+	runs := room[:0]
 	for _, e := range entries {
 		if !e.Run.Listed() {
 			runs = append(runs, e.Run)
 		}
 	}
+	rl.expectChains(runs)
+}
+
+// expectEntries is for a pass over entries that looks at their units and predecessors. It loads the next expectSpan when they are due.
+func (c *common) expectEntries(entries []lane.Entry, at int) {
+	if at%expectSpan != 0 {
+		return
+	}
+	var room [expectSpan]*pool.Run
+	runs := room[:min(expectSpan, len(entries)-at)]
+	for i := range runs {
+		runs[i] = entries[at+i].Run
+	}
+	pool.WarmRuns(runs, 0)
+	c.expectChains(runs)
+}
+
+// expectChains takes up to expectSpan runs that are loaded, and loads their units and the bundles that those follow.
+func (c *common) expectChains(runs []*pool.Run) {
+	var keys [expectSpan]pool.Key
+	predecessors := keys[:0]
 	pool.WarmUnits(runs)
 	pool.WarmHeaders(runs)
 	for _, run := range runs {
@@ -47,25 +67,31 @@ func (rl *relay) expectRelays(entries []lane.Entry) {
 			predecessors = append(predecessors, pool.KeyOf(protocol.Ref(after)))
 		}
 	}
-	rl.pool.ExpectKnown(predecessors)
+	c.pool.ExpectKnown(predecessors)
 }
 
-// expectDrafts takes up to expectSpan arrivals, and loads what it takes to admit them.
-func (in *intake) expectDrafts(arrivals []Arrival) {
+// expectUnusual takes up to expectSpan arrivals, and loads what it takes to admit them. Behind a late door the pool has most already.
+func (in *intake) expectUnusual(arrivals []Arrival) {
 	var room [expectSpan]*pool.Run
-	drafts := room[:len(arrivals)]
+	var keys [expectSpan]pool.Key
+	drafts, bundles := room[:len(arrivals)], keys[:0]
 	for i := range arrivals {
-		drafts[i] = arrivals[i].run
+		if drafts[i] = arrivals[i].run; arrivals[i].bundle.key != 0 {
+			bundles = append(bundles, arrivals[i].bundle.key)
+		}
 	}
 	in.pool.Expect(drafts...)
+	if in.pool.ExpectKnown(bundles); in.own.reporting() {
+		pool.WarmHeaders(drafts)
+	}
 }
 
 // expectPredecessors takes up to expectSpan arrivals, and loads what the gate will ask of the bundles that they follow.
 func (in *intake) expectPredecessors(arrivals []Arrival) {
 	var room [expectSpan]pool.Key
-	keys := room[:0]
+	keys, listing := room[:0], in.own.reporting()
 	for i := range arrivals {
-		if facts := &arrivals[i].bundle; facts.linked {
+		if facts := &arrivals[i].bundle; facts.linked && listing {
 			keys = append(keys, pool.KeyOf(protocol.Ref(facts.after)))
 		}
 	}
