@@ -148,7 +148,10 @@ func (b *Batch) check() {
 	b.prepare()
 	b.onCurve = resize(b.onCurve, len(b.points))
 	b.engine.decode(b.points, firstR, b.onCurve)
-	b.judge(slices.DeleteFunc(b.waiting, func(s signature) bool { return !b.onCurve[s.key] || !b.onCurve[s.r] }))
+	if slices.Contains(b.onCurve, false) {
+		b.waiting = slices.DeleteFunc(b.waiting, func(s signature) bool { return !b.onCurve[s.key] || !b.onCurve[s.r] })
+	}
+	b.judge(b.waiting)
 	b.waiting, b.text, b.points = b.waiting[:0], b.text[:0], b.points[:1]
 }
 

@@ -43,10 +43,13 @@ func sub(out, a, b []field8) {
 
 // square squares a the given number of times, which must be at least one.
 func square(out, a []field8, times int) {
-	if hasIFMA {
-		squareIFMA(out, a, times)
-	} else {
+	switch {
+	case !hasIFMA:
 		squareAVX2(out, a, times)
+	case times == 1: // too short a chain to pay for its own limbs
+		mulIFMA(out, a, a)
+	default:
+		squareIFMA(out, a, times)
 	}
 }
 

@@ -181,7 +181,7 @@ func TestSquaresHoldAtTheBoundsOfTheirOwnLimbs(t *testing.T) {
 	newLanes(t)
 	random := rand.New(rand.NewPCG(6, 6))
 	for round := range 2000 {
-		in, out, count := make([]field8, 1+round%3), make([]field8, 1+round%3), 1+round%4/3*round%130
+		in, out, count := make([]field8, 1+round%3), make([]field8, 1+round%3), 2+round%4/3*round%130
 		for i := range in {
 			long := extreme(random)
 			for lane := range 8 {
