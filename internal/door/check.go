@@ -95,7 +95,7 @@ func (d *Door) check(b *Batch) {
 	for frames := range slices.Chunk(b.frames, d.config.Limits.SmallBatch) {
 		first := len(b.items)
 		d.validate(b, frames)
-		d.chargeRepeats(b, frames, first)
+		d.chargeRepeats(b, frames)
 		d.verify(b, first)
 		for i := first; b.out.Owned && i < len(b.items); i++ { // the desk takes one batch at a time, so its copies are made here
 			if b.codes[i] == 0 {
@@ -115,6 +115,7 @@ func (d *Door) validate(b *Batch, frames []frame) {
 	bundles, ids := v.bundles[:0], v.ids[:0]
 	for i := range frames {
 		f := &frames[i]
+		f.stream.expect()
 		if prefetch.Bytes(f.txs); f.bundled {
 			d.sightings.expect((*protocol.Ref)(&f.id))
 			bundles, ids = append(bundles, f.txs[:f.size:f.size]), append(ids, f.id)
@@ -126,7 +127,7 @@ func (d *Door) validate(b *Batch, frames []frame) {
 	prints, failures := v.prints, v.validator.Validate(d.config.Genesis, bundles)
 	for i := range frames {
 		f := &frames[i]
-		if f.bundled {
+		if f.first = len(b.items); f.bundled {
 			// No verdict rests on the ID, since anyone can put a true header before false calls or signatures.
 			b.name(f, deskapi.Item{Body: protocol.Unit(bundles[0]), ID: f.id, Ref: protocol.Ref(f.id)}, protocol.Ref(prints[0]), failures[0])
 			bundles, prints, failures = bundles[1:], prints[1:], failures[1:]
@@ -153,12 +154,11 @@ func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, fail
 // chargeRepeats makes connections pay for what no account will, and knows old forgeries without a check.
 // A copy of what came from another address costs the address nothing, or whoever could
 // outrun a trader's frames could have the trader held up.
-func (d *Door) chargeRepeats(b *Batch, frames []frame, first int) {
-	i := first
+func (d *Door) chargeRepeats(b *Batch, frames []frame) {
 	for at := range frames {
 		f := &frames[at]
 		var own, shared, resent int // the last is bytes that the address has sent before
-		for end := i + f.count; i < end; i++ {
+		for i := f.first; i < f.first+f.count; i++ {
 			ref, cost := &b.prints[i], itemCost*(f.calls/f.count)
 			if b.codes[i] != 0 {
 				own, shared = own+cost, shared+cost

@@ -3,6 +3,7 @@ package door
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/prefetch"
@@ -101,16 +102,18 @@ func (d *Door) handEvents(s *session, events []deskapi.Event) {
 
 // hand gives the desk what is good in a batch, and answers the rest.
 func (d *Door) hand(b *Batch) {
-	session, start := d.live(), 0
+	session := d.live()
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
-		b.expect(i+ahead, start+ahead)
+		if i+ahead < len(b.frames) {
+			b.expect(&b.frames[i+ahead])
+		}
 		f, s := &b.frames[i], b.frames[i].stream
 		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Strand: f.strand}
 		switch {
 		case s.session != session:
 		case f.kind == deskapi.Submit:
-			if event.Count = d.sift(b, f, start); event.Count > 0 {
+			if event.Count = d.sift(b, f); event.Count > 0 {
 				f.passed = true
 				b.out.Events = append(b.out.Events, event)
 			}
@@ -124,7 +127,6 @@ func (d *Door) hand(b *Batch) {
 			event.Count = uint32(len(f.ids))
 			b.out.Events, b.out.IDs = append(b.out.Events, event), append(b.out.IDs, f.ids...)
 		}
-		start += f.count
 	}
 	d.post(len(b.replies), func(i int) letter { return b.replies[i] })
 	if session != nil {
@@ -149,24 +151,28 @@ func (d *Door) hand(b *Batch) {
 // ahead is how many turns of a loop take as long as memory does to answer.
 const ahead = 12
 
-// expect starts to fetch a frame's stream, and what the desk reads of most items: the header, an account and a call's start.
-func (b *Batch) expect(frame, item int) {
-	if frame < len(b.frames) {
-		prefetch.Value(&b.frames[frame].stream.good)
+// expect starts to fetch a frame's stream, and what the desk reads of its bodies. Of a single call that is all up to the payload.
+func (b *Batch) expect(f *frame) {
+	f.stream.expect()
+	size := protocol.BundleHeaderSize + len(protocol.PublicKey{}) + protocol.CallOverhead
+	if f.calls > f.count {
+		size = 2 << 10
 	}
-	if item < len(b.items) {
-		body := b.items[item].Body
-		prefetch.Bytes(body[:min(len(body), protocol.BundleHeaderSize+len(protocol.PublicKey{})+protocol.CallOverhead)])
+	for i := f.first; i < f.first+f.count; i++ {
+		prefetch.Bytes(b.items[i].Body[:min(len(b.items[i].Body), size)])
 	}
 }
 
-// sift passes on the good units of a frame, which begin at start, and returns how many there are.
-func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
+// expect starts to fetch what every frame needs of a stream.
+func (s *Stream) expect() { prefetch.Start(s, unsafe.Offsetof(s.conn)) }
+
+// sift passes on the good units of a frame, and returns how many there are.
+func (d *Door) sift(b *Batch, f *frame) uint32 {
 	s, before := f.stream, len(b.out.Items)
 	var calls, signatures, bytes int
 	var refusals []protocol.Refusal
 	dropped, forged := s.dropped.Load(), false
-	for i := start; i < start+f.count && !dropped; i++ {
+	for i := f.first; i < f.first+f.count && !dropped; i++ {
 		switch code := b.codes[i]; code {
 		case 0:
 			body := b.items[i].Body

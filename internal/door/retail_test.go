@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -45,6 +46,7 @@ func (r *retail) next() (frame []byte, trader uint64) {
 // Run it with -benchtime 200x. It reports medians, since the first rounds touch the tables' memory.
 func BenchmarkRetail(b *testing.B) {
 	const round = 2300
+	tune.DoorHeap(4 << 30)
 	for _, streams := range []uint64{24, 60_000} {
 		b.Run(fmt.Sprint(streams), func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 2))

@@ -28,6 +28,7 @@ type frame struct {
 	passed      bool   // some of it has passed its check
 	amount             // of a Submit
 	count, size int    // of its units
+	first       int    // of them, among its batch's items
 	txs         []byte // once it is in a batch
 	ids         []protocol.ID
 	from        uint64
@@ -54,9 +55,11 @@ type load struct {
 // loads is what a cut has taken from the trays.
 type loads []load
 
+// checks also starts to fetch the frames' streams.
 func (all loads) checks() (sum int) {
 	for _, l := range all {
 		for i := range l.frames {
+			l.frames[i].stream.expect()
 			sum += l.frames[i].checks
 		}
 	}
