@@ -13,16 +13,19 @@ import (
 
 const (
 	usualMemory = 4 << 30
-	// A door is given up to doorBytes for its frames and its readers' pages, and clientBytes for each of its clients.
+	// A door is given up to doorBytes for its frames and its readers' pages, beside the heldBytes that each client keeps.
+	// It takes only as many clients as it has clientBytes for.
 	doorBytes   = 256 << 20
-	clientBytes = 16 << 10
+	heldBytes   = 9 << 10
+	clientBytes = 17 << 10 // since clients do not spread quite evenly
 
 	tlsCert, tlsKey = "tls.crt", "tls.key"
 )
 
 func (o *Operator) doorMemory() int64 {
 	w := o.Scene.Workload
-	return min(doorBytes, cmp.Or(o.Memory, usualMemory)/4/int64(w.Doors)) + clientBytes*int64(load.CrowdSize(w)/w.Doors)
+	clients := int64(load.CrowdSize(w) / w.Doors)
+	return max(min(doorBytes, cmp.Or(o.Memory, usualMemory)/4/int64(w.Doors))+heldBytes*clients, clientBytes*clients)
 }
 
 // startDoor writes a door's settings beside the core's, and starts it.
