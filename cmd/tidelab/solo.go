@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/cpu"
 
 	"tidewater/internal/tune"
 	"tidewater/lab/fleet"
@@ -30,7 +29,7 @@ type soloCommand struct {
 	Workload   workloadFlags  `embed:""`
 	Out        string         `required:"" placeholder:"DIR" help:"The folder for the report, the record and the operator's logs and data. An earlier run in it is replaced."`
 	Cores      int            `default:"8" help:"How many cores operator 0's processes share."`
-	DoorCores  *int           `placeholder:"N" help:"How many of those are for its door processes alone. With 0 they share the core's. By default it is half on a processor with AVX-512 IFMA, and else 0."`
+	DoorCores  int            `placeholder:"N" help:"How many of those are for its door processes alone. By default they share the core's."`
 	Memory     int64          `name:"memory-mb" placeholder:"4096" help:"How many MiB operator 0's processes share."`
 	FirstCore  int            `help:"The first of those cores, counting from 0 among those that tidelab may use."`
 	LabCores   int            `placeholder:"N" help:"Keep the stand-ins, generators and checker to this many of the cores that follow. By default they have all the others."`
@@ -74,7 +73,7 @@ func (c *soloCommand) Run(ctx context.Context) error {
 	defer taps.Close()
 	r.standIns, r.tap = standin.New(r.scene), taps.Addr().String()
 	r.operator, err = solo.StartOperator(solo.OperatorConfig{
-		Scene: r.scene, Program: c.Program, Cores: cores, DoorCores: *r.DoorCores,
+		Scene: r.scene, Program: c.Program, Cores: cores, DoorCores: r.DoorCores,
 		Memory: c.Memory << 20, Home: filepath.Join(c.Out, "data"), Logs: filepath.Join(c.Out, "logs"),
 	})
 	if err != nil {
@@ -108,12 +107,9 @@ func (r *soloRun) prepare() error {
 	if needed, _ := doorsNeeded(w); needed > 1 && w.Doors == 0 && r.Workload.Doors == nil { // refuseCrowd reports the error
 		w.Doors, r.Workload.Doors = needed, &needed
 	}
-	switch {
-	case w.Doors == 0, r.DoorCores == nil && !cpu.X86.HasAVX512IFMA: // signatures then need more than half
-		r.DoorCores = new(0)
-	case r.DoorCores == nil:
-		r.DoorCores = new(r.Cores / 2)
-	case *r.DoorCores < 0 || *r.DoorCores >= r.Cores:
+	if w.Doors == 0 {
+		r.DoorCores = 0
+	} else if r.DoorCores < 0 || r.DoorCores >= r.Cores {
 		return fmt.Errorf("--door-cores must be from 0 to %d, to leave one for the core", r.Cores-1)
 	}
 	leader, err := solo.Leader(w)
