@@ -24,7 +24,7 @@ func (o *Orderer) readFirstEdition(segments [][]*lane.Segment, out *Ordered) {
 				continue
 			}
 			var s sight
-			s.read(o.naming, entry.Run.Txs[c.tx])
+			s.set(o.naming, entry.Run.Txs[c.tx])
 			o.admit(lane, &s, entry.Stamp+protocol.Stamp(c.tx), o.rule.Lonely(lane) >= o.config.maxLonely, out)
 			c.tx, left = c.tx+1, left-1
 		}

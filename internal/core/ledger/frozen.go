@@ -45,6 +45,15 @@ func (z *Frozen) Copies(i int, room []Copy) []Copy {
 	return rankCopies(room, Copy{z.txs[i], z.Listers(i), unknownLane}, z.others[z.Slots[i]])
 }
 
+// warmHeaders loads those of the bundles among some units that are loaded.
+func warmHeaders(txs []*pool.Tx) {
+	for _, tx := range txs {
+		if header := tx.Header(); header != nil {
+			simd.TouchAcross(header)
+		}
+	}
+}
+
 // noCopies, in place of the number of an ID's copies, says that a bundle's header follows.
 const noCopies = 0
 

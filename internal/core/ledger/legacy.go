@@ -40,6 +40,7 @@ func (t *table) copyFrom(oldest protocol.Stamp) *table {
 			copied.buckets[id] = b.clone()
 		}
 	}
+	copied.index()
 	return copied
 }
 

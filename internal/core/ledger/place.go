@@ -33,21 +33,31 @@ var factors = func() (factors [len(fingerprint{}) + 1][keyBytes/4 + 1]uint64) {
 // place is what a table needs of a name.
 type place struct {
 	fingerprint fingerprint
-	high, low   uint32 // of the bucket; a uint64 would cost padding for each pending ID
+	hash        uint32 // of the whole name, if a lookup has set it. It fills what would be padding
+	bucket      uint64
 }
 
-func (p *place) bucket() uint64 { return uint64(p.high)<<8 | uint64(p.low) }
+// unitExpiry is protocol.ID's method, without the copy of the name that a call would make.
+func unitExpiry(name *protocol.Ref) protocol.Stamp {
+	return protocol.Stamp(binary.BigEndian.Uint64(name[:])<<1>>17) * protocol.Millisecond
+}
+
+// isZero makes no call, unlike a comparison of arrays.
+func isZero(name *protocol.Ref) bool {
+	le := binary.LittleEndian
+	return le.Uint64(name[0:])|le.Uint64(name[8:])|le.Uint64(name[16:])|le.Uint64(name[24:]) == 0
+}
 
 func word(b []byte) uint64 { return uint64(binary.LittleEndian.Uint32(b)) }
 
 func (p *place) set(name *[32]byte) {
 	key := (*[keyBytes]byte)(name[bucketBytes:])
 	a, b, c, d, e := word(key[0:]), word(key[4:]), word(key[8:]), word(key[12:]), word(key[16:])
-	for i := range p.fingerprint {
-		f := &factors[i]
-		p.fingerprint[i] = uint32((f[0] + f[1]*a + f[2]*b + f[3]*c + f[4]*d + f[5]*e) >> 32)
+	sum := func(f *[keyBytes/4 + 1]uint64) uint32 {
+		return uint32((f[0] + f[1]*a + f[2]*b + f[3]*c + f[4]*d + f[5]*e) >> 32)
 	}
-	p.high, p.low = binary.BigEndian.Uint32(name[:]), uint32(name[4])
+	p.fingerprint[0], p.fingerprint[1], p.fingerprint[2] = sum(&factors[0]), sum(&factors[1]), sum(&factors[2])
+	p.bucket = binary.BigEndian.Uint64(name[:]) >> (64 - 8*bucketBytes)
 }
 
 func placeOf(name *[32]byte) (p place) {

@@ -28,18 +28,14 @@ type reading struct {
 	listings [readSpan]order.Listing // one for each of the batch's entries, which holds a place if its note does not stand for it
 	unnamed  [readSpan]uint8         // the entries that hold places
 	strange  []stranger
-	sights   []sight      // of the strangers' transactions, in order
-	guesses  []order.Slot // that those will find
+	sights   []sight // of the strangers' transactions, in order
 
 	admitted   []order.Name // of the run that is being admitted
 	unforeseen []sight
 	singles    [1 << countBits]order.Listing // of the run that is being listed one by one
-	ignored    map[*pool.Tx]bool             // in this block
+	ignored    [256]*pool.Tx                 // some of this block's, by a byte of their names
 	early      []int                         // the entries whose listings were out of turn
 }
-
-// A stranger is an entry that has no note.
-type stranger struct{ entry, txs int }
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -102,7 +98,7 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
 	if len(o.strange) > 0 {
-		entries = entries[:o.warmStrangers(len(entries))]
+		entries = entries[:o.seeStrangers(len(entries))]
 	}
 	listings := o.listings[:len(entries)]
 	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
@@ -174,87 +170,6 @@ func (o *Orderer) readNoted(lane, i int, out *Ordered) {
 	}
 }
 
-// warmStrangers makes the sights of runs that have no note, and loads all that their searches will meet.
-// It returns how many of the batch's entries to keep, for that to fit the cache.
-func (o *Orderer) warmStrangers(kept int) int {
-	// These are on the stack, where the collector need not watch each pointer that is stored.
-	var runRoom [readSpan]*pool.Run
-	var txRoom [readSpan]*pool.Tx
-	runs, txs := runRoom[:len(o.strange)], txRoom[:0]
-	for at, s := range o.strange {
-		runs[at] = o.unread.Run(s.entry)
-	}
-	// The only transaction of a run lies right after it.
-	for offset := unsafe.Offsetof(pool.Run{}.Txs); offset < unsafe.Sizeof(pool.Run{})+unsafe.Sizeof(pool.Tx{}); offset += 64 {
-		simd.TouchPointed(runs, 0, offset)
-	}
-	for at, run := range runs {
-		if o.strange[at].txs = len(run.Txs); len(run.Txs) == 1 {
-			txs = append(txs, run.Txs[0])
-		} else if txs = append(txs, run.Txs...); len(txs) >= batchWork {
-			o.strange, kept = o.strange[:at+1], o.strange[at].entry+1
-			break
-		}
-	}
-	pool.WarmTxs(txs)
-	warmHeaders(txs)
-	o.sights, o.guesses = slices.Grow(o.sights[:0], len(txs))[:len(txs)], o.guesses[:0]
-	var cellRoom [3 * readSpan]*uint32
-	cells := cellRoom[:0]
-	for i, tx := range txs {
-		s := &o.sights[i]
-		s.read(o.naming, tx)
-		if cells = append(cells, o.pending.firstCell(s.hash), o.ordered.firstCell(&s.place)); s.linked {
-			cells = append(cells, o.pending.firstCell(s.after.hash))
-		}
-	}
-	loadEach(cells)
-	cells = cells[:0]
-	for i := range o.sights {
-		s := &o.sights[i]
-		if slot, found := o.pending.guess(s.hash); found {
-			o.guesses = append(o.guesses, slot)
-			simd.Touch(&o.pending.held[slot])
-		}
-		if !s.linked {
-			continue
-		}
-		if slot, found := o.pending.guess(s.after.hash); found {
-			o.guesses = append(o.guesses, slot)
-		} else {
-			cells = append(cells, o.ordered.firstCell(&s.after.place))
-		}
-	}
-	o.rule.Warm(o.guesses)
-	loadEach(cells)
-	return kept
-}
-
-// warmHeaders loads those of the bundles among some units that are loaded.
-func warmHeaders(txs []*pool.Tx) {
-	var room [readSpan]*protocol.BundleHeader
-	headers := room[:0]
-	for _, tx := range txs {
-		if header := tx.Header(); header != nil {
-			headers = append(headers, header)
-		}
-	}
-	for _, header := range headers {
-		simd.Load(&header[0])
-		simd.Load(&header[len(header)/2])
-		simd.Load(&header[len(header)-4])
-	}
-}
-
-// sightsOf returns those of a run that was not loaded ahead, until the next call.
-func (o *Orderer) sightsOf(run *pool.Run) []sight {
-	o.unforeseen = slices.Grow(o.unforeseen[:0], len(run.Txs))[:len(run.Txs)]
-	for i, tx := range run.Txs {
-		o.unforeseen[i].read(o.naming, tx)
-	}
-	return o.unforeseen
-}
-
 // admitRun reports a run's transactions one by one, and notes it.
 func (o *Orderer) admitRun(lane int, entry lane.Report, sights []sight, out *Ordered) {
 	lasts := entry.Number != 0 && !o.config.plain
@@ -279,7 +194,7 @@ func (o *Orderer) earliestOf(s *sight, name order.Name) protocol.Stamp {
 	if name == done {
 		return 0
 	}
-	return o.config.Genesis.Params.EarliestStamp(s.expiry)
+	return o.earliestStamp(s.expiry)
 }
 
 // listEach reports the transactions of a noted run of several.

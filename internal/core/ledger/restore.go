@@ -214,7 +214,7 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	for _, p := range pending {
 		var l lookup
 		l.set(o.naming.Of(p.tx))
-		o.pending.add(p.slot, p.tx, unknownLane, uint16(p.tx.Calls()), &l.key)
+		o.pending.add(p.slot, p.tx, unknownLane, uint16(p.tx.Calls()), &l.place)
 	}
 	return nil
 }

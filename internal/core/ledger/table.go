@@ -28,8 +28,8 @@ type record struct {
 // It costs about 23 bytes a name, none of them pointers.
 type table struct {
 	buckets map[uint64]*bucket
-	// recent saves the map lookup, because neighbours mostly expire together.
-	// Only the writer changes it.
+	// recent saves the map lookup, because neighbours mostly expire together. It has one of the buckets
+	// with each index, or nil if there is none. Only the writer changes it.
 	recent [256]*bucket
 }
 
@@ -63,7 +63,7 @@ var noCell uint32
 
 // firstCell returns where the search for a name begins.
 func (t *table) firstCell(p *place) *uint32 {
-	if b := t.bucket(p.bucket()); b != nil {
+	if b := t.bucket(p.bucket); b != nil {
 		return &b.cells[b.home(&p.fingerprint)]
 	}
 	return &noCell
@@ -88,7 +88,7 @@ func loadEach(cells []*uint32) {
 }
 
 // get returns the number of a name. Several goroutines may call it at once.
-func (t *table) get(p *place) (uint64, bool) { return t.bucket(p.bucket()).get(&p.fingerprint) }
+func (t *table) get(p *place) (uint64, bool) { return t.bucket(p.bucket).get(&p.fingerprint) }
 
 func (t *table) has(p *place) bool {
 	_, found := t.get(p)
@@ -107,7 +107,7 @@ func (b *bucket) get(p *fingerprint) (uint64, bool) {
 
 // add gives a name a number, unless it has one, and reports whether it did.
 func (t *table) add(p *place, number uint64) bool {
-	id := p.bucket()
+	id := p.bucket
 	b := t.bucket(id)
 	var cell uint32
 	if b != nil {
@@ -131,15 +131,25 @@ func (t *table) add(p *place, number uint64) bool {
 	*last = append(*last, record{p.fingerprint, uint32(number - b.first)})
 	b.count++
 	b.cells[cell] = b.tag(&p.fingerprint) | b.count
-	t.recent[recentIndex(id)] = b
+	if recent := &t.recent[recentIndex(id)]; *recent != b {
+		*recent = b
+	}
 	return true
 }
 
 func (t *table) bucket(id uint64) *bucket {
-	if b := t.recent[recentIndex(id)]; b != nil && b.id == id {
+	if b := t.recent[recentIndex(id)]; b == nil || b.id == id {
 		return b
 	}
 	return t.buckets[id]
+}
+
+// index fills recent again.
+func (t *table) index() {
+	clear(t.recent[:])
+	for id, b := range t.buckets {
+		t.recent[recentIndex(id)] = b
+	}
 }
 
 // makeRoom returns a bucket with room for a span whose bucket is nil or full.
@@ -208,7 +218,7 @@ func (b *bucket) grow() {
 // truncate removes the names whose number is at least from. Newest first, a
 // cell can simply be emptied: no older record's search passed over it.
 func (t *table) truncate(from uint64) {
-	clear(t.recent[:])
+	defer t.index()
 	for id, b := range t.buckets {
 		for b != nil && b.first >= from {
 			b = b.older
@@ -232,7 +242,7 @@ func (t *table) truncate(from uint64) {
 
 // forget removes the buckets whose names all expire before oldest.
 func (t *table) forget(oldest protocol.Stamp) {
-	clear(t.recent[:])
+	defer t.index()
 	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return spanOf(id) < uint64(oldest/bucketSpan) })
 }
 

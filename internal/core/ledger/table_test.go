@@ -128,7 +128,7 @@ func TestAFingerprintDependsOnTheKeyAndNothingElse(t *testing.T) {
 		if differs := find(&name).fingerprint != find(&zero).fingerprint; differs != inKey {
 			t.Errorf("bit %d changes the fingerprint: %t", bit, differs)
 		}
-		if differs := find(&name).bucket() != 0; differs != (bit/8 < bucketBytes) {
+		if differs := find(&name).bucket != 0; differs != (bit/8 < bucketBytes) {
 			t.Errorf("bit %d changes the bucket: %t", bit, differs)
 		}
 	}

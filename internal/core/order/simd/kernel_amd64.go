@@ -101,6 +101,14 @@ func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
 //go:nocheckptr
 func Touch[T any](p *T) { prefetch((*protocol.Stamp)(unsafe.Pointer(p)), 1) }
 
+// TouchAcross starts loading each cache line of a value, however that is aligned.
+//
+//go:nocheckptr
+func TouchAcross[T any](p *T) { touchAcross(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+//go:noescape
+func touchAcross(p unsafe.Pointer, size uintptr)
+
 // TouchAll starts loading a slice.
 //
 //go:nocheckptr

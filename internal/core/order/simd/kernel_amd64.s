@@ -289,6 +289,19 @@ line:
 	JG         line
 	RET
 
+// func touchAcross(p unsafe.Pointer, size uintptr)
+TEXT ·touchAcross(SB), NOSPLIT, $0-16
+	MOVQ p+0(FP), AX
+	MOVQ size+8(FP), CX
+	PREFETCHT0 -1(AX)(CX*1)
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	SUBQ       $64, CX
+	JG         line
+	RET
+
 // func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int, mask uint32)
 TEXT ·touchNumbered(SB), NOSPLIT, $0-44
 	MOVL mask+40(FP), R8
@@ -317,7 +330,7 @@ TEXT ·touchPointed(SB), NOSPLIT, $0-32
 
 item:
 	MOVQ       (SI), AX
-	PREFETCHT1 (AX)(DI*1)
+	PREFETCHT0 (AX)(DI*1)
 	ADDQ       DX, SI
 	DECQ       CX
 	JNZ        item

@@ -33,6 +33,8 @@ func Prefetch([]protocol.Stamp) {}
 
 func Touch[T any](*T) {}
 
+func TouchAcross[T any](*T) {}
+
 func TouchAll[T any]([]T) {}
 
 func TouchNumbered[T, I any]([]T, []I, uintptr) {}
