@@ -58,7 +58,7 @@ type stranger struct{ entry, txs int }
 
 // sightSpan is how many strangers take a step together. Each step starts the loads of the next, and
 // those arrive while other strangers take theirs. More at once, and the processor would drop some.
-const sightSpan = 8
+const sightSpan = 16
 
 // seeStrangers makes the sights of runs that have no note, and loads all that their admission will meet.
 // It returns how many of the batch's entries to keep, for that to fit the cache.
