@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/logaddr"
@@ -73,8 +75,10 @@ func BenchmarkGuess(b *testing.B) {
 	random.Shuffle(len(wires), reflect.Swapper(wires))
 	for _, late := range []int{0, 1, entries} {
 		b.Run(fmt.Sprintf("late=%d", late), func(b *testing.B) {
+			var took []time.Duration
 			confirmed := 0
 			for i := 0; b.Loop(); i++ {
+				began := time.Now()
 				p := ReadPacked(protocol.NewReader(wires[i%len(wires)]), w.g)
 				for i := range late {
 					p.keys[i]++
@@ -87,11 +91,13 @@ func BenchmarkGuess(b *testing.B) {
 					confirmed++
 				}
 				p.room.free()
+				took = append(took, time.Since(began))
 			}
 			if confirmed < b.N*3/4 { // a few runs in a million find their buckets full, and are left to Search
 				b.Errorf("%d segments of %d are confirmed", confirmed, b.N)
 			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entries), "ns/entry")
+			slices.Sort(took) // the mean depends on how much of the heap is new
+			b.ReportMetric(float64(took[len(took)/2])/entries, "median-ns/entry")
 		})
 	}
 }

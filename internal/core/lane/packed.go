@@ -222,10 +222,8 @@ func (p *Packed) sweep(from int, missed func(from int) (goOn bool)) {
 		case p.takeSpan(&scout, from, to) && len(p.missing) == 0: // while the runs are in the cache
 			s := p.resume()
 			s.add(p.reports[:from], p.runs[:from]) // again, if a generation has closed meanwhile
-			s.addSpan(p.reports[from:], p.runs[from:to], scout.Fetch)
+			s.addSpan(p.reports[from:], p.runs[from:to], scout.Step)
 		case missed != nil:
-			scout.Stop()
-			p.takeNamed(to, min(to+pool.ScoutSpan, p.Len()))
 			if missed(from) {
 				p.sweep(from, nil)
 			} else {
@@ -260,19 +258,12 @@ func (p *Packed) lacksMany(from int) bool {
 func (p *Packed) takeSpan(scout *pool.Scout, from, to int) (all bool) {
 	before := len(p.missing)
 	if !scout.Next() || p.namedAt != nil {
-		p.takeNamed(from, to)
+		for entry := from; entry < to && p.namedAt != nil; entry++ {
+			p.offer(p.guessed, entry, p.runs[entry])
+		}
 		p.noteMissing(from, to)
 	}
 	return len(p.missing) == before
-}
-
-// takeNamed replaces the guesses for some entries by the runs that have their whole names, if they have those.
-func (p *Packed) takeNamed(from, to int) {
-	for entry := from; entry < to && p.namedAt != nil; entry++ {
-		if run := p.runs[entry]; p.namedAt[entry] > 0 && (run == nil || run.Digest != p.name(entry).Digest) {
-			p.runs[entry] = p.guessed.Correct(nil, p.name(entry))
-		}
-	}
 }
 
 func (p *Packed) noteMissing(from, to int) {

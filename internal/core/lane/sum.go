@@ -13,8 +13,8 @@ const (
 	// An entry is hashed as its stamp, its length and its run's digest.
 	summedBytes = 8 + 2 + len(protocol.Hash{})
 	sumSpan     = pool.ScoutSpan
-	// A span is hashed in pieces of whole blocks, with a part of the next one's cache misses before each.
-	pieceBytes = sumSpan * summedBytes / (pool.Fetches + 1) / sha256.BlockSize * sha256.BlockSize
+	// A span is hashed in pieces of whole blocks, with a step of other work after each.
+	pieceBytes = sumSpan * summedBytes / (pool.Steps + 1) / sha256.BlockSize * sha256.BlockSize
 )
 
 // summer hashes a segment's entries, as far as their runs are known. While it has
@@ -46,22 +46,22 @@ func (s *summer) add(reports []Report, runs []*pool.Run) {
 	}
 }
 
-// addSpan takes the next entries, up to sumSpan. While it hashes them, it calls fetch for each of pool.Fetches parts.
-func (s *summer) addSpan(reports []Report, runs []*pool.Run, fetch func(part int)) {
+// addSpan takes the next entries, up to sumSpan. While it hashes them, it calls step for each of pool.Steps parts.
+func (s *summer) addSpan(reports []Report, runs []*pool.Run, step func(part int)) {
 	reports = reports[:len(runs)]
 	rest := s.spell(reports, runs)
+	piece := pieceBytes - (len(sumPrefix)+s.done*summedBytes)%sha256.BlockSize
+	for part := range pool.Steps {
+		if step(part); piece < len(rest) {
+			s.digest.Write(rest[:piece])
+			rest, piece = rest[piece:], pieceBytes
+		}
+	}
 	if s.triage != nil {
 		s.triage.take(s.done, reports, runs)
 	} else {
 		for i, run := range runs {
 			reports[i].Number = run.Number()
-		}
-	}
-	piece := pieceBytes - (len(sumPrefix)+s.done*summedBytes)%sha256.BlockSize
-	for part := range pool.Fetches {
-		if fetch(part); piece < len(rest) {
-			s.digest.Write(rest[:piece])
-			rest, piece = rest[piece:], pieceBytes
 		}
 	}
 	s.digest.Write(rest)

@@ -6,11 +6,12 @@ import "tidewater/internal/core/order/simd"
 // three spans of keys under way, each at another step, and its caller hashes meanwhile. See journal/lookups-under-the-hash.md.
 
 const (
-	// ScoutSpan is how many keys a Scout takes at once.
+	// ScoutSpan is how many keys a Scout finishes at once.
 	ScoutSpan = 32
-	// Fetches is how many parts its misses come in. A processor drops prefetches that come faster.
-	Fetches    = 3 * ScoutSpan / fetchLines
-	fetchLines = 16
+	// Steps is how many parts its work on the next spans comes in. A processor drops prefetches that come
+	// faster, and can do about so much work while it waits for the last block of a hash.
+	Steps    = 3 * ScoutSpan / stepKeys
+	stepKeys = 16
 )
 
 // Scout is Pool.Guess for a caller that has work to do while the memory is read. It is safe away from the pool's goroutine.
@@ -19,9 +20,9 @@ type Scout struct {
 	buckets buckets
 	keys    []Key
 	runs    []*Run
-	from    int // of the span that Next finishes; the spans after it have only their cells, and only their buckets
-	fetched bool
-	guessed uint64 // a bit for each run of that span which it has set
+	from    int    // of the span that Next finishes
+	stepped bool   // that span has its runs, the next its cells, and the one after its buckets
+	guessed uint64 // a bit for each of those runs that it has set
 
 	aims  [ScoutSpan]aim
 	cells [ScoutSpan]uint32
@@ -30,81 +31,29 @@ type Scout struct {
 // Start begins to set each of runs that is nil to what Pool.Guess gives for its key.
 func (s *Scout) Start(p *Pool, keys []Key, runs []*Run) {
 	s.table, s.buckets, s.keys, s.runs = &p.runs, *p.runs.buckets.Load(), keys, runs[:len(keys)]
-	for s.from, s.fetched = -3*ScoutSpan, true; s.from < 0; {
+	for s.from, s.stepped = -2*ScoutSpan, false; s.from < 0; {
 		s.Next()
 	}
 }
 
-// span returns the bounds of the keys that are so many spans ahead.
-func (s *Scout) span(ahead int) (from, to int) {
-	from = s.from + ahead*ScoutSpan
-	return min(max(from, 0), len(s.keys)), min(max(from+ScoutSpan, 0), len(s.keys))
+// bounds returns those of some keys that are so far ahead.
+func (s *Scout) bounds(ahead, count int) (from, to int) {
+	from = s.from + ahead
+	return min(max(from, 0), len(s.keys)), min(max(from+count, 0), len(s.keys))
 }
 
-func (s *Scout) count(ahead int) int {
-	from, to := s.span(ahead)
-	return to - from
-}
-
-// Next finishes the next ScoutSpan runs, and reports whether all were found. Those after them are not to be read before Stop.
+// Next finishes the next ScoutSpan runs, and reports whether all were found. It has set no later one.
 func (s *Scout) Next() (all bool) {
-	if !s.fetched {
-		s.load()
-	}
-	all = s.Stop()
-	from, to := s.span(1)
-	values, runs := *s.table.values.Load(), s.runs[from:to] // after the slots, so it has all their places
-	guessed := uint64(1)<<len(runs) - 1
-	for i, run := range runs {
-		if run == nil {
-			runs[i] = values[s.cells[i%ScoutSpan]].Load()
-		} else {
-			guessed &^= 1 << (i % ScoutSpan)
+	if !s.stepped {
+		runs, cells, aims := s.take(0, ScoutSpan), s.probe(0, ScoutSpan), s.aim(0, ScoutSpan)
+		WarmNames(runs)
+		s.buckets.warm(aims)
+		values := *s.table.values.Load()
+		for _, cell := range cells {
+			simd.Load(&values[cell])
 		}
 	}
-	s.guessed = guessed
-	s.buckets.probe(s.aims[:s.count(2)], s.cells[:])
-	from, to = s.span(3)
-	s.table.aim(s.buckets, s.keys[from:to], s.aims[:])
-	s.from, s.fetched = s.from+ScoutSpan, false
-	return all
-}
-
-// Fetch starts one part of the misses of the next call of Next. Call it for all parts in turn, or for none.
-func (s *Scout) Fetch(part int) {
-	const partsOfStep = ScoutSpan / fetchLines
-	switch s.fetched = true; part / partsOfStep {
-	case 0:
-		fetch(s.buckets, partOf(s.aims[:s.count(2)], part))
-	case 1:
-		from, to := s.span(0)
-		FetchNames(s.runs[from:to], part-partsOfStep)
-	case 2:
-		fetch(*s.table.values.Load(), partOf(s.cells[:s.count(1)], part-2*partsOfStep))
-	}
-}
-
-// FetchNames starts to load one part of what WarmNames would.
-func FetchNames(runs []*Run, part int) { fetchRuns(partOf(runs, part)) }
-
-func partOf[T any](all []T, part int) []T {
-	return all[min(part*fetchLines, len(all)):min((part+1)*fetchLines, len(all))]
-}
-
-// load takes all the misses together, and waits for them.
-func (s *Scout) load() {
-	s.buckets.warm(s.aims[:s.count(2)])
-	from, to := s.span(0)
-	WarmNames(s.runs[from:to])
-	values := *s.table.values.Load()
-	for _, cell := range s.cells[:s.count(1)] {
-		simd.Load(&values[cell])
-	}
-}
-
-// Stop drops each run under way that is bare or has not its key. It reports whether their span has runs for all.
-func (s *Scout) Stop() (all bool) {
-	from, to := s.span(0)
+	from, to := s.bounds(0, ScoutSpan)
 	runs, all := s.runs[from:to], true
 	for i, key := range s.keys[from:to] {
 		if run := runs[i]; run == nil {
@@ -113,5 +62,55 @@ func (s *Scout) Stop() (all bool) {
 			runs[i], all = nil, false
 		}
 	}
+	s.from, s.stepped, s.guessed = s.from+ScoutSpan, false, 0
 	return all
+}
+
+// Step does a part of the work of the next call of Next, and waits for no memory. Call it for all parts in turn, or for none.
+func (s *Scout) Step(part int) {
+	switch at := part * stepKeys % ScoutSpan; part * stepKeys / ScoutSpan {
+	case 0:
+		fetchRuns(s.take(at, stepKeys))
+	case 1:
+		fetch(*s.table.values.Load(), s.probe(at, stepKeys))
+	case 2:
+		fetch(s.buckets, s.aim(at, stepKeys))
+	}
+	s.stepped = true
+}
+
+// take, probe and aim each move some keys of their span a stage on, from a place in it, and return what the next stage loads.
+
+func (s *Scout) take(at, count int) []*Run {
+	from, to := s.bounds(at, count)
+	values, runs := *s.table.values.Load(), s.runs[from:to] // after the slots, so it has all their places
+	guessed := uint64(1)<<len(runs) - 1
+	for i, cell := range s.cells[at:][:len(runs)] {
+		if runs[i] == nil {
+			runs[i] = values[cell].Load()
+		} else {
+			guessed &^= 1 << i
+		}
+	}
+	s.guessed |= guessed << at
+	return runs
+}
+
+func (s *Scout) probe(at, count int) []uint32 {
+	from, to := s.bounds(ScoutSpan+at, count)
+	cells := s.cells[at:][:to-from]
+	s.buckets.probe(s.aims[at:][:len(cells)], cells)
+	return cells
+}
+
+func (s *Scout) aim(at, count int) []aim {
+	from, to := s.bounds(2*ScoutSpan+at, count)
+	aims := s.aims[at:][:to-from]
+	s.table.aim(s.buckets, s.keys[from:to], aims)
+	return aims
+}
+
+// FetchNames is a Step for runs that are found. It starts to load a part of what WarmNames would.
+func FetchNames(runs []*Run, part int) {
+	fetchRuns(runs[min(part*stepKeys, len(runs)):min((part+1)*stepKeys, len(runs))])
 }

@@ -47,8 +47,8 @@ func TestAScoutFindsWhatThePoolHasAndLeavesTheRest(t *testing.T) {
 			if all := scout.Next(); !slices.Equal(runs[from:to], want[from:to]) || all == slices.Contains(want[from:to], nil) {
 				t.Fatalf("the span from %d of %d keys is wrong", from, count)
 			}
-			for part := range Fetches * random.IntN(2) {
-				scout.Fetch(part)
+			for part := range Steps * random.IntN(2) {
+				scout.Step(part)
 			}
 		}
 	}
