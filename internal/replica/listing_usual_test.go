@@ -56,7 +56,7 @@ func TestUsualBundlesAreListedAsAnyOther(t *testing.T) {
 			}
 			outcomes[way] = []string{state()}
 			for _, e := range ls.own.writer.Restart() {
-				_, seat, routine := e.Run.Routine(true)
+				seat, routine := e.Run.Look().Seat(), e.Run.Look().Routine(pool.NeedBodies)
 				outcomes[way] = append(outcomes[way], fmt.Sprint(e.Stamp, e.Run.Digest, e.Run.Form, e.Run.Listed(), e.Run.Txs[0].Listed, routine, c.pool.Open(seat), c.pool.Find(e.Run.Name()) == e.Run))
 			}
 			for range 100 {

@@ -119,6 +119,9 @@ func (p *Packed) read(r *protocol.Reader, g *protocol.Genesis, forLanes bool) {
 		case pool.Short:
 			p.keys[i], p.shorts = pool.ReadShort(r, length), p.shorts+1
 		case pool.Named:
+			if i == 0 { // then mostly all are
+				p.named = slices.Grow(p.named, min(count, 1+r.Len()/len(protocol.Hash{})))
+			}
 			p.setName(i, pool.ReadAfterTag(r, g, length, form).Name, nil)
 		case pool.Stubs, pool.BundleStub:
 			if name, stubs := pool.ReadStubs(r, g, length, form); stubs != nil {
@@ -480,7 +483,7 @@ func (p *Packed) resume() *summer {
 	if p.unsummed() == len(p.reports) {
 		var triage *Triage
 		if p.guessed != nil && p.room != nil {
-			triage = newTriage(false, p.room.logged)
+			triage = newTriage(pool.NeedStubs, p.room.logged)
 		}
 		p.summer = newSummer(&p.Header, triage)
 	}

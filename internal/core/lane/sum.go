@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"unsafe"
 
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -26,7 +27,7 @@ type summer struct {
 	txs, calls int
 
 	digest hash.Hash
-	buffer [sumSpan * summedBytes]byte
+	spelt  [sumSpan][summedBytes]byte
 }
 
 var sumPrefix = []byte("tidewater/entries/1")
@@ -70,23 +71,30 @@ func (s *summer) addSpan(reports []Report, runs []*pool.Run, step func(part int)
 
 // spell counts some entries, and returns the bytes that are hashed for them.
 func (s *summer) spell(reports []Report, runs []*pool.Run) []byte {
-	txs, calls := 0, 0
-	for i, run := range runs[:len(reports)] {
-		b, length, count := (*[summedBytes]byte)(s.buffer[i*summedBytes:]), 1, run.KnownCalls()
-		if count == 0 {
-			length, count = run.Len(), run.Calls()
-		}
+	reports, spelt := reports[:len(runs)], s.spelt[:len(runs)]
+	for i, run := range runs {
+		b := &spelt[i]
 		binary.BigEndian.PutUint64(b[:], uint64(reports[i].Stamp))
-		binary.BigEndian.PutUint16(b[8:], uint16(length))
+		binary.BigEndian.PutUint16(b[8:], 1)
 		*(*[16]byte)(b[10:]) = [16]byte(run.Digest[:16]) // in halves, or the copy would be a call
 		*(*[16]byte)(b[26:]) = [16]byte(run.Digest[16:])
-		txs, calls = txs+length, calls+count
+	}
+	txs := len(runs)
+	calls, bundles := pool.BundleCalls(runs)
+	if !bundles {
+		txs, calls = 0, 0
+		for i, run := range runs {
+			binary.BigEndian.PutUint16(spelt[i][8:], uint16(run.Len()))
+			if txs += run.Len(); s.byID {
+				calls += run.Calls()
+			}
+		}
 	}
 	if !s.byID { // without stubs, some operators would know a bundle's count and others not
 		calls = txs
 	}
 	s.txs, s.calls = s.txs+txs, s.calls+calls
-	return s.buffer[:len(reports)*summedBytes]
+	return unsafe.Slice(&s.spelt[0][0], len(runs)*summedBytes)
 }
 
 func (s *summer) sum() protocol.Hash { return protocol.Hash(s.digest.Sum(nil)) }

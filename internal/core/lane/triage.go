@@ -11,14 +11,14 @@ import (
 )
 
 // Triage is what a link, or the writer, has learnt of a segment's runs, while it had each in its cache to hash it. Nearly all are
-// routine (see pool.Run.Routine), and the pool's goroutine then never loads them. A nil Triage vouches for no entry.
+// routine (see pool.Look.Routine), and the pool's goroutine then never loads them. A nil Triage vouches for no entry.
 type Triage struct {
 	// Oldest is the lowest address of a routine run's record.
 	Oldest      logaddr.Loc
 	first, last pool.Seat // of the routine runs
 
 	open    pool.Seat // a run with an earlier one must be held again
-	bodies  bool      // a routine run's record must have them
+	need    pool.Need // of a routine run's record
 	unsated []uint16  // the entries that the relay must see
 	spans   []span
 	logged  []byte // each span's entries but its first, as the log has them
@@ -50,8 +50,8 @@ func appendEachPlace(b []byte, places []place) []byte {
 
 const noSeat = ^pool.Seat(0)
 
-func newTriage(bodies bool, logged []byte) *Triage {
-	return &Triage{Oldest: ^logaddr.Loc(0), first: noSeat, open: 1, bodies: bodies, logged: logged}
+func newTriage(need pool.Need, logged []byte) *Triage {
+	return &Triage{Oldest: ^logaddr.Loc(0), first: noSeat, open: 1, need: need, logged: logged}
 }
 
 // take must be given all the entries in turn, up to sumSpan at once. from is the number of the first of these.
@@ -75,18 +75,25 @@ func (t *Triage) take(from int, reports []Report, runs []*pool.Run) {
 // seat takes entries for as long as their runs are routine, and returns their number.
 // It sets a bit for each of them that is not sated, and for the next.
 func (t *Triage) seat(reports []Report, runs []*pool.Run, places []place) (count int, unsated uint64) {
+	last := t.last
 	for reports, places = reports[:len(runs)], places[:len(runs)]; count < len(runs); count++ {
-		run := runs[count]
-		if !run.Sated() {
-			unsated |= 1 << (count % 64)
+		look := runs[count].Look()
+		if !look.Sated() {
+			unsated |= 1 << (count & 63)
 		}
-		loc, seat, routine := run.Routine(t.bodies)
-		if !routine || seat < t.open {
+		if !look.Routine(t.need) {
 			break
 		}
-		t.Oldest, t.first, t.last = min(t.Oldest, loc), min(t.first, seat), max(t.last, seat)
-		reports[count].Number, places[count] = uint64(seat), place{reports[count].Stamp, loc}
+		loc, seat := look.Loc(), look.Seat()
+		if seat < t.first || loc < t.Oldest { // which is rare, since a lane's first entries are among its oldest
+			if seat < t.open {
+				break
+			}
+			t.Oldest, t.first = min(t.Oldest, loc), min(t.first, seat)
+		}
+		last, reports[count].Number, places[count] = max(last, seat), uint64(seat), place{reports[count].Stamp, loc}
 	}
+	t.last = last
 	return count, unsated
 }
 
@@ -107,7 +114,7 @@ func (t *Triage) Stands(p *pool.Pool, floor logaddr.Loc) bool {
 	return t != nil && t.Oldest >= floor && p.Open(t.first) && p.Open(t.last)
 }
 
-// Unsated returns entries that include all those whose runs were not pool.Run.Sated at the triage.
+// Unsated returns entries that include all those whose runs were not pool.Look.Sated at the triage.
 func (t *Triage) Unsated(all *Entries) []Entry {
 	if t == nil {
 		return all.List()

@@ -28,17 +28,26 @@ func appendVarint(b []byte, value int64) []byte {
 // to two bytes. It takes the least stamp of the first, and returns that of the next and their number.
 func readUsual(r *protocol.Reader, reports []Report, keys []pool.Key, next uint64) (uint64, int) {
 	ahead := *r
-	rest, at, count := ahead.Bytes(ahead.Len()), 0, 0
-	for ; count < len(reports) && at+8 <= len(rest); count++ {
-		word := binary.LittleEndian.Uint64(rest[at:])
+	next, count, bytes := readUsualIn(ahead.Bytes(ahead.Len()), reports, keys, next)
+	r.Bytes(bytes)
+	return next, count
+}
+
+func readUsualIn(b []byte, reports []Report, keys []pool.Key, next uint64) (_ uint64, count, bytes int) {
+	rest, keys := b, keys[:len(reports)]
+	for ; count < len(reports) && len(rest) >= 8; count++ {
+		word := binary.LittleEndian.Uint64(rest)
 		if word&1 == 0 || word&0x8080 == 0x8080 {
 			break
 		}
 		long := word >> 7 & 1
-		next += (word&0x7f|word>>1&0x3f80&-long)>>1 + 1
-		reports[count].Stamp, keys[count] = protocol.Stamp(next-1), pool.SingleKey(bits.ReverseBytes64(word)>>((16-8*long)&63))
-		at += 1 + int(long) + pool.ShortSize
+		next += word>>1&0x3f + word>>2&0x1fc0&-long
+		short := word >> 8
+		if long != 0 {
+			short >>= 8
+		}
+		reports[count].Stamp, keys[count] = protocol.Stamp(next), pool.SingleKey(bits.ReverseBytes64(short)>>24)
+		next, rest = next+1, rest[long+1+pool.ShortSize:]
 	}
-	r.Bytes(at)
-	return next, count
+	return next, count, len(b) - len(rest)
 }

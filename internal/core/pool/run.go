@@ -115,8 +115,14 @@ func (r *Run) Len() int {
 	return int(r.size &^ unsure)
 }
 
-// KnownCalls returns Calls if r was made as a bundle, and otherwise zero. It takes no branch.
-func (r *Run) KnownCalls() int { return int(r.size &^ bundled & uint16(int16(r.size)>>15)) }
+// BundleCalls returns the calls of some runs, if each was made as a bundle.
+func BundleCalls(runs []*Run) (calls int, all bool) {
+	common := bundled
+	for _, r := range runs {
+		calls, common = calls+int(r.size), common&int(r.size)
+	}
+	return calls - len(runs)*bundled, common != 0
+}
 
 func (r *Run) sized() bool { return r.size != 0 && r.size&unsure == 0 }
 
@@ -193,19 +199,32 @@ func (r *Run) Watched() bool { return r.state.Load()&watched != 0 }
 // Watch makes r Watched.
 func (r *Run) Watch() { r.state.Or(watched) }
 
-// Sated reports whether one more lane's entry for r is of no interest to the relay: r is Listed and not Watched.
-// Like Routine, it is safe from any goroutine.
-func (r *Run) Sated() bool { return r.state.Load()&(listed|watched) == listed }
+// A Look is a run's state at one time.
+type Look struct{ record, state uint64 }
 
-// Routine reports whether an entry for r can be stored without the pool's goroutine loading r. That is so
-// if its seat is open, and the record at loc is enough to rebuild r, with its bodies if those are needed.
-func (r *Run) Routine(bodies bool) (loc logaddr.Loc, seat Seat, routine bool) {
-	record, state, needed := r.record.Load(), r.state.Load(), uint64(selfContained)
-	if bodies {
-		needed = withBody
-	}
-	return logaddr.Loc(record >> recordBits), Seat(state >> stateBits), record&needed != 0 && state&stubless == 0
-}
+// Look is safe from any goroutine.
+func (r *Run) Look() Look { return Look{r.record.Load(), r.state.Load()} }
+
+// Loc is Run.Loc.
+func (l Look) Loc() logaddr.Loc { return logaddr.Loc(l.record >> recordBits) }
+
+// Seat returns the run's last, or zero.
+func (l Look) Seat() Seat { return Seat(l.state >> stateBits) }
+
+// Need is what a segment needs of a run's record.
+type Need uint64
+
+// A record is enough to rebuild its run, or it also has all the bodies.
+const (
+	NeedStubs  Need = selfContained
+	NeedBodies Need = withBody
+)
+
+// Routine reports whether an entry for the run can be stored without the pool's goroutine loading it, if its seat is open.
+func (l Look) Routine(need Need) bool { return l.record&uint64(need) != 0 && l.state&stubless == 0 }
+
+// Sated reports whether one more lane's entry for the run is of no interest to the relay: it is Listed and not Watched.
+func (l Look) Sated() bool { return l.state&(listed|watched) == listed }
 
 func digestOf(txs []*Tx) protocol.Hash {
 	if len(txs) == 1 {

@@ -3,7 +3,7 @@ package pool
 import "tidewater/internal/core/order/simd"
 
 // A lookup waits for memory three times: for a bucket, a cell and a run. Hashing waits only for itself. So a Scout has
-// three spans of keys under way, each at another step, and its caller hashes meanwhile. See journal/lookups-under-the-hash.md.
+// three spans of keys under way, each at another stage, and its caller hashes meanwhile. See journal/lookups-under-the-hash.md.
 
 const (
 	// ScoutSpan is how many keys a Scout finishes at once.
@@ -54,16 +54,27 @@ func (s *Scout) Next() (all bool) {
 		}
 	}
 	from, to := s.bounds(0, ScoutSpan)
-	runs, all := s.runs[from:to], true
-	for i, key := range s.keys[from:to] {
+	keys, runs := s.keys[from:to], s.runs[from:to]
+	all = true
+	for i := usualBundles(keys, runs); i < len(keys); i++ {
 		if run := runs[i]; run == nil {
 			all = false
-		} else if (run.Key() != key || run.state.Load()&stubless != 0) && s.guessed&(1<<i) != 0 {
+		} else if (run.Key() != keys[i] || run.state.Load()&stubless != 0) && s.guessed&(1<<i) != 0 {
 			runs[i], all = nil, false
 		}
 	}
 	s.from, s.stepped, s.guessed = s.from+ScoutSpan, false, 0
 	return all
+}
+
+// usualBundles counts the first runs that are bundles with their keys, and not bare. It takes half the instructions of the general check.
+func usualBundles(keys []Key, runs []*Run) int {
+	for i, run := range runs[:len(keys)] {
+		if run == nil || run.size&bundled == 0 || keyOf(1, &run.Digest) != keys[i] || run.state.Load()&stubless != 0 {
+			return i
+		}
+	}
+	return len(keys)
 }
 
 // Step does a part of the work of the next call of Next, and waits for no memory. Call it for all parts in turn, or for none.

@@ -47,9 +47,10 @@ type mixed uint64
 
 func (m mixed) slot(at place) uint64 { return uint64(m)<<32 | uint64(at) }
 
-func (bs buckets) numberOf(m mixed) uint32 {
-	return uint32(m >> ((8*ShortSize - bits.TrailingZeros(uint(len(bs)))) & 63))
-}
+// shift is how many low bits of a mixed key have no part in its bucket's number.
+func (bs buckets) shift() int { return 8*ShortSize - bits.TrailingZeros(uint(len(bs))) }
+
+func (bs buckets) numberOf(m mixed) uint32 { return uint32(m >> (bs.shift() & 63)) }
 
 // seek returns the slot that has a tag, or else the first that was never used, and the place in it.
 func (b *bucket) seek(m mixed) (i int, at place) {
@@ -120,10 +121,10 @@ func (t *table[T]) warmLaps(keys []Key) {
 type aim struct{ bucket, tag uint32 }
 
 func (t *table[T]) aim(bs buckets, keys []Key, aims []aim) {
-	salt, aims := t.salt, aims[:len(keys)]
+	salt, shift, aims := t.salt, bs.shift(), aims[:len(keys)]
 	for i, key := range keys {
 		m := salt.mix(key)
-		aims[i] = aim{bs.numberOf(m), uint32(m)}
+		aims[i] = aim{uint32(m >> (shift & 63)), uint32(m)}
 	}
 }
 
