@@ -48,6 +48,18 @@ I had expected the wait to grow smoothly. It has an edge, since an entry cannot 
 
 Takers won 2 of the 300. Both makers were over 130 ms away, had cancels of 500 ms, and lost every connection unseen in every stall. They needed 16 and 17 s. Before, they won because no taker went at all. No wait that long can release takers, so no rule at the operators gives both.
 
+On five real operators that shared two cores with their clients, a taker was sent every 50 ms for 24 s. Each row is one run, and the trouble came at two operators. Those that were not released had been sent in the run's last seconds.
+
+| Trouble | Before | After |
+|---|---|---|
+| None | Not run | 463 of 469 released, with a median of 0.32 s |
+| A pause of 400 ms every 4 s, while clients come and go | 7 of 463 | 407 of 471, 5.1 s, and at most 7.1 s |
+| The same every 2 s | Not run | 280 of 470, 8.7 s, and at most 10.2 s |
+| 40 forged cancels of 1,024 accounts every 4 s | 17 of 468 | 462 of 469, 0.67 s, and at most 1.5 s |
+| The same, well signed | 18 of 459 | 440 of 455, 3.9 s, and at most 10.1 s |
+
+**Cost.** Each stall of 300 ms at over f operators now delays takers by about 5.5 s, though no client was seen to suffer. After a late block, takers are as late for 2 s more. Nothing is added for each bundle.
+
 ## What is left
 
 - Stalls at more than f operators hold takers for as long as they come under about 4.5 lengths apart, with connections ending beside them. So do spells under about 3 s apart in which cancels die or load is shed. There a maker can really be caught each time, and the cancel wins.
