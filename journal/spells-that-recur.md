@@ -46,7 +46,7 @@ Each spell has a wait of its own, for the blocks that became final before the ne
 
 I had expected the wait to grow smoothly. It has an edge, since an entry cannot give a lag of over 9.9 s: marks that trail by more release nobody on a busy feed.
 
-Takers won 2 of the 300. Both makers were over 130 ms away, had cancels of 500 ms, and lost every connection unseen in every stall. They needed 16 and 17 s. Before, they won because no taker went at all. No wait that long can release takers, so no rule at the operators gives both.
+Takers won 2 of the 300. Both makers were over 130 ms away, had cancels of 500 ms, and lost every connection unseen in every stall. They needed 16 and 17 s. Before, they won because no taker went at all. No wait that long can release takers, so no rule at the operators gives both. `TestACancelGoesFirstThoughItsMakerIsCutOffInStallAfterStall` shows one. A longer life for a cancel that follows an expired one (only argued) would move the spacing at which that happens, and not end it.
 
 On five real operators that shared two cores with their clients, a taker was sent every 50 ms for 24 s. Each row is one run, and the trouble came at two operators. Those that were not released had been sent in the run's last seconds.
 
@@ -62,7 +62,7 @@ On five real operators that shared two cores with their clients, a taker was sen
 
 ## What is left
 
-- Stalls at more than f operators hold takers for as long as they come under about 4.5 lengths apart, with connections ending beside them. So do spells under about 3 s apart in which cancels die or load is shed. There a maker can really be caught each time, and the cancel wins.
+- Stalls at more than f operators hold takers for as long as they come under about 4.5 lengths apart, with connections ending beside them. So do spells under about 3 s apart in which cancels die or load is shed. There a maker can really be caught each time, and the cancel wins. `TestTakersGoOnThoughTwoOperatorsPauseForAThirdOfTheTime` is expected to fail.
 - A stranger with well signed cancels can delay takers by about 6 s with each pulse that fills the doors of more than f operators.
 - A client of 0.7.0 pauses for up to 3 s between copies, so pulses at just those times could keep a long-lived cancel out.
 - A maker that is cut off for over about 2 s in all, while the operators are well, is not waited for.

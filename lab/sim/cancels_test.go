@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/client/sender"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -254,6 +255,14 @@ func TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall(t *testing.T
 	}
 }
 
+// Each of its cancels dies in the next stall, unseen. It needs longer than any wait that still lets takers go.
+func TestACancelGoesFirstThoughItsMakerIsCutOffInStallAfterStall(t *testing.T) {
+	t.Parallel()
+	r := race{seed: 123, stall: "all pause", mishap: "its connections and dials hang", length: 613 * ms, every: 3445060 * time.Microsecond, lifetime: ms, delay: 255 * ms, away: 199 * ms}
+	_, _, beaten := r.run(t)
+	knownbug.Sometimes(t, beaten) // it rests on the stalls' keeping time with the maker
+}
+
 // A late cancel or a lost connection holds takers only beside a stall, which no client can bring about.
 func TestAStrangersLateCancelsAndHangUpsHoldNoTaker(t *testing.T) {
 	t.Parallel()
@@ -283,13 +292,27 @@ func TestAStrangersLateCancelsAndHangUpsHoldNoTaker(t *testing.T) {
 // Each pause is beside some lost connection, and so holds its takers for longer than the time until the next.
 func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
 	t.Parallel()
+	if err := pauseTwoEvery(t, 20); err != nil {
+		t.Error(err)
+	}
+}
+
+// Makers get their time only between the pauses, and no entry can say that the settled time trails by so much.
+func TestTakersGoOnThoughTwoOperatorsPauseForAThirdOfTheTime(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, pauseTwoEvery(t, 6))
+}
+
+// pauseTwoEvery pauses two operators for 400 ms once in so many steps of 200 ms, and says if takers are held for long.
+func pauseTwoEvery(t *testing.T, steps int) (held error) {
+	t.Helper()
 	s := story(30 * second)
 	s.Seed, s.Tick, s.Delay = 1, 50*ms, 40*ms
 	w := newWorld(s, nil)
 	outcome := w.guard(func() {
 		_, other, _, _ := w.quoteAndTake()
 		for step := range 100 {
-			if step%20 == 0 {
+			if step%steps == 0 {
 				w.afflict(Fault{Kind: Pause, Who: []int{3, 4}, For: 400 * ms})
 			}
 			for _, m := range w.machines[:w.Operators] {
@@ -302,12 +325,13 @@ func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
 			w.runUntil(w.now + 200*ms)
 		}
 		if !protocol.Releases(w.judge.head.Result.Settled(), w.trueTime()-8*protocol.Second, 200*ms) {
-			t.Error("takers of 8 s ago are still held")
+			held = errors.New("takers of 8 s ago are still held")
 		}
 	})
 	if outcome.Violation != nil {
 		t.Fatal(outcome.Violation)
 	}
+	return held
 }
 
 // Lanes stand still between two ticks, which is no stall.
