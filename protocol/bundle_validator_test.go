@@ -62,3 +62,20 @@ func TestAFingerprintBindsEverySignatureWhateverItsBatch(t *testing.T) {
 		t.Error("it does not bind the ID")
 	}
 }
+
+func TestAnAccountWithNoCallIsFoundInEveryPlace(t *testing.T) {
+	const accounts = 130
+	g := sampleGenesis(5)
+	good := sampleBundle(g, accounts, accounts, 0)
+	if err := good.checkLayout(MaxPayload); err != nil {
+		t.Fatal(err)
+	}
+	for call := range accounts {
+		b := slices.Clone(good)
+		packed := b.packedCalls()
+		copy(packed[call*CallOverhead:][:2], packed[(call+64)%accounts*CallOverhead:])
+		if err := b.checkLayout(MaxPayload); !errors.Is(err, errBundleAccounts) {
+			t.Fatalf("call %d has another's account, and gets %v", call, err)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+# A door's check costs a fifth less, and its arithmetic is near its limit
+
+**Problem.** In [the retail burst](the-retail-burst.md) a door's checkers and the desk took 38% of an operator on 21 Zen 4 machines: signatures 22%, the rest of the check 6%, handing over and judging 6.5%, and the desk's reading of the feed 2.5%. The aim was half.
+
+**Result.** The aim was missed. A signature costs a tenth less, with AVX-512 or without, and the rest about a third less. Over half of a signature is multiplications that no method here avoids.
+
+## Method
+
+The machine was a shared Zen 5, on which one program's time moved by half from minute to minute. So the old and the new verifier were linked into one program, and took the same batches in random turn. A figure is the median of those ratios. The keys are those of `BenchmarkRetail` in `protocol/internal/verify`. The benchmark of that name in `internal/door` times the whole path.
+
+## Signatures
+
+| New over old (b0532a1c), three runs | Batch of 16 | 256 | 1,300 | 1,300, makers |
+|---|---|---|---|---|
+| IFMA | 0.91, 0.91, 0.91 | 0.88, 0.87, 0.87 | 0.91, 0.91, 0.90 | 0.90, 0.91, 0.89 |
+| AVX2 | | 0.91, 0.89, 0.97 | 0.96, 0.90, 0.92 | |
+
+Each row below adds to the one above, at 1,100 with IFMA, in one run each.
+
+| Change | Ratio | What it leans on |
+|---|---|---|
+| A point is kept once and negated in the lanes. X, Y and Z are not carried between additions. Steps come from a sort that ranks each digit. | 0.98 | An addition only adds and subtracts those three, which takes loose limbs. |
+| The sort only counts and deals, and a finished size goes into a row | 0.94 | |
+| Chains of squarings have limbs of 52 bits | 0.93 | No column passes 3,700 of the 4,096 units that 64 bits hold. The bound is above the code. |
+| That carry runs beside the next square, keys are found without a map, and one word shows that nearly any encoding is canonical (169cefc4) | 0.91 | A key that gets two terms changes no sum. Every other encoding goes to the library. |
+| Shorter scalar arithmetic, and no schedule after SHA-512's last rounds (aa8d25c9) | 0.90 | A total is below 2^396. |
+
+The rule, the weights and the search for forgeries are unchanged. With one bad signature in 256, or all bad, the check was no dearer, in two alternate runs.
+
+### The limit
+
+A signature in this traffic needs 4.7 additions of eight lanes, and 1.4 square roots in one lane: about 3,400 multiplies. This core issues one every 0.195 ns, which makes 0.67 µs. We measure 1.4 to 1.5 when the machine is quietest. A squaring is at the multiplier's limit, 7.2 ns against 7.0. An addition takes 110 ns against 76.
+
+### What failed
+
+| Idea | Finding |
+|---|---|
+| Larger batches, for slow machines | 650, 1,300, 2,600 and 3,900 signatures cost 1.76, 1.63, 1.56 and 1.55 µs each. Real ones have about 1,300, so a whole tick's wait would buy 5%. |
+| A larger cache of keys | Four times the size gave 0.908 against 0.914: its misses cost what its hits save. A cold account sends once, so no cache helps it. |
+| Another order for an addition's steps | Seven orders were within the noise. I had guessed that latency held it. It runs at 3.8 instructions a cycle, which is one thread's half of the core. |
+| Limbs of 52 bits for additions too | By count, a general product's column 5 needs 4,294 units, and products could no longer be added before a carry. |
+| Wider digits, sparse weights, affine sums | By count 5%, 4% less the cost of drawing them, and nothing. |
+| Shorter scalars, by a short vector for each signature | A weight and its multiple of k need 378 bits together, however they are split. |
+
+## The rest
+
+| ns a bundle on 24 streams, from the profiles of three runs side by side | b0532a1c | 0392b6d4 |
+|---|---|---|
+| The check, without the verifier's `Verify` and the copy for the desk | 1,330 | 1,110 |
+| The same on 60,000 streams | 1,370 | 900 |
+| `Table.Earn`, alone, one run each | 207 | 81 |
+
+- **A batch is checked 256 frames at a time,** through all steps, and only the signatures' sum waits for the whole. Five passes over 600 kB had each missed the cache.
+- **The sightings were fetched ahead by fingerprint, and then noted by ID.** For a bundle those differ, so each note waited for memory.
+- The validator keeps no list of calls, and hashes inner nodes in step.
+- `Earn` fetches 64 buckets before it changes any.
+- The hand-over fetches streams and bodies ahead. This machine shows no gain from that. It aims at the real machines, where first reads of a body were a fifth of the hand-over.
+
+**A trap.** Taking the address of a field, to fetch it ahead, makes Go read the value's first byte to check for nil. That read waits for memory. `prefetch.Start` avoids it.
+
+**Not kept.** Looking up a batch's clients in a pass of their own, and fetching them, made the hand-over dearer on 60,000 streams: 1,540 ns against 1,310. They had left the cache again before they were used.
+
+**Not built.** Lending the trays' buffers to batches would save a copy, 0.3% of an operator, but one waiting frame would then hold megabytes. Visiting the feed's bodies in the log's own memory would save 0.6%, and skip their checksums.
+
+## What stands in the way
+
+Every operator checks every signature. [Vouching for a late door](vouching-for-a-late-door.md) has the only way found to check fewer.
