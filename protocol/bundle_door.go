@@ -3,6 +3,9 @@ package protocol
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
+
+	"tidewater/protocol/internal/hashes"
 )
 
 // What admission needs of a bundle, for less than it costs to validate one.
@@ -33,6 +36,19 @@ func (b Bundle) CountCalls(counts []uint16) {
 		counts[account]++
 		packed = packed[end:]
 	}
+}
+
+// AppendBundleIDs appends the ID of each bundle. For many it is much faster than BundleHeader.ID.
+func AppendBundleIDs(ids []ID, bundles []Bundle) []ID {
+	ids = slices.Grow(ids, len(bundles))[:len(ids)+len(bundles)]
+	added := ids[len(ids)-len(bundles):]
+	hashes.SumAlike(added, func(input []byte, i int) []byte {
+		return append(append(input, tagBundleID[:]...), bundles[i].Header()[:]...)
+	})
+	for i, b := range bundles {
+		added[i] = idOfSum(b[headerExpiry:], Hash(added[i]))
+	}
+	return ids
 }
 
 // AppendFingerprints appends a name for each copy of a bundle, as a Ref is for a Tx: it binds the signatures

@@ -79,3 +79,16 @@ func TestAnAccountWithNoCallIsFoundInEveryPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestBundlesGetTheSameIDsTogetherAsAlone(t *testing.T) {
+	g := sampleGenesis(5)
+	var bundles []Bundle
+	want := []ID{{1}}
+	for count := range 40 {
+		if got := AppendBundleIDs(want[:1:1], bundles); !slices.Equal(got, want) {
+			t.Fatalf("%d bundles have the IDs %v", count, got)
+		}
+		b := sampleBundle(g, count+1, 1, count)
+		bundles, want = append(bundles, b), append(want, b.Header().ID())
+	}
+}

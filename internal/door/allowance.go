@@ -72,7 +72,7 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 	case within:
 		reprieves.Earn(uint64(s.id), s.allowance.meter == nil, protocol.Unit(submit.Bundle))
 	case s.allowance.limit.Load() == 0:
-		return reprieves.Spend(uint64(s.id), submit.Bundle, &f.id)
+		return reprieves.Spend(uint64(s.id), submit.Bundle, f.name(submit))
 	}
 	return within
 }
@@ -91,7 +91,7 @@ func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 		a.meter = admit.NewMeter(f.read)
 	}
 	if a.meter.SetBacklog(s.conn.Behind() + s.session.door.batches.wait(s, f.read)); f.bundled {
-		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), &f.id)
+		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), f.name(submit))
 	}
 	return a.meter.Take(f.read, rate, weightOf(f, submit), func() float64 { return s.lot(f, submit) })
 }
@@ -115,7 +115,7 @@ func (s *Stream) holdsExcess(f *frame, submit protocol.PackedSubmit) bool {
 // lot returns a frame's admit.Lot.
 func (s *Stream) lot(f *frame, submit protocol.PackedSubmit) float64 {
 	if f.bundled {
-		return admit.Lot(&f.id)
+		return admit.Lot(f.name(submit))
 	}
 	first, _, _ := protocol.CutTx(submit.Txs)
 	return admit.Lot(new(first.ID(s.session.door.network)))
@@ -125,7 +125,7 @@ func (s *Stream) lot(f *frame, submit protocol.PackedSubmit) float64 {
 func (s *Stream) hasTime(f *frame, submit protocol.PackedSubmit) bool {
 	kept := s.session.door.batches.keeps(s, f.read)
 	switch {
-	case kept == 0 || kept == 1 || f.bundled && advice.Urgent(f.id.UnitExpiry()):
+	case kept == 0 || kept == 1 || f.bundled && advice.Urgent(submit.Bundle.Header().Expiry()):
 		return kept > 0
 	case f.bundled:
 		if _, linked := submit.Bundle.Header().After(); linked {

@@ -112,25 +112,27 @@ func (d *Door) check(b *Batch) {
 // validate adds the units of some frames to the batch's items.
 func (d *Door) validate(b *Batch, frames []frame) {
 	v := b.verifier
-	bundles, ids := v.bundles[:0], v.ids[:0]
+	bundles := v.bundles[:0]
 	for i := range frames {
 		f := &frames[i]
 		f.stream.expect()
 		if prefetch.Bytes(f.txs); f.bundled {
-			d.sightings.expect((*protocol.Ref)(&f.id))
-			bundles, ids = append(bundles, f.txs[:f.size:f.size]), append(ids, f.id)
+			bundles = append(bundles, f.txs[:f.size:f.size])
 		}
 	}
-	v.bundles, v.ids = bundles, ids
 	defer clear(bundles)
-	v.prints = protocol.AppendFingerprints(v.prints[:0], bundles, ids)
-	prints, failures := v.prints, v.validator.Validate(d.config.Genesis, bundles)
+	v.bundles, v.ids = bundles, protocol.AppendBundleIDs(v.ids[:0], bundles)
+	for i := range v.ids {
+		d.sightings.expect((*protocol.Ref)(&v.ids[i]))
+	}
+	v.prints = protocol.AppendFingerprints(v.prints[:0], bundles, v.ids)
+	ids, prints, failures := v.ids, v.prints, v.validator.Validate(d.config.Genesis, bundles)
 	for i := range frames {
 		f := &frames[i]
 		if f.first = len(b.items); f.bundled {
 			// No verdict rests on the ID, since anyone can put a true header before false calls or signatures.
-			b.name(f, deskapi.Item{Body: protocol.Unit(bundles[0]), ID: f.id, Ref: protocol.Ref(f.id)}, protocol.Ref(prints[0]), failures[0])
-			bundles, prints, failures = bundles[1:], prints[1:], failures[1:]
+			b.name(f, deskapi.Item{Body: protocol.Unit(bundles[0]), ID: ids[0], Ref: protocol.Ref(ids[0])}, protocol.Ref(prints[0]), failures[0])
+			bundles, ids, prints, failures = bundles[1:], ids[1:], prints[1:], failures[1:]
 			continue
 		}
 		for rest := f.txs; len(rest) > 0; {

@@ -20,10 +20,10 @@ type fullness struct {
 func (s *Stream) turnAway(f *frame, submit protocol.PackedSubmit, count *atomic.Uint64) {
 	d, full := s.session.door, &s.session.lease.fullness
 	until := f.read + advice.ResendWithin + advice.ReplaceWithin
-	if f.bundled && advice.Urgent(f.id.UnitExpiry()) && until-time.Duration(full.until.Load()) >= advice.Hiccup {
-		if !submit.Bundle.VerifyLast(d.network, f.id) {
+	if f.bundled && advice.Urgent(submit.Bundle.Header().Expiry()) && until-time.Duration(full.until.Load()) >= advice.Hiccup {
+		if !submit.Bundle.VerifyLast(d.network, *f.name(submit)) {
 			d.meters.charge(s, f.read, 0, forgeryCost*f.checks)
-			s.refuse([]protocol.Refusal{{ID: f.id, Code: protocol.CodeBadSignature}})
+			s.refuse([]protocol.Refusal{{ID: *f.name(submit), Code: protocol.CodeBadSignature}})
 			s.dismiss(errForgery)
 			return
 		}

@@ -23,7 +23,7 @@ type frame struct {
 	kind    deskapi.Kind // zero if it has a failure or a pass
 	flags   deskapi.Flags
 
-	id          protocol.ID // of a bundle
+	id          protocol.ID // of a bundle, once name has been called
 	bundled     bool
 	passed      bool   // some of it has passed its check
 	amount             // of a Submit
@@ -35,6 +35,14 @@ type frame struct {
 	strand      protocol.Strand
 	failure     *protocol.Error
 	pass        *protocol.Pass // that it shows
+}
+
+// name returns a bundle's ID. Few frames need it as they are read, and the checkers hash many for less.
+func (f *frame) name(submit protocol.PackedSubmit) *protocol.ID {
+	if !f.id.InBundle() {
+		f.id = submit.Bundle.Header().ID()
+	}
+	return &f.id
 }
 
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
