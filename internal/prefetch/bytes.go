@@ -1,6 +1,9 @@
 package prefetch
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 // Bytes fetches all of b.
 func Bytes(b []byte) {
@@ -14,4 +17,18 @@ func Bytes(b []byte) {
 func Start[T any](value *T, size uintptr) {
 	first := uintptr(unsafe.Pointer(value))
 	lines(first, first+max(size, 1)-1)
+}
+
+// Room fetches the place of a list's next elements, as far as it has one. Each store there would otherwise wait for memory in turn.
+func Room[T any](list []T, count int) {
+	if count = min(count, cap(list)-len(list)); count > 0 {
+		Start(&list[:cap(list)][len(list)], uintptr(count)*unsafe.Sizeof(list[0]))
+	}
+}
+
+// Resize returns a list of some length, and fetches it. Each element is left from before, or zero.
+func Resize[T any](list []T, length int) []T {
+	list = slices.Grow(list[:0], length)
+	Room(list, length)
+	return list[:length]
 }

@@ -42,6 +42,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"tidewater/internal/prefetch"
 )
 
 // maxWaiting is how many signatures are checked at once. It bounds a Batch's
@@ -73,29 +75,32 @@ type term struct {
 
 // signature is one that meets condition 1.
 type signature struct {
-	place  int // among the verdicts
-	end    int // of R, A, M in Batch.text
-	key, r int // points
+	place  int   // among the verdicts
+	key, r int32 // points
 	k, s   [32]byte
-	z      [16]byte
 }
+
+// stage is how many signatures are hashed at once. Their messages then take no more than the nearest cache.
+const stage = 64
 
 // Batch gathers signatures and checks them together. It belongs to one goroutine.
 type Batch struct {
 	engine   engine
 	verdicts []bool
 	waiting  []signature
-	text     []byte
+	rs       [][32]byte // of the waiting
 	points   [][32]byte // B, the keys, and during a check every R
+	// The last few of the waiting are staged. They lack all but a place and S, and text has R, A and M of each.
+	text   []byte
+	inputs [][]byte
 	// places guesses where a key is among the points, by its first bytes. A key whose guess
 	// another has spoilt gets a second point, which costs only a term.
 	places [1 << 14]uint16
 
 	// Scratch space, kept so that a check allocates nothing.
-	inputs      [][]byte
-	digests     [][64]byte
+	digests     [stage][64]byte
 	onCurve     []bool
-	random      []byte
+	weights     []byte  // 16 for each R
 	totals      []total // by key
 	short, long []term
 }
@@ -110,18 +115,16 @@ func newBatch(e engine) *Batch {
 // Add puts a copy of a signature in the batch.
 func (b *Batch) Add(key *[32]byte, message []byte, sig *[64]byte) {
 	b.AddVerdict(false)
-	if !wellFormed(sig) {
+	if !wellFormed(sig) || !wellFormedKey(key) {
 		return
 	}
-	place := &b.places[int(binary.LittleEndian.Uint16(key[:]))%len(b.places)]
-	if point := int(*place); point == 0 || point >= len(b.points) || b.points[point] != *key {
-		if !wellFormedKey(key) {
-			return
-		}
-		*place, b.points = uint16(len(b.points)), append(b.points, *key)
-	}
+	prefetch.Value(b.placeOf(key))
+	start := len(b.text)
 	b.text = appendSigned(b.text, key, message, sig)
-	b.waiting = append(b.waiting, signature{place: len(b.verdicts) - 1, end: len(b.text), key: int(*place), s: [32]byte(sig[32:])})
+	b.inputs, b.waiting = append(b.inputs, b.text[start:]), append(b.waiting, signature{place: len(b.verdicts) - 1, s: [32]byte(sig[32:])})
+	if len(b.inputs) == stage {
+		b.prepare()
+	}
 	if len(b.waiting) == maxWaiting {
 		b.check()
 	}
@@ -143,35 +146,48 @@ func (b *Batch) Verify() []bool {
 
 // check gives the waiting signatures their verdicts.
 func (b *Batch) check() {
-	firstR := len(b.points)
-	b.totals = resize(b.totals, firstR)
 	b.prepare()
-	b.onCurve = resize(b.onCurve, len(b.points))
+	firstR := len(b.points)
+	prefetch.Room(b.points, len(b.rs))
+	b.points = append(b.points, b.rs...)
+	prefetch.Room(b.waiting[:0], len(b.waiting))
+	for i := range b.waiting {
+		b.waiting[i].r = int32(firstR + i)
+	}
+	b.onCurve = prefetch.Resize(b.onCurve, len(b.points))
 	b.engine.decode(b.points, firstR, b.onCurve)
+	b.totals, b.weights = prefetch.Resize(b.totals, firstR), prefetch.Resize(b.weights, 16*len(b.waiting))
+	_, _ = rand.Read(b.weights) // never fails
 	if slices.Contains(b.onCurve, false) {
 		b.waiting = slices.DeleteFunc(b.waiting, func(s signature) bool { return !b.onCurve[s.key] || !b.onCurve[s.r] })
 	}
 	b.judge(b.waiting)
-	b.waiting, b.text, b.points = b.waiting[:0], b.text[:0], b.points[:1]
+	b.waiting, b.rs, b.points = b.waiting[:0], b.rs[:0], b.points[:1]
 }
 
-// prepare sets each signature's r, k and z.
+// prepare gives each staged signature its key, k and R. The hashing hides the wait for the memory that they need.
 func (b *Batch) prepare() {
-	n := len(b.waiting)
-	b.inputs, b.digests, b.random = resize(b.inputs, n), resize(b.digests, n), resize(b.random, 16*n)
-	_, _ = rand.Read(b.random) // never fails
-	start := 0
-	for i := range b.waiting {
-		s := &b.waiting[i]
-		b.inputs[i], start = b.text[start:s.end], s.end
-		s.r, b.points = len(b.points), append(b.points, [32]byte(b.inputs[i]))
-		s.z = [16]byte(b.random[16*i:])
-		s.z[15] >>= 128 - weightBits
+	staged := b.waiting[len(b.waiting)-len(b.inputs):]
+	for _, input := range b.inputs {
+		prefetch.Value(&b.points[min(int(*b.placeOf((*[32]byte)(input[32:]))), len(b.points)-1)])
 	}
-	b.engine.hash(b.inputs, b.digests)
-	for i := range b.waiting {
-		b.waiting[i].k = reduce(&b.digests[i])
+	prefetch.Room(b.points, len(staged))
+	prefetch.Room(b.rs, len(staged))
+	prefetch.Room(b.waiting, stage)
+	b.engine.hash(b.inputs, b.digests[:])
+	for i, input := range b.inputs {
+		key := (*[32]byte)(input[32:])
+		place := b.placeOf(key)
+		if point := int(*place); point == 0 || point >= len(b.points) || b.points[point] != *key {
+			*place, b.points = uint16(len(b.points)), append(b.points, *key)
+		}
+		staged[i].key, staged[i].k, b.rs = int32(*place), reduce(&b.digests[i]), append(b.rs, [32]byte(input))
 	}
+	b.text, b.inputs = b.text[:0], b.inputs[:0]
+}
+
+func (b *Batch) placeOf(key *[32]byte) *uint16 {
+	return &b.places[int(binary.LittleEndian.Uint16(key[:]))%len(b.places)]
 }
 
 // judge tries the whole, then its parts, then each signature of the parts that
@@ -216,18 +232,21 @@ func (b *Batch) passes(set []signature) bool {
 
 // weigh sets the terms of a set's sum. It finds b.totals zero, and leaves them so.
 func (b *Batch) weigh(set []signature) {
-	b.short, b.long = resize(b.short, len(set)), b.long[:0]
+	prefetch.Room(set[:0], len(set))
+	b.short, b.long = prefetch.Resize(b.short, len(set)), prefetch.Resize(b.long, min(len(set), len(b.totals))+1)[:0]
 	var base total
 	for i := range set {
 		s := &set[i]
-		b.short[i] = term{point: s.r}
-		copy(b.short[i].scalar[:], s.z[:])
-		base.addProduct(&s.z, &s.s)
-		b.totals[s.key].addProduct(&s.z, &s.k)
+		z := [16]byte(b.weights[16*(int(s.r)-len(b.totals)):])
+		z[15] >>= 128 - weightBits
+		b.short[i] = term{point: int(s.r)}
+		copy(b.short[i].scalar[:], z[:])
+		base.addProduct(&z, &s.s)
+		b.totals[s.key].addProduct(&z, &s.k)
 	}
 	for i := range set {
 		if sum := &b.totals[set[i].key]; *sum != (total{}) {
-			b.long = append(b.long, term{set[i].key, sum.reduce()})
+			b.long = append(b.long, term{int(set[i].key), sum.reduce()})
 			*sum = total{}
 		}
 	}
@@ -268,6 +287,3 @@ var smallOrder = func() (encodings [][32]byte) {
 	}
 	return encodings
 }()
-
-// resize returns s with n elements. Each is left from before, or zero.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -76,7 +76,7 @@ func TestTheExactCheckHoldsForExtremeScalars(t *testing.T) {
 			for off := range uint64(2) {
 				kk, ss := scalarOf(&k), scalarOf(&s)
 				nonce := scalar.New().Sub(&ss, kk.Mul(&kk, secret))
-				signatures = append(signatures, signature{place: len(signatures), key: 1, r: len(points), k: k, s: s})
+				signatures = append(signatures, signature{place: len(signatures), key: 1, r: int32(len(points)), k: k, s: s})
 				points = append(points, encode(mixed(nonce.Add(nonce, scalar.NewFromUint64(off)), (i+j)%8)))
 			}
 		}

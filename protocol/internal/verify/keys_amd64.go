@@ -1,20 +1,17 @@
 package verify
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"tidewater/internal/prefetch"
+)
 
 // leastKeysToCache spares a program that checks only certificates the cache's 1.4 MB.
 const leastKeysToCache = 128
 
 // keyCache remembers decoded keys for the lanes. A key's own bytes choose its slot.
 // Whoever takes another's slot costs it one decoding.
-type keyCache struct {
-	slots *[cachedKeys]decodedKey
-
-	// Scratch space, for the points that it lacks.
-	unknown [][32]byte
-	places  []int
-	warmth  uint64 // keeps the loads of warm
-}
+type keyCache struct{ slots *[cachedKeys]decodedKey }
 
 type decodedKey struct {
 	encoding [32]byte
@@ -59,15 +56,9 @@ func (c *keyCache) offer(encoding *[32]byte, point *affine) {
 	}
 }
 
-// warm fetches the keys' slots side by side. Each find would otherwise wait for memory in turn.
-func (c *keyCache) warm(keys [][32]byte) {
-	if c.slots == nil {
-		return
+// expect starts to fetch a key's slot. Each find would otherwise wait for memory in turn.
+func (c *keyCache) expect(encoding *[32]byte) {
+	if c.slots != nil {
+		prefetch.Value(c.slot(encoding))
 	}
-	var sum uint64
-	for i := range keys {
-		k := c.slot(&keys[i])
-		sum += uint64(k.encoding[0]) + k.point.yMinusX[4] + k.point.xy2d[2] + uint64(k.state)
-	}
-	c.warmth = sum
 }

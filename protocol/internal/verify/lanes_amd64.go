@@ -3,6 +3,8 @@ package verify
 import (
 	"slices"
 	"sync"
+
+	"tidewater/internal/prefetch"
 )
 
 // scalarBits is the length of L.
@@ -53,6 +55,9 @@ type scratch struct {
 	trail                   [stride]point8
 	rows                    [8]row
 	multiples               [17][8]row
+	unknown                 [round][32]byte
+	places                  [round]int
+	sums                    [mostSums][8]row
 }
 
 func (*lanes) overhead() int { return 8 }
@@ -62,9 +67,16 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 	if c.slots == nil && firstR >= leastKeysToCache {
 		c.slots = new([cachedKeys]decodedKey)
 	}
-	l.points, c.unknown, c.places = resize(l.points, len(encodings)), c.unknown[:0], c.places[:0]
-	c.warm(encodings[:firstR])
+	l.points = slices.Grow(l.points[:0], len(encodings))[:len(encodings)]
+	const ahead = 16 // points, whose memory is on its way
+	count := 0       // of the unknown, which the decoder takes a round at a time
 	for i := range encodings {
+		if i+ahead < firstR {
+			c.expect(&encodings[i+ahead])
+		}
+		if i+ahead < len(encodings) {
+			prefetch.Value(&l.points[i+ahead])
+		}
 		var known *affine
 		if i < firstR {
 			known = c.find(&encodings[i])
@@ -72,20 +84,21 @@ func (l *lanes) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 		if onCurve[i] = known != nil; known != nil {
 			l.points[i] = *known
 		} else {
-			c.unknown, c.places = append(c.unknown, encodings[i]), append(c.places, i)
+			l.unknown[count], l.places[count] = encodings[i], i
+			count++
 		}
-	}
-	var valid [8 * len(wide{})]bool
-	for from := 0; from < len(c.unknown); from += len(valid) {
-		to := min(from+len(valid), len(c.unknown))
-		l.decoder.decode(c.unknown[from:to], valid[:])
-		for at, i := range c.places[from:to] {
-			point := &l.points[i]
-			l.point(at, point)
+		if count < round && (i < len(encodings)-1 || count == 0) {
+			continue
+		}
+		var valid [round]bool
+		l.decoder.decode(l.unknown[:count], valid[:])
+		for at, i := range l.places[:count] {
+			l.point(at, &l.points[i])
 			if onCurve[i] = valid[at]; valid[at] && i < firstR {
-				c.offer(&encodings[i], point)
+				c.offer(&encodings[i], &l.points[i])
 			}
 		}
+		count = 0
 	}
 }
 
@@ -111,7 +124,7 @@ func (l *lanes) each(signatures []signature, verdicts []bool) {
 			minusS := negate(sig.s)
 			k[lane].set(&sig.k, 4)
 			s[lane].set(&minusS, 8)
-			keys[lane], rs[lane] = sig.key, sig.r
+			keys[lane], rs[lane] = int(sig.key), int(sig.r)
 		}
 		l.load(&l.sum, &keys)
 		l.tabulate(l.multiples[:], &l.sum)

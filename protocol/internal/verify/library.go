@@ -6,6 +6,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"tidewater/internal/prefetch"
 )
 
 // cachedKeys is how many decoded keys an engine keeps, at 200 bytes each.
@@ -38,7 +40,7 @@ func hashEach(inputs [][]byte, digests [][64]byte) {
 }
 
 func (l *library) decode(encodings [][32]byte, firstR int, onCurve []bool) {
-	l.points = resize(l.points, len(encodings))
+	l.points = prefetch.Resize(l.points, len(encodings))
 	for i := range encodings {
 		slot := &l.cache[binary.LittleEndian.Uint16(encodings[i][:])%cachedKeys]
 		if i < firstR && *slot != nil && (*slot).encoding == encodings[i] {
@@ -53,7 +55,7 @@ func (l *library) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 }
 
 func (l *library) vanishes(short, long []term) bool {
-	l.values, l.scalars, l.terms = resize(l.values, len(short)+len(long)), l.scalars[:0], l.terms[:0]
+	l.values, l.scalars, l.terms = prefetch.Resize(l.values, len(short)+len(long)), l.scalars[:0], l.terms[:0]
 	for _, terms := range [][]term{short, long} {
 		for i := range terms {
 			value := &l.values[len(l.scalars)]

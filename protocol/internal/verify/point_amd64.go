@@ -115,7 +115,9 @@ func rowsOf(rows *[8]row) *[8]*row {
 	return &[8]*row{&rows[0], &rows[1], &rows[2], &rows[3], &rows[4], &rows[5], &rows[6], &rows[7]}
 }
 
-// decoder is the scratch space to decode 64 points at a time.
+const round = 8 * len(wide{})
+
+// decoder is the scratch space to decode a round of points at a time.
 type decoder struct{ x, y, u, v, a, b wide }
 
 // decode follows RFC 8032, section 5.1.3, for canonical encodings. point then gives each.

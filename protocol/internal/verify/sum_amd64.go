@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"tidewater/internal/prefetch"
 )
 
 // summer is the scratch space for a sum of many terms, by Pippenger's method with one digit of the scalars in each lane.
@@ -14,11 +16,13 @@ type summer struct {
 	digits []digits // by term
 	groups []group  // likewise
 	// ends counts each lane's digits by size, and then says where their steps end.
-	ends    [8][256]uint16
-	steps   []step
-	marks   []mark   // in the order of their strides
-	marked  []uint16 // by stride, where its marks end
-	atLeast [][8]row // by size
+	ends   [8][256]uint16
+	steps  []step
+	marks  []mark   // in the order of their strides
+	marked []uint16 // by stride, where its marks end
+	// A lane's sums wait in a ring, until they are added to the result eight at a time.
+	taken [8]uint8
+	added uint8
 }
 
 // group is eight digits of a term: their sizes, and what the even lanes and then the odd ones put in a step.
@@ -28,7 +32,10 @@ type group struct {
 }
 
 // mark is a size that a lane has passed, and where in the trail.
-type mark struct{ lane, size, slot uint8 }
+type mark struct{ lane, slot uint8 }
+
+// mostSums is how far one lane can be ahead of another, without costing an addition.
+const mostSums = 16
 
 // stride is how many steps are taken at once. Their trail must stay in the nearest cache.
 const stride = 8
@@ -55,31 +62,27 @@ func bestWidth(short, long int) int {
 }
 
 func (l *lanes) vanishesBy(width int, short, long []term) bool {
-	l.digits = resize(l.digits, len(long)+len(short))
+	l.digits = prefetch.Resize(l.digits, len(long)+len(short))
 	for i := range long {
 		l.digits[i].set(&long[i].scalar, width)
 	}
 	for i := range short {
 		l.digits[len(long)+i].set(&short[i].scalar, width)
 	}
-	l.atLeast = resize(l.atLeast, 1<<(width-1)+1)
+	half := 1 << (width - 1)
+	prefetch.Room(l.groups[:0], len(l.digits))
 	l.result = identity
 	for g := groups(scalarBits, width) - 1; g >= 0; g-- {
 		l.groups = l.groups[:0]
 		for lane := range l.ends {
-			clear(l.ends[lane][:len(l.atLeast)+1])
+			clear(l.ends[lane][:half+2])
 		}
 		l.count(long, l.digits, g, width)
 		if g < groups(weightBits, width) {
 			l.count(short, l.digits[len(long):], g, width)
 		}
-		l.sort()
+		l.sort(half)
 		l.walk()
-		for size := 1; size < len(l.atLeast); size++ {
-			gather(&l.p, rowsOf(&l.atLeast[size]))
-			l.p.tighten()
-			l.result.add(&l.p)
-		}
 		if g > 0 {
 			double(&l.result, 8*width)
 		}
@@ -112,9 +115,9 @@ func (s *summer) count(terms []term, digits []digits, g, width int) {
 }
 
 // sort sets the steps and the marks. No branch depends on a digit, since half of those would be guessed wrong.
-func (s *summer) sort() {
-	half, terms := len(s.atLeast)-1, len(s.groups)
-	s.steps, s.marks, s.marked = resize(s.steps, terms+lookAhead)[:terms], resize(s.marks, 8*half), resize(s.marked, (terms+stride-1)/stride+2)
+func (s *summer) sort(half int) {
+	terms := len(s.groups)
+	s.steps, s.marks, s.marked = prefetch.Resize(s.steps, terms+lookAhead)[:terms], prefetch.Resize(s.marks, 8*half), prefetch.Resize(s.marked, (terms+stride-1)/stride+2)
 	steps, marks, marked := s.steps, s.marks, s.marked
 	clear(marked)
 	for size := half; size > 0; size-- {
@@ -130,7 +133,7 @@ func (s *summer) sort() {
 	for lane := range s.ends {
 		for size := half; size > 0; size-- {
 			end := s.ends[lane][size] + stride - 1
-			marks[marked[end/stride]] = mark{uint8(lane), uint8(size), uint8(end % stride)}
+			marks[marked[end/stride]] = mark{uint8(lane), uint8(end % stride)}
 			marked[end/stride]++
 		}
 	}
@@ -160,21 +163,41 @@ func deal(steps []step, all []group, ends *[8][256]uint16) {
 	}
 }
 
-// walk sets atLeast from size 1 up.
+// walk adds to each lane of the result its sums at all the marks.
 func (l *lanes) walk() {
-	last, steps, done := &l.trail[stride-1], l.steps, uint16(0)
-	*last = identity
-	for _, end := range l.marked {
+	// The marks before the first step would add nothing.
+	last, done := &l.trail[stride-1], l.marked[0]
+	*last, l.taken, l.added = identity, [8]uint8{}, 0
+	for from := 0; from < len(l.steps); from += stride {
+		addAffines(last, l.trail[:], l.points, l.steps[from:min(from+stride, len(l.steps))])
+		end := l.marked[from/stride+1]
 		for _, m := range l.marks[done:end] {
-			l.atLeast[m.size][m.lane].take(&l.trail[m.slot], int(m.lane))
+			if l.taken[m.lane]-l.added == mostSums {
+				l.addSums()
+			}
+			l.sums[l.taken[m.lane]%mostSums][m.lane].take(&l.trail[m.slot], int(m.lane))
+			l.taken[m.lane]++
 		}
-		if done = end; len(steps) == 0 {
-			return
-		}
-		count := min(stride, len(steps))
-		addAffines(last, l.trail[:], l.points, steps[:count])
-		steps = steps[count:]
+		done = end
 	}
+	for slices.ContainsFunc(l.taken[:], func(taken uint8) bool { return taken != l.added }) {
+		l.addSums()
+	}
+}
+
+// addSums adds each lane's oldest sum to the result. A lane that has none adds nothing.
+func (l *lanes) addSums() {
+	rows := rowsOf(&l.sums[l.added%mostSums])
+	for lane := range rows {
+		if l.taken[lane] == l.added {
+			rows[lane] = &identityRows[0]
+			l.taken[lane]++
+		}
+	}
+	l.added++
+	gather(&l.p, rows)
+	l.p.tighten()
+	l.result.add(&l.p)
 }
 
 // fold sums the lanes of l.result into lane 0, in pairs. Lane j weighs 2^(j*width).
