@@ -7,7 +7,7 @@ const callsPerCheck = 4
 
 // amount is how much some units hold.
 type amount struct {
-	calls int
+	calls, signatures int
 	// checks is the work of checking them, in format 1 transactions.
 	checks int
 }
@@ -15,10 +15,10 @@ type amount struct {
 // amountOf goes by a bundle's header, which must be validated.
 func amountOf(submit protocol.PackedSubmit) amount {
 	if submit.Bundle == nil {
-		return amount{submit.Count, submit.Count}
+		return amount{submit.Count, submit.Count, submit.Count}
 	}
 	calls, signatures := submit.Bundle.Header().CallCount(), submit.Bundle.Header().AccountCount()
-	return amount{calls, signatures + (calls-signatures)/callsPerCheck}
+	return amount{calls, signatures, signatures + (calls-signatures)/callsPerCheck}
 }
 
 func signaturesOf(unit protocol.Unit) int {

@@ -65,9 +65,13 @@ func (b *Batch) add(f *frame) {
 	if s.class != b.class {
 		b.after, s.class = max(b.after, s.batch), b.class
 	}
+	prefetch.Room(b.frames[:min(len(b.frames)+ahead, cap(b.frames))], 1)
 	s.batch, b.oldest, b.frames = b.number, min(b.oldest, f.read), append(b.frames, *f)
 	b.checks, b.bytes, b.ids = b.checks+f.checks, b.bytes+f.size, b.ids+len(f.ids)
 }
+
+// bodiesAhead is how far ahead of a copy its place is fetched.
+const bodiesAhead = 4 << 10
 
 // seal copies the bodies off the trays. b may be nil.
 func (b *Batch) seal() {
@@ -82,6 +86,11 @@ func (b *Batch) seal() {
 		bodies = b.bodies
 	}
 	for i := range b.frames {
+		if i+ahead < len(b.frames) {
+			next := &b.frames[i+ahead]
+			prefetch.List(next.txs)
+			prefetch.Room(bodies[:min(len(bodies)+bodiesAhead, cap(bodies))], next.size)
+		}
 		f := &b.frames[i]
 		bodies = append(bodies, f.txs...)
 		f.txs = bodies[len(bodies)-f.size:]
@@ -113,10 +122,14 @@ func (d *Door) check(b *Batch) {
 func (d *Door) validate(b *Batch, frames []frame) {
 	v := b.verifier
 	bundles := v.bundles[:0]
+	prefetch.List(frames)
+	prefetch.Room(b.items, len(frames))
+	prefetch.Room(b.prints, len(frames))
+	prefetch.Room(b.owners, len(frames))
 	for i := range frames {
 		f := &frames[i]
 		f.stream.expect()
-		if prefetch.Bytes(f.txs); f.bundled {
+		if prefetch.List(f.txs); f.bundled {
 			bundles = append(bundles, f.txs[:f.size:f.size])
 		}
 	}

@@ -104,10 +104,11 @@ func (d *Door) handEvents(s *session, events []deskapi.Event) {
 func (d *Door) hand(b *Batch) {
 	session := d.live()
 	b.out.Items = b.items[:0]
+	prefetch.List(b.frames)
+	prefetch.List(b.items)
+	prefetch.Room(b.out.Events, len(b.frames))
 	for i := range b.frames {
-		if i+ahead < len(b.frames) {
-			b.expect(&b.frames[i+ahead])
-		}
+		b.frames[min(i+ahead, len(b.frames)-1)].stream.expect()
 		f, s := &b.frames[i], b.frames[i].stream
 		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Strand: f.strand}
 		switch {
@@ -151,43 +152,34 @@ func (d *Door) hand(b *Batch) {
 // ahead is how many turns of a loop take as long as memory does to answer.
 const ahead = 12
 
-// expect starts to fetch a frame's stream, and what the desk reads of its bodies. Of a single call that is all up to the payload.
-func (b *Batch) expect(f *frame) {
-	f.stream.expect()
-	size := protocol.BundleHeaderSize + len(protocol.PublicKey{}) + protocol.CallOverhead
-	if f.calls > f.count {
-		size = 2 << 10
-	}
-	for i := f.first; i < f.first+f.count; i++ {
-		prefetch.Bytes(b.items[i].Body[:min(len(b.items[i].Body), size)])
-	}
-}
-
 // expect starts to fetch what every frame needs of a stream.
 func (s *Stream) expect() { prefetch.Start(s, unsafe.Offsetof(s.conn)) }
 
 // sift passes on the good units of a frame, and returns how many there are.
 func (d *Door) sift(b *Batch, f *frame) uint32 {
 	s, before := f.stream, len(b.out.Items)
-	var calls, signatures, bytes int
 	var refusals []protocol.Refusal
 	dropped, forged := s.dropped.Load(), false
 	for i := f.first; i < f.first+f.count && !dropped; i++ {
 		switch code := b.codes[i]; code {
 		case 0:
-			body := b.items[i].Body
-			b.out.Items, calls, signatures, bytes = append(b.out.Items, b.items[i]), calls+body.Calls(), signatures+signaturesOf(body), bytes+len(body)
+			b.out.Items = append(b.out.Items, b.items[i])
 		case unchecked:
 		default:
 			refusals, forged = append(refusals, protocol.Refusal{ID: b.items[i].ID, Code: code}), forged || code == protocol.CodeBadSignature
 		}
 	}
-	good := len(b.out.Items) - before
+	good, signatures := len(b.out.Items)-before, f.signatures
+	if good < f.count {
+		var calls, bytes int
+		signatures = 0
+		for _, item := range b.out.Items[before:] {
+			calls, signatures, bytes = calls+item.Body.Calls(), signatures+signaturesOf(item.Body), bytes+len(item.Body)
+		}
+		s.session.refund(f.calls-calls, f.size-bytes)
+	}
 	if s.good.Load() < maxProof {
 		s.good.Add(int64(signatures))
-	}
-	if good < f.count {
-		s.session.refund(f.calls-calls, f.size-bytes)
 	}
 	if len(refusals) > 0 {
 		d.refusals.Count(refusals)

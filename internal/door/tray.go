@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/prefetch"
 	"tidewater/protocol"
 )
 
@@ -66,6 +67,7 @@ type loads []load
 // checks also starts to fetch the frames' streams.
 func (all loads) checks() (sum int) {
 	for _, l := range all {
+		prefetch.List(l.frames)
 		for i := range l.frames {
 			l.frames[i].stream.expect()
 			sum += l.frames[i].checks
@@ -96,6 +98,8 @@ func (t *tray) put(f *frame, txs []byte) (first bool) {
 	defer t.mu.Unlock()
 	f.size, first = len(txs), len(t.filled.frames) == 0
 	t.filled.frames, t.filled.txs = append(t.filled.frames, *f), append(t.filled.txs, txs...)
+	prefetch.Room(t.filled.frames, 2)
+	prefetch.Room(t.filled.txs, 512)
 	if f.read < t.oldest() {
 		t.first.Store(int64(f.read) + 1)
 	}

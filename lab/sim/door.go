@@ -42,7 +42,7 @@ func (p *process) openDoor() {
 		Go: func(work func()) { p.after(0, func() { work(); p.door.Flush() }) }}
 	inner.Aside = inner.Go
 	if p.Cramped {
-		inner.Limits = desk.Limits{FirstWindow: deskapi.Credit{Items: 3, Bytes: 600}, Window: deskapi.Credit{Items: 8, Bytes: 1500}, Take: 2, Watches: 4, MailBytes: 1 << 10}
+		inner.Limits = desk.Limits{FirstWindow: deskapi.Credit{Items: 3, Bytes: 600}, Window: deskapi.Credit{Items: 8, Bytes: 1500}, Take: 2, Judge: 2, Watches: 4, MailBytes: 1 << 10}
 	}
 	p.poll = admit.NewPoll(p.Operators, p.operator)
 	if p.Slowness > 0 {

@@ -15,6 +15,8 @@ type Limits struct {
 	FirstWindow, Window deskapi.Credit
 	// Take is about the most items that one Take lists, unless it is zero.
 	Take int
+	// Judge is the most events that are judged at once, so that they stay in the cache, unless it is zero.
+	Judge int
 	// Watches bounds the receipts awaited by the streams that had them admitted, and
 	// again those awaited in any other way.
 	Watches int
@@ -33,6 +35,7 @@ func limitsFor(memory int64) Limits {
 		FirstWindow: deskapi.Credit{Items: 1 << 15, Bytes: 16 << 20},
 		Window:      deskapi.Credit{Items: window >> 14, Bytes: window >> 6},
 		Take:        1 << 14,
+		Judge:       1 << 8,
 		Watches:     int(bytes >> 12),
 		MailBytes:   int(bytes >> 5),
 		PageBytes:   int(bytes >> 7),

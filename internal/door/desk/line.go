@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -75,18 +76,12 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
-	j.judge(now, state, batch)
-	var draft Draft
-	if len(j.frames) > 0 {
-		d.crowding.trading.Store(true)
-		draft = d.config.Backend.Draft(j.frames)
-	}
-	if draft == nil {
-		j.entries = j.entries[:0]
-	}
-	for i := range j.entries {
-		e := &j.entries[i]
-		e.draft, e.stamp = draft, j.stampAt(e.read)
+	j.begin(now, state, batch)
+	rest := *batch
+	for events := range slices.Chunk(batch.Events, cmp.Or(d.config.Limits.Judge, len(batch.Events))) {
+		part, first := cutPart(&rest, events), len(j.entries)
+		j.judge(&part)
+		j.draft(first)
 	}
 	j.out.flush() // before Take can tell the door that these frames are decided
 	late := d.merge.add(&l.queue, j.offset, batch, j.entries, j.spent, &j.out.Delivery)
@@ -94,7 +89,26 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 		l.tell()
 	}
 	d.metrics.late.Add(float64(late))
-	j.finish()
+	j.out.flush()
+	j.entries = empty(j.entries)
+}
+
+// cutPart takes a batch's next events off it, with their items and IDs.
+func cutPart(rest *deskapi.Batch, events []deskapi.Event) deskapi.Batch {
+	var items, ids uint32
+	for i := range events {
+		switch e := &events[i]; e.Kind {
+		case deskapi.Submit:
+			items += e.Count
+		case deskapi.Watch, deskapi.Decline, deskapi.Release:
+			ids += e.Count
+		case deskapi.Follow, deskapi.Drained, deskapi.Closed:
+		}
+	}
+	part := *rest
+	part.Events, part.Items, part.IDs = events, rest.Items[:items], rest.IDs[:ids]
+	rest.Items, rest.IDs = rest.Items[items:], rest.IDs[ids:]
+	return part
 }
 
 // measure takes a batch that came at now, and returns the door's offset.

@@ -150,7 +150,7 @@ func (b *Batch) check() {
 	firstR := len(b.points)
 	prefetch.Room(b.points, len(b.rs))
 	b.points = append(b.points, b.rs...)
-	prefetch.Room(b.waiting[:0], len(b.waiting))
+	prefetch.List(b.waiting)
 	for i := range b.waiting {
 		b.waiting[i].r = int32(firstR + i)
 	}
@@ -232,7 +232,7 @@ func (b *Batch) passes(set []signature) bool {
 
 // weigh sets the terms of a set's sum. It finds b.totals zero, and leaves them so.
 func (b *Batch) weigh(set []signature) {
-	prefetch.Room(set[:0], len(set))
+	prefetch.List(set)
 	b.short, b.long = prefetch.Resize(b.short, len(set)), prefetch.Resize(b.long, min(len(set), len(b.totals))+1)[:0]
 	var base total
 	for i := range set {

@@ -5,30 +5,22 @@ import (
 	"unsafe"
 )
 
-// Bytes fetches all of b.
-func Bytes(b []byte) {
-	if len(b) > 0 {
-		first := uintptr(unsafe.Pointer(&b[0]))
-		lines(first, first+uintptr(len(b))-1)
-	}
-}
-
 // Start fetches the first bytes of a value. Taking the address of one of its fields would wait for it, to check for nil.
 func Start[T any](value *T, size uintptr) {
-	first := uintptr(unsafe.Pointer(value))
-	lines(first, first+max(size, 1)-1)
-}
-
-// Room fetches the place of a list's next elements, as far as it has one. Each store there would otherwise wait for memory in turn.
-func Room[T any](list []T, count int) {
-	if count = min(count, cap(list)-len(list)); count > 0 {
-		Start(&list[:cap(list)][len(list)], uintptr(count)*unsafe.Sizeof(list[0]))
+	if first := uintptr(unsafe.Pointer(value)); size > 0 {
+		lines(first, first+size-1)
 	}
 }
+
+// List fetches all of a list.
+func List[T any](list []T) { Start(unsafe.SliceData(list), uintptr(len(list))*unsafe.Sizeof(list[0])) }
+
+// Room fetches the place of a list's next elements, as far as it has one. Each store there would otherwise wait for memory in turn.
+func Room[T any](list []T, count int) { List(list[len(list):min(len(list)+count, cap(list))]) }
 
 // Resize returns a list of some length, and fetches it. Each element is left from before, or zero.
 func Resize[T any](list []T, length int) []T {
-	list = slices.Grow(list[:0], length)
-	Room(list, length)
-	return list[:length]
+	list = slices.Grow(list[:0], length)[:length]
+	List(list)
+	return list
 }
