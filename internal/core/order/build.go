@@ -11,9 +11,9 @@ import (
 
 // These only trade time and memory. None can affect the output.
 const (
-	// rebuildTiles is the tile comparisons for each live entry after which a rebuild, which costs
-	// about a third of that, is worth trying: it packs thinned leaves, and groups entries by all their stamps.
-	rebuildTiles = 120
+	// rebuildTiles is the comparisons of inner tiles for each live entry after which a rebuild is worth trying: it packs thinned
+	// leaves, and groups entries by all their stamps. Leaves do not count, since a rebuild spares few of those.
+	rebuildTiles = 40
 
 	// usualTiles is the comparisons for each output that do not count towards that.
 	usualTiles = 24
@@ -257,7 +257,7 @@ func (c *cluster) wideLanes(items []int64) (widest, trusted int) {
 	for _, lane := range c.doubted {
 		spread[lane] = -1
 	}
-	rank := c.lanes - 1 - c.lanes/4 + len(c.doubted)
+	rank := min(c.lanes-1-c.lanes/4+len(c.doubted), c.lanes-1)
 	return slices.Index(spread, slices.Max(spread)), slices.Index(spread, c.kernel.Nth(spread, rank))
 }
 

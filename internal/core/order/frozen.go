@@ -3,6 +3,7 @@ package order
 import (
 	"slices"
 
+	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
 )
 
@@ -12,6 +13,7 @@ type Frozen struct {
 	Slots []Slot
 	Refs  []protocol.Ref
 
+	kernel    simd.Kernel
 	debt      Stamp
 	frontiers []Stamp
 	grid      grid          // the tiles that have any
@@ -29,7 +31,7 @@ func (o *Order) Freeze() *Frozen {
 	o.catchUp()
 	z := &Frozen{
 		Slots: make([]Slot, 0, o.pending), Refs: make([]protocol.Ref, 0, o.pending), places: make([]frozenPlace, 0, o.pending),
-		debt: o.valve.debt, frontiers: slices.Clone(o.frontiers), grid: newGrid(o.n, o.grid.scale),
+		kernel: o.kernel, debt: o.valve.debt, frontiers: slices.Clone(o.frontiers), grid: newGrid(o.n, o.grid.scale),
 	}
 	tiles := 0
 	for tile := range o.nursery.wake {

@@ -1,6 +1,10 @@
 package order
 
-import "slices"
+import (
+	"slices"
+
+	"tidewater/internal/core/order/simd"
+)
 
 // grid holds every pending transaction's stamps, as codes, in tiles like the index's leaves. A slot's
 // number is its column. Slots are handed out in order of arrival, so a lane's reports fall in few cache lines.
@@ -85,36 +89,43 @@ func (g *grid) appendStamps(into []Stamp, s Slot) []Stamp {
 	return into
 }
 
-// codeAfter returns that of the next tick, or missingCode for missingCode. It takes no far code.
-func codeAfter(code int32) int32 { return min(code, missingCode-1) + 1 }
-
-// followsIn reports whether a lane lists a transaction one tick after that of the slot before, or lists neither.
-func (g *grid) followsIn(lane int, s Slot) bool {
-	if len(g.far) == 0 {
-		return g.codes[g.cell(s, lane)] == codeAfter(g.codes[g.cell(s-1, lane)])
+// together counts how many of some slots, from the first, a lane lists at consecutive ticks, or else lacks.
+func (g *grid) together(lane int, first Slot, most int) int {
+	if len(g.far) > 0 {
+		at, count := g.stamp(first, lane), 1
+		for count < most && g.stamp(first+Slot(count), lane) == min(at+Stamp(count), Missing) && (at == Missing || at+Stamp(count) < Missing) {
+			count++
+		}
+		return count
 	}
-	at, before := g.stamp(s, lane), g.stamp(s-1, lane)
-	return at == Missing && before == Missing || at != Missing && at == before+1
+	cell := g.cell(first, lane)
+	code := g.codes[cell]
+	step := int32(oneIf(code != missingCode))
+	for count := 1; count < most; count++ {
+		if cell, code = cell+1, code+step; cell%fan == 0 {
+			cell += g.tileCells - fan
+		}
+		if g.codes[cell] != code {
+			return count
+		}
+	}
+	return most
 }
 
-// follows is followsIn for every lane.
-func (g *grid) follows(s Slot) bool {
-	if len(g.far) > 0 {
-		for lane := range g.lanes {
-			if !g.followsIn(lane, s) {
-				return false
-			}
-		}
-		return true
+// following returns the columns of a tile that every lane lists one tick after the slot before, or lacks with it.
+// Only columns that are pending, and come after one that is, have a true answer.
+func (g *grid) following(k simd.Kernel, tile int) (columns uint16) {
+	if len(g.far) == 0 && tile > 0 {
+		return k.Following(g.tile(tile), g.tile(tile-1))
 	}
-	cells := g.column(s)
-	before := g.column(s - 1)[:len(cells)]
-	for cell := 0; cell < len(cells); cell += fan {
-		if cells[cell] != codeAfter(before[cell]) {
-			return false
+	for s := Slot(max(tile*fan, 1)); s < Slot(tile+1)*fan; s++ {
+		lane := 0
+		for lane < g.lanes && g.together(lane, s-1, 2) == 2 {
+			lane++
 		}
+		columns |= uint16(oneIf(lane == g.lanes)) << (s % fan)
 	}
-	return true
+	return columns
 }
 
 // appendTile appends a copy of one of another grid's tiles.

@@ -46,7 +46,7 @@ type index struct {
 	live    int
 
 	freeGroups freeSet
-	searched   int64 // tiles since the last rebuild, beyond usualTiles for each output
+	searched   int64 // inner tiles since the last rebuild, beyond usualTiles for each output
 	cluster    cluster
 }
 

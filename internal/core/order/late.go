@@ -1,6 +1,10 @@
 package order
 
-import "tidewater/internal/core/order/simd"
+import (
+	"math/bits"
+
+	"tidewater/internal/core/order/simd"
+)
 
 // A lateMark has the slots of a band that a lane has listed since they got their entries.
 type lateMark struct {
@@ -18,17 +22,12 @@ func (o *Order) updateEntries() {
 	g, x, writes := &o.grid, &o.index, o.toLeaves[:0]
 	for i, late := range o.late {
 		o.warmLate(o.late[min(i+2, len(o.late)-1)])
-		lane, end := int(late.lane), Slot(0)
-		for s := range slotsOf(int(late.band), late.slots) {
-			if s < end || o.bandOf(s).entered&bitOf(s) == 0 {
-				continue
-			}
-			e := &o.entries[o.entryOf(s)]
-			for end = e.head + 1; end < e.head+Slot(e.length); end++ {
-				if !g.followsIn(lane, end) {
-					o.shorten(e, int(end-e.head))
-					break
-				}
+		lane, first := int(late.lane), Slot(late.band)*bandSlots
+		for slots := late.slots & o.bands[late.band].entered; slots != 0; {
+			e := &o.entries[o.entryOf(first+Slot(bits.TrailingZeros64(slots)))]
+			slots &^= 1<<(e.head+Slot(e.length)-first) - 1
+			if together := g.together(lane, e.head, int(e.length)); together < int(e.length) {
+				o.shorten(e, together)
 			}
 			o.freeRow(e)
 			leaf, code := e.column>>4, g.codes[g.cell(e.head, lane)]

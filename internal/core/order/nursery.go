@@ -49,26 +49,30 @@ func (o *Order) ripen(until Stamp) {
 		if o.kernel.Scan(&ripe, codes, 1, v.query, 3*o.f); waiting&^ripe[0] != 0 {
 			_, v.wake[tile] = reachedAmong(v.low.Of(o.kernel, codes), reached)
 		}
-		for columns := ripe[0] & waiting; columns != 0; columns &= columns - 1 {
-			last = o.enter(Slot(int(tile)*fan+bits.TrailingZeros16(columns)), last)
+		if columns := ripe[0] & waiting; columns != 0 {
+			last = o.enter(int(tile), columns, last)
 		}
 	}
 }
 
-// enter adds a transaction to the last fresh entry if it continues that, and otherwise to a new one. It returns the entry.
-func (o *Order) enter(s Slot, last *entry) *entry {
-	b, bit := o.bandOf(s), bitOf(s)
-	owed := b.owed&bit != 0
-	b.waiting, b.entered, b.owed = b.waiting&^bit, b.entered|bit, b.owed&^bit
-	if last != nil && last.head+Slot(last.length) == s && last.length < maxRun && last.owed == owed && o.grid.follows(s) {
-		o.ranks[s], last.length, o.owed = last.length, last.length+1, o.owed-oneIf(owed)
-		return last
+// enter adds some of a tile's transactions to the last fresh entry while they continue that, and the rest to new ones. It returns the last.
+func (o *Order) enter(tile int, columns uint16, last *entry) *entry {
+	b, slots := &o.bands[tile/bandTiles], uint64(columns)<<(tile%bandTiles*fan)
+	following, owing := o.grid.following(o.kernel, tile), tileOf(b.owed, tile)
+	b.waiting, b.entered, b.owed = b.waiting&^slots, b.entered|slots, b.owed&^slots
+	for ; columns != 0; columns &= columns - 1 {
+		i := bits.TrailingZeros16(columns) % fan
+		s, owed := Slot(tile*fan+i), owing>>i&1 != 0
+		if following>>i&1 != 0 && last != nil && last.head+Slot(last.length) == s && last.length < maxRun && last.owed == owed {
+			o.ranks[s], last.length, o.owed = last.length, last.length+1, o.owed-oneIf(owed)
+			continue
+		}
+		last = &o.entries[s]
+		last.key, last.row, last.column, last.head, last.length = Missing, nowhere, nowhere, s, 1
+		last.owed, last.far, last.unready, last.risen = owed, o.grid.hasFar(s), false, false
+		o.ranks[s], o.fresh = 0, append(o.fresh, entryID(s))
 	}
-	e := &o.entries[s]
-	e.key, e.row, e.column, e.head, e.length = Missing, nowhere, nowhere, s, 1
-	e.owed, e.far, e.unready, e.risen = owed, o.grid.hasFar(s), false, false
-	o.ranks[s], o.fresh = 0, append(o.fresh, entryID(s))
-	return e
+	return last
 }
 
 // shorten leaves an entry with its first keep members, and returns the rest to the nursery.

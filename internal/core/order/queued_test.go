@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"tidewater/internal/knownbug"
 )
 
 // queued is traffic on some connections, each of which waits in its own queue at each operator.
@@ -85,16 +83,8 @@ func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
 		for _, uncapped := range []bool{true, false} {
 			q := queued{rate: 40_000, dead: 8, lost: 0.3, length: 1000 * ms, most: most, block: 500 * ms, uncapped: uncapped}
 			stats := q.play(q.lanes()).Stats()
-			var seen error
-			if stats.Passed > 60*stats.Output {
-				seen = fmt.Errorf("%+v: searches met %d entries for each output", q, stats.Passed/stats.Output)
-			}
-			known := !uncapped && most > 1000*ms // a capped floor hides fewer of those edges
-			if stats.Output < 10_000 || !known && seen != nil || stats.Passed > 300*stats.Output {
+			if stats.Output < 10_000 || stats.Passed > 60*stats.Output {
 				t.Errorf("%+v: searches met %d entries for %d outputs", q, stats.Passed, stats.Output)
-			}
-			if known {
-				knownbug.Always(t, seen)
 			}
 		}
 	}

@@ -164,10 +164,12 @@ func (s *searcher) narrow(query []int32, most int, hits *[fan]uint16, depth, fir
 		return 0
 	}
 	var passed [fan]uint16
-	which = s.scanWith(query, most, &passed, depth, first, which)
+	s.scanWith(query, most, &passed, depth, first, which)
 	for left := which; left != 0; left &= left - 1 {
-		i := bits.TrailingZeros16(left)
-		hits[i] &= passed[i]
+		i := bits.TrailingZeros16(left) % fan
+		if hits[i] &= passed[i]; hits[i] == 0 {
+			which &^= 1 << i
+		}
 	}
 	return which
 }
@@ -175,6 +177,6 @@ func (s *searcher) narrow(query []int32, most int, hits *[fan]uint16, depth, fir
 func (s *searcher) scanWith(query []int32, most int, hits *[fan]uint16, depth, first int, which uint16) uint16 {
 	x := &s.o.index
 	count := bits.OnesCount16(which)
-	s.tiles, x.searched = s.tiles+uint64(count), x.searched+int64(count)
+	s.tiles, x.searched = s.tiles+uint64(count), x.searched+int64(count*oneIf(depth > 0))
 	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.tileCells:], which, query, most)
 }

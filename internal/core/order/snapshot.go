@@ -103,13 +103,16 @@ func (z *Frozen) warm(next []keyed) {
 // lists them, their lengths by head, and the transactions that no lane lists.
 func (z *Frozen) sorted() (lanes [][]keyed, lengths []uint8, unlisted []protocol.Ref) {
 	lanes, lengths = make([][]keyed, len(z.frontiers)), make([]uint8, len(z.places))
-	head := 0
+	head, following := 0, make([]uint16, len(z.grid.codes)/z.grid.tileCells)
+	for tile := range following {
+		following[tile] = z.grid.following(z.kernel, tile)
+	}
 	for i, place := range z.places {
 		column := place.column
 		switch length := lengths[head]; {
 		case z.Listers(i) == 0:
 			unlisted = append(unlisted, z.Refs[i])
-		case length > 0 && length < maxRun && z.places[head].column+Slot(length) == column && z.places[head].owed == place.owed && z.grid.follows(column):
+		case length > 0 && length < maxRun && z.places[head].column+Slot(length) == column && z.places[head].owed == place.owed && following[column/fan]>>(column%fan)&1 != 0:
 			lengths[head]++
 		default:
 			lane := 0

@@ -10,20 +10,20 @@ import (
 // These only trade time. None can affect the output.
 const (
 	// A lane is wild on a pair if its gap differs from the median gap by wildFactor times as much as
-	// all but f do, and by wildMargin more.
+	// most do, and by wildMargin more.
 	wildFactor = 4
-	wildMargin = 2 * protocol.Millisecond
+	wildMargin = 20 * protocol.Millisecond
 
 	trustMemory = 512  // pairs
 	doubtShare  = 0.02 // of pairs on which a doubted lane is wild
 )
 
 // trust notices lanes whose stamps say little about the others', such as those of a liar who
-// scrambles. An index that grouped entries by those would prune next to nothing. A doubted lane
+// scrambles, or of a machine that has fallen behind. An index that grouped entries by those would prune next to nothing. A doubted lane
 // counts for as much as any other: doubt only shapes the index.
 type trust struct {
 	wild    []float32 // by lane: a moving share of the sampled pairs
-	doubted []int     // at most f lanes
+	doubted []int     // at most 2f lanes
 	gaps    []Stamp
 }
 
@@ -40,7 +40,7 @@ func (o *Order) judgeLanes(first, second []Stamp) {
 	for lane, gap := range t.gaps {
 		t.gaps[lane] = max(gap-median, median-gap)
 	}
-	usual := o.searcher.nth(t.gaps, 3*o.f)
+	usual := o.searcher.nth(t.gaps, 2*o.f)
 	for lane, gap := range t.gaps {
 		if t.wild[lane] *= 1 - 1.0/trustMemory; (gap-wildMargin/2)/wildFactor > usual {
 			t.wild[lane] += 1.0 / trustMemory
@@ -57,5 +57,5 @@ func (t *trust) review(f int) {
 		}
 	}
 	slices.SortFunc(t.doubted, func(a, b int) int { return cmp.Compare(t.wild[b], t.wild[a]) })
-	t.doubted = t.doubted[:min(f, len(t.doubted))]
+	t.doubted = t.doubted[:min(2*f, len(t.doubted))]
 }

@@ -8,7 +8,7 @@ import (
 // tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
 // inputs take the paths of large ones.
 type tuning struct {
-	firstSuspects int32 // kept from a first search; four times more from each further one
+	firstSuspects int32 // kept from a first search of a shortlist; eight times more from each further one
 	mostVisits    int   // kept from one root to the next
 	wideFinds     int   // after which searchLastRungs gives up
 	fewColumns    int   // of a leaf in a shortlist, which are judged one by one
@@ -20,7 +20,7 @@ type tuning struct {
 	cellShift  uint   // a cell of the sieve is at least 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 48, longestSifted: 256, fewColumns: 4, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, longestList: 128, longestSifted: 256, fewColumns: 2, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -69,7 +69,11 @@ func (o *Order) forgetVisits() {
 // findSuspects searches for the blockers of a visit's entry.
 func (s *searcher) findSuspects(v *visit) {
 	o := s.o
-	v.limit, v.cutoff, v.unready = max(o.tuning.firstSuspects, 4*v.limit), Missing, false
+	first := o.tuning.firstSuspects
+	if s.aimAtVisit(v); v.shortlist.state != listed { // the sooner it has a cutoff, the more a search leaves out
+		first = max(1, first/8)
+	}
+	v.limit, v.cutoff, v.unready = max(first, 8*v.limit), Missing, false
 	start := len(s.suspects)
 	trim := func() {
 		found := s.suspects[start:]
@@ -81,7 +85,6 @@ func (s *searcher) findSuspects(v *visit) {
 		}
 		s.suspects = s.suspects[:start+len(found)]
 	}
-	s.aimAtVisit(v)
 	// The last member of a run trails its blockers by more than the head does.
 	slack := Stamp(o.entries[v.id].length - 1)
 	sure := v.shortlist.state == listed && (slack == 0 || o.valve.floor == 0)

@@ -33,6 +33,18 @@ func (k Kernel) Minima(column, tile []int32) {
 	minimaAVX2(&column[0], &tile[0], len(tile)/Columns)
 }
 
+// Following returns the columns of a tile whose code in every lane is one above that of the column before, or
+// like that the highest. The first column comes after the last of another tile.
+func (k Kernel) Following(tile, before []int32) uint16 {
+	if _ = before[len(tile)-1]; k == Portable {
+		return followingPortable(tile, before)
+	}
+	return followingAVX2(&tile[0], &before[0], len(tile)/Columns)
+}
+
+//go:noescape
+func followingAVX2(tile, before *int32, lanes int) uint16
+
 func (k Kernel) exchange(rows [][Columns]int32, network []exchange) {
 	switch k {
 	case AVX512:

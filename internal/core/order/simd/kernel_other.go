@@ -13,6 +13,8 @@ func (Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []i
 
 func (Kernel) Minima(column, tile []int32) { minimaPortable(column, tile) }
 
+func (Kernel) Following(tile, before []int32) uint16 { return followingPortable(tile, before) }
+
 func (Kernel) exchange(rows [][Columns]int32, network []exchange) { exchangePortable(rows, network) }
 
 func (Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {

@@ -107,6 +107,20 @@ func minimaPortable(column, tile []int32) {
 	}
 }
 
+func followingPortable(tile, before []int32) uint16 {
+	columns := uint16(1<<Columns - 1)
+	for row := 0; row < len(tile) && columns != 0; row += Columns {
+		last := before[row+Columns-1]
+		for column, code := range tile[row : row+Columns] {
+			if code != min(last, math.MaxInt32-1)+1 {
+				columns &^= 1 << column
+			}
+			last = code
+		}
+	}
+	return columns
+}
+
 func nthPortable(row []protocol.Stamp, k int) protocol.Stamp {
 	var buffer [32]protocol.Stamp
 	sorted := append(buffer[:0], row...)

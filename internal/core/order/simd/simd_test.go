@@ -194,3 +194,32 @@ func TestOffsets(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryKernelFindsTheColumnsThatFollow(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		lanes, want := 4*(1+r.IntN(8))+1, uint16(r.Uint32())
+		before, tile := make([]int32, lanes*Columns), make([]int32, lanes*Columns)
+		breaker := r.IntN(lanes)
+		for lane := range lanes {
+			code := []int32{math.MaxInt32, r.Int32N(1000) - 500}[r.IntN(2)]
+			before[lane*Columns+Columns-1] = code
+			for column := range Columns {
+				switch breaks := lane == breaker && want>>column&1 == 0; {
+				case breaks && code == math.MaxInt32:
+					code = r.Int32N(1000)
+				case breaks:
+					code = []int32{math.MaxInt32, code, code + 2}[r.IntN(3)]
+				case code != math.MaxInt32:
+					code++
+				}
+				tile[lane*Columns+column] = code
+			}
+		}
+		for k := range Best() + 1 {
+			if got := k.Following(tile, before); got != want {
+				t.Fatalf("%v gives %016b, want %016b", k, got, want)
+			}
+		}
+	}
+}
