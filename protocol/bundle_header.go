@@ -110,7 +110,7 @@ func (id ID) InBundle() bool { return id[0]&formatBit != 0 }
 // Expiry wherever id may be InBundle: Expiry reads the format bit as part of
 // the time, and is then thousands of years too late.
 func (id ID) UnitExpiry() Stamp {
-	return id.Expiry() - Stamp(id[0]&formatBit)<<(8*(expirySize-1))*Millisecond
+	return Stamp(binary.BigEndian.Uint64(id[:])&^(formatBit<<56)>>(64-8*expirySize)) * Millisecond
 }
 
 // Call returns the ID of a call of the bundle that id names. The index must be below MaxBundleCalls.

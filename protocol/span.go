@@ -181,10 +181,10 @@ func (s *Span) prove(proof []Hash, low, high uint64, positions []uint64) []Hash 
 
 // ProveRange is Prove for the positions [from, to).
 func (s *Span) ProveRange(from, to uint64) []Hash {
-	if from >= to {
+	if from >= to || from == 0 && to >= s.size {
 		return nil
 	}
-	return s.proveRange(nil, 0, s.size, from, to)
+	return s.proveRange(make([]Hash, 0, bits.Len64(s.size)), 0, s.size, from, to)
 }
 
 func (s *Span) proveRange(proof []Hash, low, high, from, to uint64) []Hash {

@@ -37,11 +37,6 @@ type place struct {
 	bucket      uint64
 }
 
-// unitExpiry is protocol.ID's method, without the copy of the name that a call would make.
-func unitExpiry(name *protocol.Ref) protocol.Stamp {
-	return protocol.Stamp(binary.BigEndian.Uint64(name[:])<<1>>17) * protocol.Millisecond
-}
-
 // isZero makes no call, unlike a comparison of arrays.
 func isZero(name *protocol.Ref) bool {
 	le := binary.LittleEndian

@@ -47,7 +47,7 @@ func (s *sight) read(naming Naming) {
 	s.lookup.set(&s.tx.Ref) // which is its ID
 	// The header ends with the predecessor's ID, and After would copy that.
 	after := (*protocol.Ref)(s.header[len(s.header)-len(protocol.ID{}):])
-	s.expiry, s.calls, s.linked = unitExpiry(s.name), uint16(s.header.CallCount()), !isZero(after)
+	s.expiry, s.calls, s.linked = protocol.ID(*s.name).UnitExpiry(), uint16(s.header.CallCount()), !isZero(after)
 	if s.linked {
 		s.after.set(after)
 	}

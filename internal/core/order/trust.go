@@ -10,16 +10,19 @@ import (
 // These only trade time. None can affect the output.
 const (
 	// A lane is wild on a pair if its gap differs from the median gap by wildFactor times as much as
-	// most do, and by wildMargin more.
+	// all but f do, and by wildMargin more.
 	wildFactor = 4
-	wildMargin = 20 * protocol.Millisecond
+	wildMargin = 2 * protocol.Millisecond
+	// More than f may be wild, if they differ from most by more than distance can explain.
+	worldWide = 120 * protocol.Millisecond
 
 	trustMemory = 512  // pairs
 	doubtShare  = 0.02 // of pairs on which a doubted lane is wild
 )
 
 // trust notices lanes whose stamps say little about the others', such as those of a liar who
-// scrambles, or of a machine that has fallen behind. An index that grouped entries by those would prune next to nothing. A doubted lane
+// scrambles, or of a machine that has fallen behind.
+// An index that grouped entries by those would prune next to nothing. A doubted lane
 // counts for as much as any other: doubt only shapes the index.
 type trust struct {
 	wild    []float32 // by lane: a moving share of the sampled pairs
@@ -40,7 +43,7 @@ func (o *Order) judgeLanes(first, second []Stamp) {
 	for lane, gap := range t.gaps {
 		t.gaps[lane] = max(gap-median, median-gap)
 	}
-	usual := o.searcher.nth(t.gaps, 2*o.f)
+	usual := min(o.searcher.nth(t.gaps, 3*o.f), o.searcher.nth(t.gaps, 2*o.f)+worldWide/2/wildFactor)
 	for lane, gap := range t.gaps {
 		if t.wild[lane] *= 1 - 1.0/trustMemory; (gap-wildMargin/2)/wildFactor > usual {
 			t.wild[lane] += 1.0 / trustMemory

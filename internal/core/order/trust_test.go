@@ -7,7 +7,7 @@ import (
 )
 
 func TestOnlyLanesThatScrambleAreDoubted(t *testing.T) {
-	for _, liars := range [][]int{nil, {4}, {0, 1, 7, 8, 20}} {
+	for _, liars := range [][]int{nil, {4}, {0, 1, 7, 8, 20}, {0, 1, 2, 5, 7, 8, 13, 20}} {
 		r := rand.New(rand.NewPCG(1, 2))
 		var sites [4][]Stamp
 		for site := range sites {
@@ -18,7 +18,7 @@ func TestOnlyLanesThatScrambleAreDoubted(t *testing.T) {
 			delays := pick(r, sites[:]...)
 			w.stamps[tx] = row(21, func(lane int) Stamp {
 				if slices.Contains(liars, lane) {
-					return Stamp(tx)*ms/5 + below(r, 400*ms)
+					return Stamp(tx)*ms/5 + below(r, 400*ms*Stamp(1+len(liars)/6))
 				}
 				return Stamp(tx)*ms/5 + 100*ms + delays[lane] + below(r, 2*ms)
 			})
