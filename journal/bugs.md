@@ -121,6 +121,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Readers of a retired epoch hung on a slow line, and at an archive with a gap](bug-path-to-the-seam-hung-readers.md)
 - [A cancel cut its maker's healthy connections on a thin line](bug-cancel-cuts-a-thin-line.md)
 - [A static link undid the signal mask that a program's constructor had set](bug-static-link-undid-a-programs-mask.md)
+- [A call that was sent again held all later receipts for a round trip](bug-a-resent-call-held-later-receipts.md)
 
 ## Overload and admission
 

@@ -133,7 +133,7 @@ func (s *Sender) holdBack(f *Flight, now time.Time) {
 
 // full reports whether so many more calls and bytes would be over the limits.
 func (s *Sender) full(calls, bytes int) bool {
-	return s.open+len(s.unmarked)+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+s.lines.bytes+bytes > maxQueueBytes
+	return s.open+s.unmarked.count()+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+s.lines.bytes+bytes > maxQueueBytes
 }
 
 func (f *Flight) begin(now time.Time, clock protocol.Stamp) {

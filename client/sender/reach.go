@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -34,6 +35,12 @@ type unmarked struct {
 	audience
 	twin *unmarked // an older one in Sender.marking with the same ID
 }
+
+// waitingMarks are the receipts that have not been passed on, oldest first. A repeat's receipt comes long
+// before its copies can be confirmed, and is out of turn anyway, so those have a queue of their own.
+type waitingMarks struct{ fresh, repeats []*unmarked }
+
+func (w *waitingMarks) count() int { return len(w.fresh) + len(w.repeats) }
 
 // forAll reports whether its caller meant f to go straight to every operator.
 func (f *Flight) forAll() bool {
@@ -95,6 +102,24 @@ func (it *item) noteReach(l *link) {
 	}
 }
 
+// shareReach gives each open item of an ID the operators that any of them has reached.
+// Otherwise a call that was sent again just before its receipt would hold that, and all later ones, for a round trip.
+func (s *Sender) shareReach(newest *item) {
+	if newest.twin == nil {
+		return
+	}
+	var hearers set
+	for it := newest; it != nil; it = it.twin {
+		for _, l := range s.links {
+			it.noteReach(l)
+		}
+		hearers = hearers.with(it.hearers)
+	}
+	for it := newest; it != nil; it = it.twin {
+		it.hearers = hearers
+	}
+}
+
 // onLate takes the IDs that a node has read after their expiry. It refuses them only once the feed has passed that.
 func (s *Sender) onLate(l *link, ids []protocol.ID) {
 	for _, id := range ids {
@@ -126,13 +151,16 @@ func (s *Sender) endWithReceipt(it, sent *item, outcome Outcome, a audience, now
 	a.sure = a.sure.without(sent.missers).with(it.hearers).with(sent.hearers)
 	a.unsure = a.unsure.without(sent.missers).without(a.sure)
 	u := unmarked{item: it, sent: sent, outcome: outcome, since: now, audience: a}
-	known := s.mark(&u)
-	if known && len(s.unmarked) == 0 {
+	known, queue := s.mark(&u), &s.unmarked.fresh
+	if s.orderedBefore(it.flight, &outcome.Entry) {
+		queue = &s.unmarked.repeats
+	}
+	if known && len(*queue) == 0 {
 		s.ended.add(it, u.outcome)
 		return
 	}
 	queued := new(u)
-	s.unmarked = append(s.unmarked, queued)
+	*queue = append(*queue, queued)
 	if known {
 		return
 	}
@@ -161,8 +189,13 @@ func (u *unmarked) decide(l *link) {
 
 // settleMarks passes on the receipts whose audiences have answered, or are late.
 func (s *Sender) settleMarks(now time.Time) {
-	for ; len(s.unmarked) > 0; s.unmarked[0], s.unmarked = nil, s.unmarked[1:] {
-		u := s.unmarked[0]
+	s.unmarked = waitingMarks{s.settleQueue(s.unmarked.fresh, now), s.settleQueue(s.unmarked.repeats, now)}
+}
+
+// settleQueue returns those that still wait.
+func (s *Sender) settleQueue(queue []*unmarked, now time.Time) []*unmarked {
+	for ; len(queue) > 0; queue[0], queue = nil, queue[1:] {
+		u := queue[0]
 		for _, l := range s.links {
 			switch {
 			case !u.unsure.has(l.number):
@@ -174,7 +207,7 @@ func (s *Sender) settleMarks(now time.Time) {
 			}
 		}
 		if !s.mark(u) {
-			return
+			break
 		}
 		u.unsure = set{}
 		if s.marking[u.item.id] == u {
@@ -182,6 +215,7 @@ func (s *Sender) settleMarks(now time.Time) {
 		}
 		s.ended.add(u.item, u.outcome)
 	}
+	return queue
 }
 
 func (s *Sender) onTally(l *link, tally *protocol.Tally, now time.Time) {
@@ -191,7 +225,7 @@ func (s *Sender) onTally(l *link, tally *protocol.Tally, now time.Time) {
 
 // endTallies is for a connection that has ended. The next counts from zero.
 func (s *Sender) endTallies(l *link) {
-	for _, u := range s.unmarked {
+	for _, u := range slices.Concat(s.unmarked.fresh, s.unmarked.repeats) {
 		u.decide(l)
 	}
 	l.tallies = tallies{}

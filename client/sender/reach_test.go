@@ -249,3 +249,43 @@ func TestNodesThatRefuseACancelMissOneThatWaitsBehindIt(t *testing.T) {
 		t.Errorf("they ended as %+v", v.outcomes)
 	}
 }
+
+func TestACallThatIsSentAgainJustBeforeItsReceiptHoldsNoReceipt(t *testing.T) {
+	for confirmers, marked := range map[int]bool{3: true, 4: false} {
+		s := newStage(t, 5, Config{})
+		calls := s.calls(2, 1)
+		s.start(calls...)
+		s.readAll()
+		for node := range confirmers {
+			s.confirm(node)
+		}
+		s.start(calls[0])
+		s.readAll()
+		got := append(s.receipt(calls[0]), s.receipt(calls[1])...)
+		if marked {
+			s.Sweep(s.now.Add(moveAfter + SweepEvery))
+			got = append(got, s.Ended().outcomes...)
+		}
+		if len(got) != 3 || slices.ContainsFunc(got, func(o Outcome) bool { return o.Err != nil || o.ReachedTooFew != marked }) {
+			t.Errorf("with %d confirmations of the first copies, they ended as %+v", confirmers, got)
+		}
+	}
+}
+
+func TestARepeatThatAwaitsItsMarkHoldsNoOtherReceipt(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	calls := s.calls(2, 1)
+	s.start(calls[0])
+	s.pass(SweepEvery)
+	s.start(calls[1])
+	s.readAll()
+	old := protocol.Entry{ID: calls[1].IDs[0], Time: s.Clock(s.now) - protocol.Second}
+	s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{old}}}, s.now)
+	if got := s.receipt(calls[0]); len(got) != 1 || got[0].Entry.ID != calls[0].IDs[0] || s.Pending() != 1 {
+		t.Fatalf("they ended as %+v", got)
+	}
+	s.Sweep(s.now.Add(moveAfter + SweepEvery))
+	if got := s.Ended().outcomes; len(got) != 1 || !got[0].ReachedTooFew || s.Pending() != 0 {
+		t.Errorf("the repeat, which nobody confirmed, ended as %+v", got)
+	}
+}

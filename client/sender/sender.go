@@ -13,6 +13,7 @@ package sender
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -80,7 +81,7 @@ type Sender struct {
 	callerless int                   // those of them that nobody waits for
 	lines      lines
 	backlog    backlog
-	unmarked   []*unmarked               // oldest first; MaxPending counts them
+	unmarked   waitingMarks              // MaxPending counts them
 	marking    map[protocol.ID]*unmarked // the newest of each ID whose mark was unknown
 	ended      Reports
 	heldBack   int       // how many outcomes in ended are of calls that Start held back
@@ -127,7 +128,7 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 
 // Pending returns how many transactions await an outcome. Transactions that
 // were held back count until the next call of Ended.
-func (s *Sender) Pending() int { return s.open - s.callerless + len(s.unmarked) + s.heldBack }
+func (s *Sender) Pending() int { return s.open - s.callerless + s.unmarked.count() + s.heldBack }
 
 // Ended hands over the outcomes that have come about since it was last called.
 func (s *Sender) Ended() Reports {
@@ -138,10 +139,10 @@ func (s *Sender) Ended() Reports {
 
 // Abandon ends every open transaction with err. For a bundle or an awaited ID, that is the cause of an UnknownError, or of ErrNotSent.
 func (s *Sender) Abandon(err error) {
-	for _, u := range s.unmarked {
+	for _, u := range slices.Concat(s.unmarked.fresh, s.unmarked.repeats) {
 		s.ended.add(u.item, u.outcome)
 	}
-	s.unmarked = nil
+	s.unmarked = waitingMarks{}
 	clear(s.marking)
 	s.abandonLines(err)
 	for s.queue.oldest != nil {

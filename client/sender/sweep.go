@@ -34,7 +34,7 @@ func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWatches(now)
 	q, more := &s.queue, s.settleDoubts(now)
 	s.settleMarks(now)
-	more = s.sweepSequels(now) || more || len(s.unmarked) > 0
+	more = s.sweepSequels(now) || more || s.unmarked.count() > 0
 	more = s.sweepLines(now) || more
 	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}

@@ -98,7 +98,9 @@ interface Unmarked {
 
 /** Passes receipts on in the order in which they came, each once its mark is known. The twin of client/sender/reach.go. */
 export class Marks {
-  readonly #waiting = new Set<Unmarked>();
+  readonly #fresh = new Set<Unmarked>();
+  /** Their receipts come long before their copies can be confirmed, and are out of turn anyway. */
+  readonly #repeats = new Set<Unmarked>();
   /** A refusal can come after the receipt. */
   readonly #byId = new Map<string, Reach>();
   #beat = 0;
@@ -107,7 +109,7 @@ export class Marks {
   constructor(private readonly nodes: Nodes) {}
 
   get size(): number {
-    return this.#waiting.size;
+    return this.#fresh.size + this.#repeats.size;
   }
 
   /** The receipt of a `repeat` is of an earlier sending, and may come before all the copies are written. */
@@ -115,9 +117,10 @@ export class Marks {
     const { relayed, links, faulty } = this.nodes, { sure, unsure } = reach.audience();
     const needed = relayed ? 0 : links.length - faulty - (repeat ? reach.unwritten(links) : 0);
     if (sure.size < needed) for (const [link, { number }] of unsure) link.askForTally(number);
-    this.#waiting.add({ id, reach, beat: this.#beat, needed, deliver });
+    const queue = repeat ? this.#repeats : this.#fresh;
+    queue.add({ id, reach, beat: this.#beat, needed, deliver });
     this.#byId.set(id, reach);
-    if (this.#waiting.size === 1) this.settle();
+    if (queue.size === 1) this.settle();
   }
 
   reachOf(id: string): Reach | undefined {
@@ -126,15 +129,18 @@ export class Marks {
 
   /** Passes on the receipts whose operators have answered, or are late. */
   settle(): void {
-    for (const receipt of this.#waiting) {
-      const tooFew = this.#judge(receipt);
-      if (tooFew === undefined) {
-        this.#timer ??= setInterval(() => { this.#beat++; this.settle(); }, BEAT_MS);
-        return;
+    for (const queue of [this.#fresh, this.#repeats]) {
+      for (const receipt of queue) {
+        const tooFew = this.#judge(receipt);
+        if (tooFew === undefined) break;
+        queue.delete(receipt);
+        if (this.#byId.get(receipt.id) === receipt.reach) this.#byId.delete(receipt.id);
+        receipt.deliver(tooFew);
       }
-      this.#waiting.delete(receipt);
-      if (this.#byId.get(receipt.id) === receipt.reach) this.#byId.delete(receipt.id);
-      receipt.deliver(tooFew);
+    }
+    if (this.size > 0) {
+      this.#timer ??= setInterval(() => { this.#beat++; this.settle(); }, BEAT_MS);
+      return;
     }
     clearInterval(this.#timer);
     this.#timer = undefined;

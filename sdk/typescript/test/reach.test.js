@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
+import { Marks, Reach } from "../dist/reach.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
 const SUBMIT = 1, SUBMIT_BUNDLE = 5, ADVICE = 135, TALLY = 144, BUSY = 8;
@@ -80,4 +81,19 @@ test("operators that read a call too late are not reached", { timeout: HANG_MS }
   const late = Buffer.from(`9100000001${transaction.id}`, "hex");
   for (const proxy of proxies.slice(3)) proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && reply(late), [frame]);
   assert.equal((await client.submit(transaction)).reachedTooFew, true);
+});
+
+test("a repeat that awaits its mark holds no other receipt", () => {
+  const links = Array.from({ length: 5 }, () => ({ connection: { tally: { offered: true, counted: 1 } }, confirmMs: 300, askForTally() {} }));
+  const marks = new Marks({ links, faulty: 1 }), told = [];
+  for (const [id, number] of [["repeat", 2], ["fresh", 1]]) {
+    const reach = new Reach();
+    for (const link of links) reach.add({ link, tally: link.connection.tally, number });
+    marks.add(id, reach, id === "repeat", (tooFew) => told.push([id, tooFew]));
+  }
+  const atOnce = [...told];
+  for (const link of links) link.connection.tally.counted = 2;
+  marks.settle();
+  assert.deepEqual(atOnce, [["fresh", false]]);
+  assert.deepEqual(told, [["fresh", false], ["repeat", false]]);
 });
