@@ -34,3 +34,9 @@ In [`solo` at 400,000](direct-writes.md#result) with 8 GiB, the core's resident 
 On 21 machines with 8 GiB, an operator now had 2.7 GiB at the step and 3.7 at its end, and touching took 4% of its processor time in the step. The new network held back no call in its first seconds, though admission had changed too. The room ahead was then at most four times what is alive, which fell short of the step, so it is now six.
 
 A flooded core with a `memory` of 256 MiB then reached 278 to 300. I blamed the touching, whose margin came to 248 MiB that the runtime's limit does not count, and bounded it at 160 MiB under three quarters of `memory`. That was needed, and cured nothing. A profile showed 23 MiB in which admission read a whole block's bodies, and 13 MiB of the log's spare chunks. Bodies now come 256 KiB at a time, and the ring counts what is unsynced. It still reached 267 to 299, since the new admission let in twice as much and bodies alone took 137 MiB. Its bound by memory now leaves out 64 MiB that does not shrink with the setting, and six runs reached 222 to 230.
+
+## Room for the retail burst
+
+The room was sized for the makers' burst, at 3.4 GiB of 8. With half of the calls from retail, 2.1 to 2.8 GB are alive, so the heap grew by 1 to 2 GB in the step. Touching that took 6 to 8% of an operator's processor time in the step's first seconds, and 14% in a run with five dead. That is half a core, just when slow machines have none.
+
+The room for a burst is now 5 GiB of heap, within three quarters of `memory`. **It costs** resident memory: an idle operator with 8 GiB holds 5.7 GiB, and held 3.4. One with the default of 4 GiB is unchanged. Three tests that pinned the old size now pin the new one.

@@ -5,8 +5,8 @@ import "time"
 const (
 	// A heap with over busyHeap in use is given room for a burst.
 	busyHeap = 200 << 20
-	// burstHeap is the goal that carries a burst of 400,000 tx/s. A process with much memory takes up to half of its most.
-	burstHeap = 2560 << 20
+	// burstHeap is the goal that carries a burst of 400,000 tx/s, half of them sent singly. A process with much memory takes up to half of its most.
+	burstHeap = 5120 << 20
 	// lead is touched beyond the goal, for what is allocated until the next goal is known.
 	lead = 32 << 20
 	// faultStep is how much memory is touched at a time: one huge page, since the kernel holds a lock meanwhile.

@@ -9,7 +9,7 @@ const mib = 1 << 20
 
 func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 	for _, c := range []struct{ live, most, goal uint64 }{
-		{50, 3400, 100}, {400, 3400, 2400}, {900, 3400, 2560}, {1600, 3400, 2993}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {2000, 12288, 6144},
+		{50, 3400, 100}, {400, 3400, 2400}, {900, 3400, 2993}, {900, 8000, 5120}, {1600, 3400, 2993}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {2000, 12288, 6144},
 	} {
 		r := room{most: c.most * mib, stride: 1}
 		r.look(c.live*mib, 0)
@@ -71,15 +71,15 @@ func TestAFloodOfOtherFramesThanTransactionsDoesNotMakeTheHeapBusy(t *testing.T)
 
 func TestABurstFindsItsRoomTouched(t *testing.T) {
 	r := room{most: 6144 * mib}
-	r.look(600*mib, 0)
+	r.look(1000*mib, 0)
 	r.touched = r.wanted()
-	if r.look(1800*mib, 0); r.touched < r.needed() || r.touched > 3500*mib {
+	if r.look(2800*mib, 0); r.touched < r.needed() || r.touched > 5800*mib {
 		t.Errorf("a burst finds %d MiB touched, and needs %d", r.touched/mib, r.needed()/mib)
 	}
 }
 
 func TestAnEagerHeapIsMadeReadyForABurstByIdleCores(t *testing.T) {
-	for most, want := range map[uint64]uint64{3400: 2912, 5984: 3398, 48000: 6144} {
+	for most, want := range map[uint64]uint64{3400: 3400, 5984: 5792, 48000: 6144} {
 		r := room{most: most * mib, eager: true, quiet: true, stride: 1}
 		r.look(50*mib, 0)
 		r.touched = r.needed()
