@@ -15,6 +15,8 @@ type entry struct {
 	*Block
 	heardAt time.Duration // when it came from its leader, or zero once the next view has ended
 	hash    protocol.Hash
+	// watermark is the block's, which each tick asks of many.
+	watermark protocol.Stamp
 
 	verdict   Verdict // Wait until the host has decided
 	certified bool    // it or a descendant has a certificate
@@ -29,8 +31,10 @@ type entry struct {
 }
 
 func newEntry(b *Block, hash protocol.Hash) *entry {
-	return &entry{Block: b, hash: hash, verdict: Wait}
+	return &entry{Block: b, hash: hash, watermark: b.Watermark(), verdict: Wait}
 }
+
+func (e *entry) Watermark() protocol.Stamp { return e.watermark }
 
 func (e *entry) name() Name { return Name{e.Rank(), e.hash} }
 
