@@ -27,6 +27,7 @@ const lanesPerPass = 64
 // runReplica is the replica's goroutine. Client frames wake it only as AwaitDoors
 // says: they are stamped already, and every pass takes those that are ready, up to a limit.
 func (n *node) runReplica(ctx context.Context) {
+	tune.Favour() // on a full machine it would otherwise wait for a core for nearly half of each pass
 	ticker, due := wait.NewTimer(), protocol.Stamp(0)
 	defer ticker.Close()
 	defer n.taken.reach(protocol.MaxStamp)
