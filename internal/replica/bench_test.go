@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/wal"
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -19,6 +20,7 @@ import (
 // the door's goroutine, on the links', and on the one that votes. One iteration is a tick, and
 // about 5 s of them are held, so give it -benchtime 1500x.
 func BenchmarkLanes(b *testing.B) {
+	tune.DoorHeap(16 << 30) // for its huge pages, which an operator has too
 	for _, c := range []struct{ format, lanes, frames, length int }{
 		{2, 21, 1350, 3}, {2, 101, 500, 3}, {1, 21, 1350, 1}, {1, 21, 1350, 3}, {1, 21, 130, 30}, {1, 101, 250, 2},
 	} {
