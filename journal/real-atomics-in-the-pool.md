@@ -13,4 +13,4 @@ The difference is under the noise, so the plain stores are gone. Only one proces
 
 CI now runs `test/detect-races`: five operators and their clients under the detector, through a pause, a crash and an empty disk, and the tests of the pool and the log. It found no race, and it fails on one that is planted in the desk. The tests of the links, the doors' sockets and the node also passed once under the detector, but take minutes. One difference from the shipped code is left: `simd.Load` reads a word only to fetch its cache line, and is a prefetch under `-race`.
 
-`BenchmarkLanes` ran beside it, and gave no comparison: it failed in one of four runs before the change and in three of four after. Its output was cut, so the cause is not known.
+`BenchmarkLanes` ran beside it, and gave no comparison: it failed in one of four runs before the change and in three of four after. Its output was cut. [The cause](bug-benchmark-of-lanes-failed-by-chance.md) was found later.
