@@ -75,6 +75,7 @@ func Judge(ctx context.Context, s *scene.Scene, e Evidence) (*Verdict, error) {
 		v.fail("the audit of the order failed: %v", auditErr)
 	} else if audited != nil {
 		v.note("the audit recomputed %d positions from the reports; %d listed references were filtered", audited.Positions, audited.Filtered)
+		v.noteTurns(audited.Operators)
 	}
 	return &v, nil
 }
@@ -93,6 +94,17 @@ func (v *Verdict) require(holds bool, format string, values ...any) {
 		v.note(format, values...)
 	} else {
 		v.fail(format, values...)
+	}
+}
+
+// noteTurns explains calls that many lanes list and that take no position: a report that is out of turn does not count.
+func (v *Verdict) noteTurns(lanes []audit.Conduct) {
+	var standIns uint64
+	for _, lane := range lanes[1:] {
+		standIns = max(standIns, lane.OutOfTurn)
+	}
+	if lanes[0].OutOfTurn+standIns > 0 {
+		v.note("operator 0 listed %d bundles out of turn, and a stand-in up to %d", lanes[0].OutOfTurn, standIns)
 	}
 }
 
