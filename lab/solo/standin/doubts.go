@@ -15,8 +15,8 @@ import (
 type doubts struct {
 	shedding, shut atomic.Bool
 
-	byKey map[key]*doubt
-	all   fifo.Queue[*doubt] // in the order of tapping
+	byDigest map[protocol.Hash]*doubt // short names clash among so many
+	all      fifo.Queue[*doubt]       // in the order of tapping
 
 	held, released int // frames, so far
 }
@@ -40,10 +40,10 @@ func (d *doubts) hold(f *frame) bool {
 	if before != nil {
 		before.next = held
 	}
-	if d.byKey == nil {
-		d.byKey = map[key]*doubt{}
+	if d.byDigest == nil {
+		d.byDigest = map[protocol.Hash]*doubt{}
 	}
-	d.byKey[run{f, whole}.key()] = held
+	d.byDigest[f.digest] = held
 	d.all.Push(held)
 	d.held++
 	return true
@@ -54,25 +54,25 @@ func (f *frame) header() *protocol.BundleHeader { return protocol.Bundle(f.data[
 
 // predecessor returns the bundle that a frame comes after, if that waits.
 func (d *doubts) predecessor(f *frame) *doubt {
-	if !f.bundle || len(d.byKey) == 0 {
+	if !f.bundle || len(d.byDigest) == 0 {
 		return nil
 	}
 	after, _ := f.header().After()
-	return d.byKey[keyOf(1, (*protocol.Hash)(&after))]
+	return d.byDigest[protocol.Hash(after)]
 }
 
-// release appends the frames that waited for the subject to list a run. Its predecessors
+// release appends the frames that waited for the subject to list one. Its predecessors
 // go first, since the subject may have listed those before they were tapped. Those that had expired by
 // then stay behind: the subject has refused them, and to list them now would only make it fetch the dead.
-func (d *doubts) release(frames []*frame, listed key, stamp protocol.Stamp) []*frame {
+func (d *doubts) release(frames []*frame, listed *frame, stamp protocol.Stamp) []*frame {
 	start := len(frames)
-	if held := d.byKey[listed]; held != nil {
+	if held := d.byDigest[listed.digest]; held != nil {
 		for before := d.predecessor(held.frame); before != nil && before.header().Expiry() >= stamp; before = d.predecessor(frames[len(frames)-1]) {
 			frames = append(frames, d.take(before))
 		}
 		slices.Reverse(frames[start:])
 	}
-	for held := d.byKey[listed]; held != nil && held.frame != nil; held = held.next {
+	for held := d.byDigest[listed.digest]; held != nil && held.frame != nil; held = held.next {
 		frames = append(frames, d.take(held))
 	}
 	d.released += len(frames) - start
@@ -80,7 +80,7 @@ func (d *doubts) release(frames []*frame, listed key, stamp protocol.Stamp) []*f
 }
 
 func (d *doubts) take(held *doubt) (f *frame) {
-	delete(d.byKey, run{held.frame, whole}.key())
+	delete(d.byDigest, held.digest)
 	f, held.frame = held.frame, nil
 	return f
 }

@@ -71,3 +71,22 @@ func TestStandInsListWhatTheSubjectListedBeforeItWasTapped(t *testing.T) {
 		t.Error("the listing is remembered for ever")
 	}
 }
+
+// Among the million frames that are held in an overload at full size, two often share a short name.
+func TestStandInsTellApartHeldFramesWithOneShortName(t *testing.T) {
+	traffic := newTraffic()
+	traffic.doubts.shedding.Store(true)
+	var twins []*frame
+	for i := range 2 {
+		f := &frame{count: 1, data: make([]byte, refSize), sent: protocol.Stamp(i) * protocol.Second, client: traffic.newClient()}
+		f.data[0] = byte(i)
+		traffic.add(f)
+		twins = append(twins, f)
+	}
+	for i, f := range twins {
+		traffic.listed(f.sent+protocol.Millisecond, mention{key: run{f, whole}.key(), count: 1})
+		if frames, _ := traffic.since(0); !slices.Equal(frames, twins[:i+1]) {
+			t.Fatalf("after %d listings, %d frames are to be listed, or the wrong ones", i+1, len(frames))
+		}
+	}
+}

@@ -62,3 +62,19 @@ func (n *names) find(m mention) (r run, found bool) {
 	}
 	return r, found
 }
+
+// findListed is find for an entry of the subject's lane. The subject knows nothing of a clash with a frame
+// that it has refused. So a short name stands for the last of its frames that was sent by the stamp.
+func (n *names) findListed(m mention, stamp protocol.Stamp) (r run, found bool) {
+	if r, found = n.find(m); !found || m.digest != nil || r.frame.sent <= stamp {
+		return r, found
+	}
+	s := n.lock(m.key)
+	defer s.mu.Unlock()
+	for _, other := range s.clashed {
+		if other.key() == m.key && other.frame.sent <= stamp && (r.frame.sent > stamp || other.frame.sent > r.frame.sent) {
+			r = other
+		}
+	}
+	return r, true
+}

@@ -211,12 +211,13 @@ func (t *traffic) supplied(runs []run, asked, arrival protocol.Stamp) {
 
 // listed takes an entry of the subject's lane, and returns its calls as far as those are known. The caller holds mu.
 func (t *traffic) listed(stamp protocol.Stamp, m mention) (calls int) {
-	if r, found := t.find(m); found {
-		r.frame.listed, calls = true, r.calls()
+	if r, found := t.names.findListed(m, stamp); found {
+		if r.frame.listed, calls = true, r.calls(); r.place == whole {
+			t.frames = t.doubts.release(t.frames, r.frame, stamp)
+		}
 	} else {
 		t.untapped[m.key], calls = stamp, m.count
 	}
-	t.frames = t.doubts.release(t.frames, m.key, stamp)
 	a, ok := t.awaited[m.key]
 	if !ok {
 		return calls
