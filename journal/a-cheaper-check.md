@@ -1,8 +1,8 @@
-# A door's check costs a fifth less, and its arithmetic is near its limit
+# A door's check costs less, and its arithmetic is near its limit
 
 **Problem.** In [the retail burst](the-retail-burst.md) a door's checkers and the desk took 38% of an operator on 21 Zen 4 machines: signatures 22%, the rest of the check 6%, handing over and judging 6.5%, and the desk's reading of the feed 2.5%. The aim was half.
 
-**Result.** The aim was missed. A signature costs a tenth less, with AVX-512 or without, and the rest about a third less. Over half of a signature is multiplications that no method here avoids.
+**Result.** The aim was missed. On one machine a signature costs 14% less with AVX-512, and 10% less without. Over half of a signature is multiplications that no method here avoids.
 
 ## Method
 
@@ -10,10 +10,10 @@ The machine was a shared Zen 5, on which one program's time moved by half from m
 
 ## Signatures
 
-| New over old (b0532a1c), three runs | Batch of 16 | 256 | 1,300 | 1,300, makers |
+| New (1a4bddeb) over old (b0532a1c), three runs | Batch of 16 | 256 | 1,300 | 1,300, makers |
 |---|---|---|---|---|
-| IFMA | 0.91, 0.91, 0.91 | 0.88, 0.87, 0.87 | 0.91, 0.91, 0.90 | 0.90, 0.91, 0.89 |
-| AVX2 | | 0.91, 0.89, 0.97 | 0.96, 0.90, 0.92 | |
+| IFMA | 0.92, 0.92, 0.91 | 0.91, 0.90, 0.91 | 0.84, 0.86, 0.86 | 0.87, 0.86, 0.86 |
+| AVX2 | | 0.95, 0.96, 0.95 | 0.91, 0.91, 0.90 | |
 
 Each row below adds to the one above, at 1,100 with IFMA, in one run each.
 
@@ -24,8 +24,9 @@ Each row below adds to the one above, at 1,100 with IFMA, in one run each.
 | Chains of squarings have limbs of 52 bits | 0.93 | No column passes 3,700 of the 4,096 units that 64 bits hold. The bound is above the code. |
 | That carry runs beside the next square, keys are found without a map, and one word shows that nearly any encoding is canonical (169cefc4) | 0.91 | A key that gets two terms changes no sum. Every other encoding goes to the library. |
 | Shorter scalar arithmetic, and no schedule after SHA-512's last rounds (aa8d25c9) | 0.90 | A total is below 2^396. |
+| [Less working memory](#what-the-real-machines-showed), at 1,300 (09664508). Batches of 256 lost 3 points by it. | 0.85 | A lane's partial sums can be added in any order. |
 
-The rule, the weights and the search for forgeries are unchanged. With one bad signature in 256, or all bad, the check was no dearer, in two alternate runs.
+The rule, the weights and the search for forgeries are unchanged. With one bad signature in 256, or all bad, the check was no dearer, in two alternate runs at 169cefc4.
 
 ### The limit
 
@@ -44,23 +45,34 @@ A signature in this traffic needs 4.7 additions of eight lanes, and 1.4 square r
 
 ## The rest
 
-| ns a bundle on 24 streams, from the profiles of three runs side by side | b0532a1c | 0392b6d4 |
-|---|---|---|
-| The check, without the verifier's `Verify` and the copy for the desk | 1,330 | 1,110 |
-| The same on 60,000 streams | 1,370 | 900 |
-| `Table.Earn`, alone, one run each | 207 | 81 |
+The profiles of three runs side by side gave these, in ns a bundle on 24 streams. Equal runs differ by a third.
 
+| | b0532a1c | 1a4bddeb |
+|---|---|---|
+| Reading a frame | 720 | 460 |
+| The check, without the verifier and the copy for the desk | 1,010 | 760 |
+| Handing over and judging | 810 | 750 |
+
+- **The checkers hash the IDs,** sixteen at a time. A reader hashes one only for a lot or a refusal.
 - **A batch is checked 256 frames at a time,** through all steps, and only the signatures' sum waits for the whole. Five passes over 600 kB had each missed the cache.
 - **The sightings were fetched ahead by fingerprint, and then noted by ID.** For a bundle those differ, so each note waited for memory.
 - The validator keeps no list of calls, and hashes inner nodes in step.
-- `Earn` fetches 64 buckets before it changes any.
-- The hand-over fetches streams and bodies ahead. This machine shows no gain from that. It aims at the real machines, where first reads of a body were a fifth of the hand-over.
+- `Earn` fetches 64 buckets before it changes any. Alone it went from 207 to 81 ns, in one run each.
+- **The desk judges 256 events at a time,** and fetches their bodies first. It leans on this: a door could have sent each part as a batch of its own. The lane hears of all parts at once, as before.
 
 **A trap.** Taking the address of a field, to fetch it ahead, makes Go read the value's first byte to check for nil. That read waits for memory. `prefetch.Start` avoids it.
 
 **Not kept.** Looking up a batch's clients in a pass of their own, and fetching them, made the hand-over dearer on 60,000 streams: 1,540 ns against 1,310. They had left the cache again before they were used.
 
 **Not built.** Lending the trays' buffers to batches would save a copy, 0.3% of an operator, but one waiting frame would then hold megabytes. Visiting the feed's bodies in the log's own memory would save 0.6%, and skip their checksums.
+
+## What the real machines showed
+
+The first changes (dcec06d6) took a tenth off a signature here. On the 21 machines the checkers went only from 1.67 to 1.60 cores. Each figure is of one run, and the later run ordered more.
+
+The arithmetic cost there what it does here, times 2.6. But plain stores cost 40 to 50 ns a cache line: appending a signature, setting a digest, keeping a lane's sum. A batch used 2.6 MB of buffers, each once in 10 ms and often on another core, so all were cold. Even bodies that had been fetched ahead missed again in each of the desk's passes. **I had taken sequential access to be free.**
+
+So the verifier now hashes 64 signatures at a time, and keeps partial sums in a ring of 24 kB in place of 198. The desk works in parts, and every list that must be long is fetched just before it is written or read.
 
 ## What stands in the way
 
