@@ -22,7 +22,7 @@ func finalsOf(steps []*step, certificate *protocol.Certificate) finals {
 	for _, s := range steps {
 		f.blocks = append(f.blocks, s.sealed)
 		for i, tx := range s.sealed.Txs {
-			pool.WarmAhead(s.sealed.Txs, i)
+			pool.WarmStateAhead(s.sealed.Txs, i)
 			f.locs = append(f.locs, tx.Loc)
 		}
 	}

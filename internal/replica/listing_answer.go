@@ -78,6 +78,14 @@ func (w *awaited) keep(late overdue) {
 	w.sum(late, len(late.ids))
 }
 
+// next removes the oldest of the recent, and starts to load a later one.
+func (w *awaited) next() admission {
+	if ahead := w.recent.At(warmAhead); ahead != nil {
+		simd.Touch(&ahead.tx.Reached)
+	}
+	return w.recent.Pop()
+}
+
 func (w *awaited) take() overdue {
 	late := w.overdue.Pop()
 	w.sum(late, -len(late.ids))
@@ -137,20 +145,23 @@ func (oc *outcomes) answer() {
 	oc.reviewOverdue(maxJudged - oc.reviewRecent())
 }
 
-// reviewRecent looks at the frames that have just become overdue. It returns how many IDs it has looked up.
+// reviewRecent lets go of the oldest admissions that have been output, while they may still be in a cache,
+// and looks at the frames that have just become overdue. It returns how many IDs it has looked up.
 func (oc *outcomes) reviewRecent() (judged int) {
 	w, before := &oc.awaited, oc.execution.result().Time-overdueAfter
-	for seen := 0; seen < maxReviewed && judged < maxJudged; {
+	for end := w.recent.Len() - maxReviewed; w.recent.Len() > max(end, 0) && judged < maxJudged; {
 		first := w.recent.First()
-		if first == nil || first.stamp >= before {
+		if first.tx.Reached == pool.Output {
+			w.next()
+			w.txs--
+			continue
+		}
+		if first.stamp >= before {
 			break
 		}
 		late := overdue{forward: first.forward, client: first.client}
-		for more := true; more; seen++ {
-			if ahead := w.recent.At(warmAhead); ahead != nil {
-				simd.Touch(&ahead.tx.Reached)
-			}
-			a := w.recent.Pop()
+		for more := true; more; {
+			a := w.next()
 			if more = a.continued; a.tx.Reached == pool.Output {
 				w.txs--
 				continue
@@ -158,7 +169,7 @@ func (oc *outcomes) reviewRecent() (judged int) {
 			late.ids = append(late.ids, a.tx.ID)
 			late.each += (costOfUnit(a.tx) - late.each) / float64(len(late.ids))
 		}
-		if judged += len(late.ids); len(late.ids) > 0 && oc.settle(&late, func(protocol.ID) bool { return false }) {
+		if judged += len(late.ids); oc.settle(&late, func(protocol.ID) bool { return false }) {
 			w.keep(late)
 		}
 	}

@@ -41,5 +41,6 @@ func (w *Writer) Rekey(key *protocol.PrivateKey, least uint64, open []*Segment) 
 		return
 	}
 	w.entries, w.txs = w.untaken(open)
+	w.unsure = true
 	w.last = consensus.Tip{Height: least}
 }

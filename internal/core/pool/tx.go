@@ -54,7 +54,7 @@ const (
 // Reach notes that units have come to a stage.
 func Reach(txs []*Tx, stage Stage) {
 	for i, tx := range txs {
-		WarmAhead(txs, i)
+		WarmStateAhead(txs, i)
 		tx.Reached = max(tx.Reached, stage)
 	}
 }

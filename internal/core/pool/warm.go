@@ -138,6 +138,15 @@ func WarmAhead(txs []*Tx, at int) {
 	}
 }
 
+// WarmStateAhead is WarmAhead for a pass that needs neither bodies nor IDs, which are in another cache line.
+func WarmStateAhead(txs []*Tx, at int) {
+	if at%warmSpan == 0 {
+		for _, tx := range txs[at:min(at+warmSpan, len(txs))] {
+			simd.Load(&tx.Ref)
+		}
+	}
+}
+
 // WarmBodyAhead is WarmAhead for a pass that also reads the start of each body.
 func WarmBodyAhead(txs []*Tx, at int) {
 	if WarmAhead(txs, at); at%warmSpan == 0 {
