@@ -23,3 +23,12 @@ func TestASoloRunTellsALostCallFromOneThatExpired(t *testing.T) {
 		t.Errorf("the failures are %q", failures)
 	}
 }
+
+func TestASoloRunTellsALostCallFromOneThatTheFeedHadNotComeTo(t *testing.T) {
+	s := newStory(t, bundlePlot).unchain()
+	s.run.Solo = true
+	s.drop(s.plot.txs/s.frame-1, func(tx *record.Tx) { tx.Outcome = record.Unasked })
+	if failures := strings.Join(s.publish().judge().Failures, "\n"); !strings.Contains(failures, "still awaited") || strings.Contains(failures, "though over f") {
+		t.Errorf("the failures are %q", failures)
+	}
+}
