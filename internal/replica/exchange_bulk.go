@@ -37,14 +37,18 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 	}
 	delay := xc.wants.Delay(from)
 	c.soonest = min(c.soonest, delay)
-	// What the doors have read they will check in any case, and the own lane waits for it too. A leader would lose its seat by then.
+	// A nearer peer is likely to name the runs soon. That counts from the segment's turn, or in a backlog all would wait for the farthest.
+	return xc.now.Since >= max(w.since+grace+xc.doorsNeed(w), w.turn)+(delay-c.soonest)/2
+}
+
+// doorsNeed returns how long a segment gives the doors to bring its runs. They will check what has reached them
+// in any case, and the own lane waits for that too. A leader would lose its seat by then.
+func (xc *exchange) doorsNeed(w *waiting) time.Duration {
 	patience := doorsPatience
 	if xc.detour.leader == xc.Self && !xc.state.leftBehind() {
 		patience = nearHead / 2
 	}
-	doors := max(min(xc.now.Trail.Duration(), patience), w.doors)
-	// A nearer peer is likely to name the runs soon. That counts from the segment's turn, or in a backlog all would wait for the farthest.
-	return xc.now.Since >= max(w.since+grace+doors, w.turn)+(delay-c.soonest)/2
+	return max(min(xc.now.Trail.Duration(), patience), w.doors)
 }
 
 // noteDoors takes how far the links are unread. Whatever has held them up has left as much in the clients' sockets. The doors

@@ -244,3 +244,15 @@ func TestALanesBacklogIsStoredInAFewPassesOnceItsFramesCome(t *testing.T) {
 		t.Errorf("%d of %d segments are stored", stored, segments)
 	}
 }
+
+func TestNoWantIsStatedWhileTheDoorsMayStillHoldTheRun(t *testing.T) {
+	const trail = 300 * time.Millisecond
+	b := newBench(t)
+	b.now.Trail, b.exchange.detour.leader = protocol.SpanOf(trail), 1
+	b.hear(1, pool.Short, singles(10)...)
+	b.pass(trail - 1)
+	early := b.counts.Wanted
+	if b.pass(1); early > 0 || b.counts.Wanted != 10 {
+		t.Errorf("it asked for %d early and %d in all", early, b.counts.Wanted)
+	}
+}

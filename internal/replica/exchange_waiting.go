@@ -149,7 +149,7 @@ type chase struct {
 // chase reports whether a segment need wait no longer.
 func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 	w.turn = cmp.Or(w.turn, xc.now.Since)
-	switch due := (!w.bulk || xc.ripe(c, from, w)) && xc.now.Since >= w.wantAt; {
+	switch due := (!w.bulk || xc.ripe(c, from, w)) && xc.now.Since >= max(w.wantAt, w.since+xc.doorsNeed(w)); {
 	case w.away, w.bulk && !due: // those come in order, so retryWaiting will do
 		return false
 	case xc.inbox.spent() && w.Lacks() == 0:
