@@ -57,6 +57,10 @@ func (ex *execution) markNeeded(unreported []swept, checkpoint *ledger.Checkpoin
 	}
 }
 
+func (ex *execution) absent() set.Set {
+	return ex.chain.base.Absent(ex.chain.base.Time).Without(set.Of(ex.Self))
+}
+
 // keyless returns the own lane's reports of units that have no key. It may run on any goroutine.
 func (ex *execution) keyless(pending *ledger.Frozen) (reports []ownReport) {
 	var stamps []order.Stamp

@@ -51,7 +51,8 @@ type relay struct {
 	own       *ownLane
 	forms     *forms
 
-	turns int // that this pass has left
+	turns  int     // that this pass has left
+	absent set.Set // as of the last tick
 
 	lines   lines
 	retries retries
@@ -197,8 +198,8 @@ func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	if rl.own.noteDeath(run); !rl.own.reporting() || run.IsBundle() && !rl.gate.enabled {
 		return refused
 	}
-	few := run.Listers.Len() <= rl.Genesis.F()
-	if !rl.relays(few, stamp) {
+	few, optional := run.Listers.Len() <= rl.Genesis.F(), rl.optional(run)
+	if !rl.relays(optional, stamp) {
 		return refused
 	}
 	open, unchecked, whole, calls := 0, false, true, run.Calls()/run.Len()
@@ -221,7 +222,7 @@ func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
 	// as in a lane that an earlier release wrote, it blocks others until it is ordered.
 	switch {
-	case few && (!rl.own.window.HasRoom() || rl.own.crowded() || rl.conduct.breaking() || !rl.vetting.pay(run, open, unchecked)):
+	case optional && !rl.own.window.HasRoom(), few && (rl.own.crowded() || rl.conduct.breaking() || !rl.vetting.pay(run, open, unchecked)):
 		return refused
 	case few && unchecked:
 		return underway
@@ -231,8 +232,14 @@ func (rl *relay) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	return prepared
 }
 
-// relays reports whether the state allows the relay of a run that few or many lanes list, one of them at a stamp.
-func (rl *relay) relays(few bool, stamp protocol.Stamp) bool {
+// optional reports whether a run dies at its expiry if no more lanes list it. Otherwise it holds the horizon until it
+// is ordered, so to put off its relay would save no work. Absent lanes count as listers for that: see markNeeded.
+func (rl *relay) optional(run *pool.Run) bool {
+	return run.Listers.Or(rl.absent).Len() <= rl.Genesis.F()
+}
+
+// relays reports whether the state allows the relay of a run that a lane lists at a stamp.
+func (rl *relay) relays(optional bool, stamp protocol.Stamp) bool {
 	if due := stamp + protocol.SpanOf(nearHead); rl.execution.result().Time < due && due <= rl.head.Time {
 		return false // it is most likely in a final block that is yet to be ordered here
 	}
@@ -240,9 +247,9 @@ func (rl *relay) relays(few bool, stamp protocol.Stamp) bool {
 	case InStep:
 		return true
 	case Late:
-		return !few
+		return !optional
 	case Resuming: // a grace begins with the cut, which may be final only a second later
-		return !few || rl.now.Clock-max(rl.lanes.Watermark(), rl.lanes.Supported()) <= maxLag
+		return !optional || rl.now.Clock-max(rl.lanes.Watermark(), rl.lanes.Supported()) <= maxLag
 	case Trailing: // only as the predecessor of what is swept
 		return rl.now.Clock-stamp <= maxLag
 	}
@@ -321,7 +328,7 @@ func (rl *relay) noteSupplied(run *pool.Run) {
 }
 
 func (rl *relay) chaseRelays() {
-	rl.lines.stirred, rl.doubts.due = true, true
+	rl.lines.stirred, rl.doubts.due, rl.absent = true, true, rl.execution.absent()
 	if rl.state == Stalled || rl.state.leftBehind() || !rl.own.reporting() {
 		return
 	}
@@ -336,7 +343,7 @@ func (rl *relay) chaseRelays() {
 		}
 		if rl.state != Late {
 			rl.try(&next)
-		} else if run.Listers.Len() > rl.Genesis.F() { // it uses up no try, and nobody is blamed
+		} else if !rl.optional(run) { // it uses up no try, and nobody is blamed
 			rl.seek(run, next.lane, run.Listers)
 		}
 		rl.retries.repeat(next, rl.now.Since+relayRetry)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -341,6 +342,33 @@ func TestABacklogOfRelaysIsSpreadOverPasses(t *testing.T) {
 	for _, want := range []int{maxTurns, 2 * maxTurns, len(runs)} {
 		if b.listing.moveLines(); b.listing.own.writer.Unsealed() != want {
 			t.Fatalf("the lane lists %d, want %d", b.listing.own.writer.Unsealed(), want)
+		}
+	}
+}
+
+func TestALateNetworkRelaysWhatAbsentLanesKeepAlive(t *testing.T) {
+	for absent, want := range map[int]string{1: "", 2: "A"} {
+		c := newBench(t).onChain()
+		for range 50 {
+			c.advance(100 * time.Millisecond)
+			c.sealOwn()
+			block := &consensus.Block{Height: c.tip.Height + 1, Parent: c.tip.Hash(), Edition: c.Rules.Newest()}
+			for author := range c.Genesis.N() {
+				if author > absent {
+					c.deliver(author, c.report(author, pool.Short))
+				}
+				block.Cut = append(block.Cut, c.latestTip(author))
+			}
+			c.tip = block
+			c.execution.certified(block)
+			c.execute()
+			c.finalize()
+		}
+		c.advance(maxLag.Duration() + time.Millisecond)
+		c.execution.published = c.now.Clock
+		c.peerLists(5, c.bundle("A", protocol.ID{}, 10*time.Second, 1))
+		if c.pass(relayRetry); c.state != Late || c.lane() != want {
+			t.Errorf("with %d absent it is %v, and lists %q", absent, c.state, c.lane())
 		}
 	}
 }

@@ -15,7 +15,7 @@ const (
 	// InStep publishes blocks as they become final. It relays whatever another lane lists.
 	InStep State = iota
 	// Late does so too, but blocks are over maxLag old by then, at every operator. It relays only what f+1 lanes
-	// list, and sweeps up what absent lanes keep alive. Both must be ordered anyway, and so add no load.
+	// list or absent lanes keep alive, which must be ordered anyway and so adds no load.
 	Late
 	// Stalled sees no block become final, as when it or a quorum is cut off. It relays nothing.
 	Stalled
