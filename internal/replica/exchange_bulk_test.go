@@ -256,3 +256,29 @@ func TestNoWantIsStatedWhileTheDoorsMayStillHoldTheRun(t *testing.T) {
 		t.Errorf("it asked for %d early and %d in all", early, b.counts.Wanted)
 	}
 }
+
+func TestLongAnswersAreCheckedAwayFromTheLinkUpToALimit(t *testing.T) {
+	const length = 400
+	b, signer, runs := newBench(t), makers{key: keyOf(0)}, make([]*pool.Run, 8*length)
+	for i := range runs {
+		runs[i] = pool.Draft(signer.bundle(b, 1))
+	}
+	b.hear(1, pool.Short, runs...)
+	b.pass(2 * grace)
+	inline := 0
+	for part := range slices.Chunk(runs, length) {
+		supply := []byte{TagSupply}
+		for _, run := range part {
+			supply = run.Append(supply, pool.Bodies)
+		}
+		if b.deliver(1, supply) {
+			inline++
+		}
+	}
+	if staged := len(b.sent.work); staged < 4 || inline == 0 {
+		t.Errorf("a stage has %d, and the link took %d", staged, inline)
+	}
+	if b.settleDown(); b.lanes.Latest(1) == nil || b.exchange.wants.suppliers[1].checking.Load() != 0 {
+		t.Error("the segment still waits, or the peer's room is not free again")
+	}
+}

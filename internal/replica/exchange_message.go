@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
@@ -37,12 +36,8 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 		event = func() { xc.serveRuns(from, wanted, need) }
 	case TagSupply:
 		bytes := in.Len()
-		if drafts := xc.readSupplied(from, in); drafts != nil {
-			forged := in.Err() == nil && xc.checker.TakeBundles(xc.pool, slices.Values(drafts))
-			if in.Err() == nil && bytes > shortSupply {
-				xc.forecast.logSupplied(drafts)
-			}
-			event = func() { xc.blameForger(from, forged); xc.supplied(from, drafts) }
+		if drafts := xc.readSupplied(from, in); drafts != nil && in.Err() == nil {
+			event = xc.checkSupply(from, drafts, bytes)
 		}
 		xc.confirm(from, bytes)
 	case tagConfirm:

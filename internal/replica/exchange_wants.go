@@ -33,6 +33,9 @@ const usualBytes = 256
 // maxOwed bounds the transactions that a peer may supply without being asked for more.
 const maxOwed = 1 << 20
 
+// maxAnswersInHand bounds the bytes of a peer's answers that are checked away from its link.
+const maxAnswersInHand = mostRoom
+
 // wants is all that the node is asking its peers for, but for segments and blocks.
 type wants struct {
 	*fetch.Fetcher[lack]
@@ -51,7 +54,8 @@ type supplier struct {
 	bulkUntil    time.Duration // its answers need no wants until then
 	// owed counts the transactions that it was asked for and has not sent. Its
 	// link drops any more unread, so answers cannot cost more than was asked for.
-	owed atomic.Int64
+	owed     atomic.Int64
+	checking atomic.Int64 // bytes of its answers that the Find stage has
 }
 
 // need returns what to ask it for with a segment's runs, at most.
@@ -138,6 +142,29 @@ func (xc *exchange) noteAsked(to, runs, txs int) {
 		xc.counts.Wanted += uint64(runs)
 		xc.wants.suppliers[to].asked.Fine(askRate, xc.now.Since, lookupCost*runs+usualBytes*txs)
 	}
+}
+
+// checkSupply verifies a peer's answer, and returns the Event that takes it in, unless a stage is to. It is called on the link.
+//
+// A flood is asked of the nearest peer. Its link alone could check only a part of the load, and would hold up its lane meanwhile.
+func (xc *exchange) checkSupply(from int, drafts []*pool.Run, bytes int) Event {
+	check := func() Event {
+		forged := xc.checker.TakeBundles(xc.pool, slices.Values(drafts))
+		if bytes > shortSupply {
+			xc.forecast.logSupplied(drafts)
+		}
+		return func() { xc.blameForger(from, forged); xc.supplied(from, drafts) }
+	}
+	checking := &xc.wants.suppliers[from].checking
+	if bytes <= shortSupply || !drafts[0].IsBundle() || checking.Load()+int64(bytes) > maxAnswersInHand {
+		return check()
+	}
+	checking.Add(int64(bytes))
+	xc.Env.Go(Find, func() Event {
+		event := check()
+		return func() { checking.Add(-int64(bytes)); event() }
+	})
+	return nil
 }
 
 // supplied takes in a peer's answer.

@@ -46,7 +46,7 @@ const (
 	Store
 	Check // of signatures that came from peers
 	Serve // of answers to peers, and long requests
-	Find  // of the runs that came after their segments, and of what catch-up lacks; its work may run in any order, and side by side
+	Find  // of the runs that came after their segments or were fetched, and of what catch-up lacks; its work may run in any order, and side by side
 
 	Stages = 6 // how many there are
 )
