@@ -32,9 +32,9 @@ type reading struct {
 
 	admitted   []order.Name // of the run that is being admitted
 	unforeseen []sight
-	singles    [1 << countBits]order.Listing // of the run that is being listed one by one
-	ignored    [256]*pool.Tx                 // some of this block's, by a byte of their names
-	early      []int                         // the entries whose listings were out of turn
+	singles    []order.Listing // of the runs that are being listed one by one
+	ignored    [256]*pool.Tx   // some of this block's, by a byte of their names
+	early      []int           // the entries whose listings were out of turn
 }
 
 // cursor is a place in one lane's new segments.
@@ -112,7 +112,11 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 			o.admitRun(lane, entries[i], sights[:strange[0].txs], out)
 			strange, sights = strange[1:], sights[strange[0].txs:]
 		default:
-			o.readNoted(lane, i, out)
+			noted := listings
+			if len(strange) > 0 {
+				noted = listings[:strange[0].entry]
+			}
+			i = o.readNoted(lane, noted, i, out) - 1
 		}
 	}
 	o.skipEarly(lane, out)
@@ -157,17 +161,35 @@ func (o *Orderer) drawSingles(entries []lane.Report, frontier protocol.Stamp) []
 	return o.unnamed[:others]
 }
 
-// readNoted reports an entry that had a note, but no listing.
-func (o *Orderer) readNoted(lane, i int, out *Ordered) {
-	entry := o.unread.Reports()[i]
-	switch note, earliest := o.noteOf(entry.Number); {
-	case note != nil && note.name == done:
-	case note == nil || !note.isSeveral() || entry.Stamp <= o.frontiers[lane] || entry.Stamp < earliest:
-		o.admitRun(lane, entry, o.sightsOf(o.unread.Run(i)), out)
-	default:
+// readNoted reports an entry that had a note, but no listing. Frames of format 1 come in
+// a row, so it goes on for as long as they do, and returns where it stopped.
+func (o *Orderer) readNoted(lane int, listings []order.Listing, from int, out *Ordered) (to int) {
+	entries, singles := o.unread.Reports(), o.singles[:0]
+	for to = from; to < len(listings); to++ {
+		if l := &listings[to]; l.Name != noName {
+			if l.After != noName {
+				break
+			}
+			singles = append(singles, *l)
+			continue
+		}
+		at := entries[to].Stamp
+		note, earliest := o.noteOf(entries[to].Number)
+		if note != nil && note.name == done {
+			continue
+		}
+		if note == nil || !note.isSeveral() || at <= o.frontiers[lane] || at < earliest {
+			break
+		}
 		o.sample(note)
-		o.listEach(lane, entry.Stamp, note)
+		singles = o.appendSeveral(singles, at, note)
 	}
+	if o.singles = singles; to > from {
+		o.rule.ReportAll(lane, singles, 0)
+		return to
+	}
+	o.admitRun(lane, entries[from], o.sightsOf(o.unread.Run(from)), out)
+	return from + 1
 }
 
 // admitRun reports a run's transactions one by one, and notes it.
@@ -197,21 +219,22 @@ func (o *Orderer) earliestOf(s *sight, name order.Name) protocol.Stamp {
 	return o.earliestStamp(s.expiry)
 }
 
-// listEach reports the transactions of a noted run of several.
-func (o *Orderer) listEach(lane int, at protocol.Stamp, note *note) {
+// appendSeveral appends the listings of a noted run of several transactions.
+func (o *Orderer) appendSeveral(listings []order.Listing, at protocol.Stamp, note *note) []order.Listing {
 	names := o.namesOf(note)
 	for len(names) > 0 && !o.rule.Holds(names[0]) {
 		names, at = names[1:], at+1
 	}
 	if len(names) == 0 {
 		note.name, note.after = done, noName
-		return
 	}
-	singles := o.singles[:len(names)]
+	from := len(listings)
+	listings = slices.Grow(listings, len(names))[:from+len(names)]
 	for i, name := range names {
-		singles[i].At, singles[i].Name = at+protocol.Stamp(i), name
+		l := &listings[from+i]
+		l.At, l.Name, l.After = at+protocol.Stamp(i), name, noName
 	}
-	o.rule.ReportAll(lane, singles, 0)
+	return listings
 }
 
 func (o *Orderer) skipEarly(lane int, out *Ordered) {
