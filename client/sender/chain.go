@@ -30,6 +30,7 @@ type Chain struct {
 	first, last *Flight
 	broken      bool      // one has died, and those may follow it
 	holes       []*Flight // those that were refused, and may not be filled
+	dead        *Flight   // the last that was left behind, until it is known to be decided
 	asked       time.Time // when Admit last was
 	disabled    time.Time // until when operators are taken to refuse all bundles
 	// gates has, by node, the last call that was sent behind a bundle which that node turned away. It is nil until the first.
@@ -49,13 +50,13 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 		return err
 	}
 	c.asked = now
-	c.leaveBehind(s.view.time)
-	switch life := s.lifetime(c); {
+	s.leaveBehind(c, now)
+	switch {
 	case s.holed(c) && c.holes[0].bundle.refusal.OfPasses():
 		return NotSent(c.holes[0].bundle.refusal.Err())
-	case s.holed(c), c.first != nil && s.overdue(c, life, now.Sub(c.first.created)):
+	case s.stuck(c, now):
 		return errBehind
-	case s.wouldGoStale(life):
+	case s.wouldGoStale(s.lifetime(c)):
 		return ErrNotSent
 	case !s.restraint.allowsCalls(calls, false, now):
 		return s.whyHeldBack()
@@ -63,12 +64,23 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	return nil
 }
 
-// leaveBehind stops waiting for its bundles once the agreed time has passed them all. They are decided, or about to be,
-// and their proofs may take much longer. The next bundle still names the last.
-func (c *Chain) leaveBehind(agreed protocol.Stamp) {
-	if c.last != nil && c.last.lastExpiry < agreed {
-		c.first, c.last, c.holes, c.broken = nil, nil, nil, false
+// stuck reports whether a new bundle would only wait behind earlier ones of its chain.
+func (s *Sender) stuck(c *Chain, now time.Time) bool {
+	return s.holed(c) || c.first != nil && (c.dead != nil || s.overdue(c, s.lifetime(c), now.Sub(c.first.created)))
+}
+
+// leaveBehind stops waiting for a chain's bundles once the agreed time has passed them all, since their proofs may take much longer.
+//
+// The next bundle still names the last. If that is dead, operators hold the next until their horizon has passed it, which
+// may be seconds. So only one goes, and the rest wait for an outcome of either.
+func (s *Sender) leaveBehind(c *Chain, now time.Time) {
+	if c.last == nil || c.last.lastExpiry >= s.view.time {
+		return
 	}
+	if s.stuck(c, now) {
+		c.dead = c.last
+	}
+	c.first, c.last, c.holes, c.broken = nil, nil, nil, false
 }
 
 // overdue reports whether a chain waits for a bundle that is not listed: it has died, or the agreed
@@ -142,6 +154,9 @@ func (c *Chain) end(f *Flight, err error) {
 	decided := err == nil || errors.Is(err, ErrNever)
 	if decided && c.after == f.items[0].id {
 		c.after = protocol.ID{}
+	}
+	if decided && c.dead != nil && f.bundle.chained && f.call >= c.dead.call {
+		c.dead = nil
 	}
 	if c.first == nil || f.call < c.first.call {
 		return

@@ -398,3 +398,23 @@ func TestACancelOutlivesAHiccupWhateverItsStreamsLifetime(t *testing.T) {
 		t.Errorf("an order lives %v, and a cancel %v", order, cancel)
 	}
 }
+
+// Operators hold all that follows a dead bundle until their horizon has passed it, and have little room for that.
+func TestOnlyOneBundleFollowsADeadOneUntilEitherIsDecided(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.advising, v.judge = true, shedAll
+	v.run(step, 1)
+	v.judge, v.silent = shedAll, v.up
+	v.run(DefaultLifetime+v.delay+protocol.Heartbeat+2*near, 0)
+	v.judge, v.advising = nil, false
+	const steps = 20
+	if v.run(steps*step, 1); v.notSent != steps-1 {
+		t.Errorf("it signed %d bundles behind a dead one", steps-v.notSent)
+	}
+	v.silent = set{}
+	v.run(2*time.Second, 1)
+	v.notSent = 0
+	if v.run(time.Second, 1); v.notSent > 0 {
+		t.Errorf("%d calls are still held back", v.notSent)
+	}
+}

@@ -66,6 +66,24 @@ class SheddingTest(TestCase):
         admit()
         self.assertIs(chain.last, lost)
 
+    def test_only_one_bundle_follows_a_dead_one_until_either_is_decided(self) -> None:
+        for ending in range(2):
+            chain = Chain(2000)
+            admit, flights = partial(self.sender.restraint.admit, chain, bytes(32), 1, 1, 100, urgent=False), [Flight(chain) for _ in range(3)]
+            flights[0].id, flights[0].expiry, flights[0].made_at = b"\x80" * 32, self.now + 2000, self.now
+            chain.add(flights[0])
+            chain.holes[flights[0]] = None
+            self.now += 2100
+            self.hear()
+            admit()
+            flights[1].made_at = flights[2].made_at = self.now
+            chain.add(flights[1])
+            self.assertRaises(NotSentError, admit)
+            flights[ending].outcome = []
+            chain.end(flights[ending])
+            chain.add(flights[2])
+            admit()
+
     def test_only_a_cancel_goes_to_nodes_that_are_behind_and_it_goes_again_in_its_turn(self) -> None:
         outbox, chain = self.sender.outbox, Chain(2000)
         self.enterContext(patch("tidewater._nodes.time", lambda: 0))

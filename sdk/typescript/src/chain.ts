@@ -22,6 +22,8 @@ export class Chain {
   #last: Parcel | undefined;
   /** One has died, and those that are open may follow it. */
   #broken = false;
+  /** The last that was left behind, until it is known to be decided. */
+  #dead: Parcel | undefined;
   /** Those that were refused, and may not be filled. */
   readonly #holes = new Set<Parcel>();
   /** Until when operators are taken to refuse all bundles. */
@@ -40,13 +42,13 @@ export class Chain {
     const { reachable, doubt, lagMs, agreedMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!reachable) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
-    if (this.#open.size > 0) this.#leaveBehind(agreedMs);
+    if (this.#open.size > 0) this.#leaveBehind(now, lagMs, agreedMs);
     const [first] = this.#open;
     if (now < this.#disabledUntil || first?.refusal === "not_enabled") throw notSent("not_enabled", "the network takes no calls until its operators approve new rules");
     if (doubt) throw doubt;
     if (!urgent) {
       this.#askedAt = now;
-      if (this.#holed() || (first && this.#overdue(first, now, lagMs))) {
+      if (this.#stuck(now, lagMs)) {
         throw heldBack([...this.#holes][0]?.refusal, "earlier calls of the stream are refused or overdue, and new ones would expire behind them");
       }
     }
@@ -103,6 +105,7 @@ export class Chain {
     parcel.end(outcome);
     this.sender.reserve(-parcel.count, -parcel.size);
     parcel.before = parcel.unsent ? awaitedOf(parcel.before) : undefined;
+    if (parcel.decided && (parcel === this.#dead || this.#open.has(parcel))) this.#dead = undefined;
     if (!this.#open.has(parcel)) return;
     for (const other of parcel.decided ? this.#open : [parcel]) {
       this.#open.delete(other);
@@ -130,12 +133,22 @@ export class Chain {
     return notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
   }
 
-  /** Stops waiting for its bundles once the agreed time has passed them all. Their proofs may take much longer. The next still names the last. */
-  #leaveBehind(agreedMs: number): void {
+  /**
+   * Stops waiting for its bundles once the agreed time has passed them all, since their proofs may take much longer.
+   * The next still names the last. If that is dead, operators may hold the next for seconds, so the rest wait for an outcome of either.
+   */
+  #leaveBehind(now: number, lagMs: number, agreedMs: number): void {
     if (!this.#last || this.#last.expiry >= agreedMs) return;
+    if (this.#stuck(now, lagMs)) this.#dead = this.#last;
     this.#open.clear();
     this.#holes.clear();
     this.#broken = false;
+  }
+
+  /** A new bundle would only wait behind earlier ones. */
+  #stuck(now: number, lagMs: number): boolean {
+    const [first] = this.#open;
+    return this.#holed() || (first !== undefined && (this.#dead !== undefined || this.#overdue(first, now, lagMs)));
   }
 
   #holed(): boolean {

@@ -106,6 +106,25 @@ test("a stream goes on once the feed has passed it, though proofs are late", asy
   assert.equal(next.before, lost);
 });
 
+for (const ends of ["dead", "next"]) {
+  test(`only one bundle follows a dead one, until the ${ends} one is decided`, async (t) => {
+    const { clock, hear, newStream } = stage(t), stream = newStream();
+    const send = async () => {
+      const parcel = stream.send(call).seal();
+      await parcel.linked.then(() => parcel.left);
+      return parcel;
+    };
+    const dead = await send();
+    clock.now += 2100;
+    hear();
+    const next = await send();
+    assert.throws(() => stream.send(call), { code: "busy", notSent: true });
+    stream.chain.end({ dead, next }[ends], []);
+    await send();
+    await send();
+  });
+}
+
 test("a chain that is behind holds back no light chain of its client", async (t) => {
   const { clock, hear, newStream } = stage(t), heavy = newStream(), light = newStream();
   const send = (stream, count) => stream.send(Array(count).fill(call)).seal(), leave = async (parcel) => assert.ok(await parcel.linked.then(() => parcel.left));

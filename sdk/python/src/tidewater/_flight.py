@@ -104,6 +104,7 @@ class Chain:
         self.open: OrderedDict[Flight, None] = OrderedDict()  # those that are not known to be decided
         self.last: Flight | None = None
         self.broken = False
+        self.dead: Flight | None = None  # the last that was left behind, until it is known to be decided
         self.asked_at = -inf  # when calls were last offered
         self.holes: dict[Flight, None] = {}  # those that nearly all nodes have refused, and that may not be filled
 
@@ -114,12 +115,19 @@ class Chain:
     def add(self, flight: Flight) -> None:
         self.open[flight], self.last, flight.urgent = None, flight, False
 
-    def leave_behind(self, agreed_ms: float) -> None:
-        """Stops waiting for its bundles once the agreed time has passed them all, since proofs may take much longer. The next names the last."""
+    def leave_behind(self, agreed_ms: float, stuck: bool) -> bool:
+        """Stops waiting for its bundles once the agreed time has passed them all, since proofs may take much longer, and says if it did.
+
+        The next names the last. If that is dead, operators may hold the next for seconds, so the rest wait for an outcome of either.
+        """
         if self.open and self.last and self.last.id and self.last.expiry < agreed_ms:
+            if stuck:
+                self.dead = self.last
             self.open.clear()
             self.holes.clear()
             self.broken = False
+            return True
+        return False
 
     def holed(self, faulty: int) -> bool:
         """A hole is filled once more nodes than can lie have confirmed a copy. The twin of client/sender/hole.go."""
@@ -130,6 +138,8 @@ class Chain:
     def end(self, flight: Flight) -> None:
         """A receipt or a proof shows that all before the bundle are decided too."""
         flight.before = awaited_of(flight.before) if flight.unsent else None
+        if flight.decided and (flight is self.dead or flight in self.open):
+            self.dead = None
         while flight in self.open:
             ended = (flight.decided and self.first) or flight
             del self.open[ended]

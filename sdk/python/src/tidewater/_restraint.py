@@ -38,8 +38,8 @@ class Restraint:
             raise NotSentError("not_enabled", "the network takes no calls until its operators approve new rules")
         if not urgent:
             chain.asked_at = now
-            chain.leave_behind(self._agreed_ms)
-            if chain.holed(self._nodes.faulty) or (chain.first and self._overdue(chain, chain.first, now)):
+            stuck = chain.holed(self._nodes.faulty) or bool(chain.first and (chain.dead or self._overdue(chain, chain.first, now)))
+            if not chain.leave_behind(self._agreed_ms, stuck) and stuck:
                 refusal = next((hole.refusal for hole in chain.holes), None)
                 raise held_back(refusal, "earlier calls of the stream are refused or overdue, and new ones would expire behind them")
         if not self._allows(weight, urgent, self._bucket.burst_of(now, account, weight)):
