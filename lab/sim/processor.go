@@ -49,7 +49,8 @@ type processor struct {
 	running bool
 	owed    time.Duration // by the job that is running
 	used    time.Duration
-	rivals  int // other programs, which each take as much of the core
+	looked  struct{ at, used time.Duration } // by share
+	rivals  int                              // other programs, which each take as much of the core
 }
 
 type job struct {

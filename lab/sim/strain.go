@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"tidewater/internal/door/admit"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/node"
@@ -11,7 +13,14 @@ type strained struct{ backend }
 
 // Strain implements desk.Worker.
 func (s strained) Strain() admit.Strain {
-	return admit.Strain{Window: s.replica.Status().Window, Room: s.replica.Room()}
+	return admit.Strain{Window: s.replica.Status().Window, Room: s.replica.Room(), Busy: s.processor.share(s.now)}
+}
+
+// share is tune.Usage.Share.
+func (c *processor) share(now time.Duration) float64 {
+	last := c.looked
+	c.looked.at, c.looked.used = now, c.used
+	return float64(c.used-last.used) / float64(max(now-last.at, time.Millisecond))
 }
 
 func (p *process) agree(wish admit.Wish) admit.Wish {

@@ -434,8 +434,8 @@ func (n *network) observe() {
 			backlog += len(b.txs)
 		}
 		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
-		if g := &o.governor; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
-			fmt.Printf("%v lag %v usual %.2f rate %.0f lumps %.2f capacity %.0f budget %.0f level %.2f offered %.0f W %.0f\n", n.now, load.Lag, g.usual, load.Window.Rate, g.lumps, g.capacity, o.budget, o.level, o.spends(o.level), load.Window.Waiting)
+		if i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
+			fmt.Printf("%v lag %v budget %.2f offered %.2f W %.2f share %.0f %s\n", n.now, load.Lag, o.budget/capacity, o.spends(o.level)/capacity, load.Window.Waiting/capacity, o.level.Share, o.Controller.window.String())
 		}
 	}
 }
