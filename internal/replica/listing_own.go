@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // ownLane takes this operator's reports, and says whether it may have more.
@@ -56,8 +55,7 @@ func (ol *ownLane) mostLonely() int { return ledger.MaxLonely(ol.Genesis) / 2 }
 // backlog returns what admission goes by.
 func (ol *ownLane) backlog() backlog.State {
 	s := ol.window.State()
-	s.GateRoom = float64(ol.gate.limit() / (heldOverhead + advice.UnitBytes))
-	s.HorizonLag, s.Forwards = (ol.execution.result().Time - ol.execution.horizon()).Duration(), ol.forwards.Forwards
+	s.Forwards = ol.forwards.Forwards
 	return s
 }
 

@@ -37,10 +37,7 @@ type State struct {
 	Wait, Took time.Duration
 	// Stalled says that entries wait, and that the next block is overdue.
 	Stalled bool
-	// The lane adds these. HorizonLag is how far the final horizon trails the watermark.
-	HorizonLag time.Duration
-	// GateRoom is the weight that can surely wait for its turn.
-	GateRoom float64
+	// The lane adds this.
 	Forwards Forwards
 }
 

@@ -1,12 +1,10 @@
 package admit
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/backlog"
-	"tidewater/internal/knownbug"
 )
 
 // Other programs take the processors as a surge begins, so none reads as busy and no queue shows.
@@ -61,46 +59,79 @@ func TestClientsStopSigningAsALongStallShutsTheDoors(t *testing.T) {
 	n.require(shut.holes < shut.wanted/5, "the makers hold their calls back", shut)
 }
 
-// A liar can hold the horizon back for good, so it is awaited only after an outage, and not for long.
-func TestTheBudgetAwaitsTheHorizonOnlyAsTheDoorsReopen(t *testing.T) {
-	t.Parallel()
-	const gateRoom = 5000
-	c, now := New(Config{Seed: 1}), time.Duration(0)
-	run := func(length, lag, horizonLag time.Duration) float64 {
-		for end := now + length; now < end; now += Interval {
-			c.Observe(now, Load{Lag: lag, Strain: Strain{Window: backlog.State{Final: capacity * (1 + now.Seconds()), Rate: capacity, HorizonLag: horizonLag, GateRoom: gateRoom}}})
+// Slow links give this lag at any load, so a limit cannot shorten it.
+func TestALagThatStandsJustShortOfShuttingTheDoorsLimitsNoLoadThatFits(t *testing.T) {
+	const lag, load = 2400 * time.Millisecond, 0.4
+	each(t, []time.Duration{lag, 450 * time.Millisecond}, func(n *network, before time.Duration) {
+		n.heeding()
+		n.delay = before
+		n.run(5*second, load)
+		if n.lengthen(lag-before, load); before < lag {
+			n.run(8*second, load)
 		}
-		return c.Status().Budget
-	}
-	const usual = second / 2
-	for _, step := range []struct {
-		when                    string
-		length, lag, horizonLag time.Duration
-		held                    bool
-	}{
-		{"with no outage", 3 * second, usual, second, false},
-		{"in an outage", second, 2 * MaxLag, 0, true},
-		{"while the horizon trails", second, usual, second, true},
-		{"once it has come", Interval, usual, 0, false},
-		{"long after the outage", reopenTime, usual, second, false},
-	} {
-		if budget := run(step.length, step.lag, step.horizonLag); (budget <= gateRoom/reopenTime.Seconds()) != step.held || step.lag == usual && budget == minRate {
-			t.Errorf("%s, the budget is %.0f", step.when, budget)
-		}
-	}
+		o := n.run(15*second, load)
+		n.require(o.lost() == 0 && o.worstLag > 2200*time.Millisecond, "nothing is lost", o)
+	})
 }
 
-// Slow links give this lag at any load, so a limit cannot shorten it. The bound goes by the lag alone.
-func TestALagThatStandsJustShortOfShuttingTheDoorsLimitsNoLoadThatFits(t *testing.T) {
-	t.Parallel()
-	const rate = 5 * minRate
-	c := New(Config{Seed: 1})
-	for now := time.Duration(0); now < 15*second; now += Interval {
-		c.Observe(now, Load{Lag: (fullLag + MaxLag) / 2, Strain: Strain{Window: backlog.State{Final: rate * (1 + now.Seconds()), Rate: rate}}})
+// The final rate says nothing of the capacity before a step, but the share of the processors that it takes does.
+func TestAStepThatTheProcessorsHaveRoomForLosesNothingThoughItBeginsSlowly(t *testing.T) {
+	each(t, []string{"a longer way", "a fit"}, func(n *network, trouble string) {
+		n.heeding()
+		n.busy = fullShare
+		n.run(8*second, 0.3)
+		lost := 0
+		if trouble == "a fit" {
+			n.capacity /= 10
+			lost = n.run(700*time.Millisecond, 0.8).lost()
+			n.capacity *= 10
+		} else {
+			for range 20 {
+				n.delay += Interval / 2
+				lost += n.run(Interval, 0.8).lost()
+			}
+		}
+		o := n.run(6*second, 0.8)
+		n.require(lost+o.lost() == 0, "nothing is lost", o)
+	})
+}
+
+// Other programs have the rest of the processors, so those seem to have room for a surge.
+func TestASurgeIsFinalInTimeThoughTheProcessorsSeemToHaveRoom(t *testing.T) {
+	each(t, []float64{1.5, 2, 3}, func(n *network, load float64) {
+		n.heeding()
+		n.busy = fullShare / 4
+		n.run(8*second, 0.4)
+		o := n.run(8*second, load)
+		n.require(o.worstWait < 5*second && o.used > 0.9, "promise 4 holds", o)
+	})
+}
+
+// The wishes stand for a dead operator, and for a slow one that the quorum then needs.
+func TestLessIsAdmittedInAStallIfTheSlowestMachineMustFinishIt(t *testing.T) {
+	const load = 0.6
+	each(t, []struct {
+		troubled int
+		most     float64 // seconds of the load
+	}{{1, 2.25}, {2, 1.95}}, func(n *network, c struct {
+		troubled int
+		most     float64
+	}) {
+		n.heeding()
+		for _, o := range n.operators[:c.troubled] {
+			o.lie = &Wish{Budget: minRate}
+		}
+		calm := n.run(8*second, load)
+		n.require(calm.lost() == 0, "their wishes alone limit nothing", calm)
+		stall := n.pause(2*second, load)
+		n.require(float64(stall.worstBacklog) < c.most*load*capacity, "the backlog is short", stall)
+	})
+}
+
+func TestUsualRatesThatBroughtLittleOfABacklogAreKeptThoughLittleBecomesFinal(t *testing.T) {
+	const usual, flood, final, wait = 10_000, 100_000, 3000, 2 * second
+	w := window{narrowed: 5, pace: pace{rate: final, flow: final}, path: path{delay: 0.45}}
+	if budget := w.budget(backlog.State{Waiting: flood * wait.Seconds(), Wait: wait}, usual, false); budget < usual {
+		t.Errorf("the budget is %.0f", budget)
 	}
-	var seen error
-	if budget := c.Status().Budget; budget < rate {
-		seen = fmt.Errorf("the budget is %.0f, though %v a second become final", budget, rate)
-	}
-	knownbug.Always(t, seen)
 }

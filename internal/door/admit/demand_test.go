@@ -48,7 +48,7 @@ func TestChainsThatIgnoreACutbackAreRefusedAndTakeNoUsualRate(t *testing.T) {
 	})
 }
 
-// The capacity that the governor knows is then only the rate before the step.
+// The pace that is known is then only the rate before the step.
 func TestTrapAStepBelowThePeakShedsNothingThoughWorkQueuesAtFirst(t *testing.T) {
 	each(t, []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond}, func(n *network, after time.Duration) {
 		n.heeding()
@@ -138,4 +138,21 @@ func TestTrapAnOutageLeavesNoCutback(t *testing.T) {
 		after := n.run(5*second, 0.5)
 		n.require(after.lost() == 0, "chains that are on time lose nothing", after)
 	})
+}
+
+func TestPulsesOfBundlesThatIgnoreTheirAllowancesCostSteadyMakersLittle(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(15*second, 0.4)
+	flood, wanted, admitted := n.freshKeys(0), 0, 0
+	for part := range 16 {
+		if flood.rate = 0; part%4 == 0 {
+			flood.rate = 4 * capacity
+		}
+		n.run(3*second/2, 0.4)
+		wanted, admitted = wanted+n.makers.wanted, admitted+n.makers.admitted
+	}
+	if lost := wanted - admitted; lost > wanted/50 {
+		t.Errorf("the makers lose %d calls of %d", lost, wanted)
+	}
 }

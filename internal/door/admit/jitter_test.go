@@ -101,3 +101,17 @@ func TestATrickleAtTheUsualLoadBeginsNoLimit(t *testing.T) {
 	o := n.run(5*second, 0.375)
 	n.require(lost+o.lost() == 0, "nothing is lost", o)
 }
+
+// Memory that a machine has never used is slow to touch.
+func TestANewNetworkRefusesNothingThoughItsMachinesAreCold(t *testing.T) {
+	each(t, []time.Duration{0, 15 * second}, func(n *network, age time.Duration) {
+		const load = 0.6
+		n.heeding()
+		n.run(age, load)
+		n.capacity = capacity / 4
+		cold := n.run(2*second, load)
+		n.capacity = capacity
+		warm := n.run(3*second, load)
+		n.require(cold.lost()+warm.lost() <= (cold.wanted+warm.wanted)/100, "99% are admitted", warm)
+	})
+}

@@ -3,32 +3,11 @@ package admit
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"tidewater/internal/knownbug"
 )
 
-// A queue shows only once the first calls of a surge are due, so too much is admitted, and the doors then shut.
-func TestPulsesOfBundlesThatIgnoreTheirAllowancesCostSteadyMakersLittle(t *testing.T) {
-	n := newNetwork(t)
-	n.heeding()
-	n.run(15*second, 0.4)
-	flood, wanted, admitted := n.freshKeys(0), 0, 0
-	for part := range 16 {
-		if flood.rate = 0; part%4 == 0 {
-			flood.rate = 4 * capacity
-		}
-		n.run(3*second/2, 0.4)
-		wanted, admitted = wanted+n.makers.wanted, admitted+n.makers.admitted
-	}
-	var seen error
-	if lost := wanted - admitted; lost > wanted/50 {
-		seen = fmt.Errorf("the makers lose %d calls of %d", lost, wanted)
-	}
-	knownbug.Always(t, seen)
-}
-
-// For the same reason, a sudden surge leaves a long queue, even if it is heeded.
+// A queue shows only once the first calls of a surge are due. So a sudden surge leaves a long queue, even if it is heeded.
 func TestASuddenSurgeLeavesAShortQueue(t *testing.T) {
 	n := newNetwork(t)
 	n.room = 1.1 * capacity
@@ -37,16 +16,6 @@ func TestASuddenSurgeLeavesAShortQueue(t *testing.T) {
 	var seen error
 	if onset := n.run(6*second, 3); onset.worstBacklog >= n.room {
 		seen = fmt.Errorf("%d calls waited, where the room is for %d", onset.worstBacklog, n.room)
-	}
-	knownbug.Always(t, seen)
-}
-
-// About three seeds in ten show it.
-func TestALightLoadIsAdmittedHoweverSlowSyncsWaver(t *testing.T) {
-	t.Parallel()
-	var seen error
-	for seed := uint64(21); seed < 45 && seen == nil; seed++ {
-		seen = seededNetwork(t, seed).slowTheSyncs()
 	}
 	knownbug.Always(t, seen)
 }
@@ -94,30 +63,6 @@ func TestClientsThatReachOnlySomeOperatorsShareOneBudget(t *testing.T) {
 	var seen error
 	if rate := total(true); rate > 1.1*budget {
 		seen = fmt.Errorf("the network takes on %.0f a second, with a budget of %d", rate, budget)
-	}
-	knownbug.Always(t, seen)
-}
-
-// Memory that a machine has never used is slow to touch. A network that has run for a while rides out as slow a spell.
-func TestANewNetworkRefusesNothingThoughItsMachinesAreCold(t *testing.T) {
-	t.Parallel()
-	const load = 0.6
-	lostAt := func(age time.Duration) (lost, wanted int) {
-		n := seededNetwork(t, 4)
-		n.heeding()
-		n.run(age, load)
-		n.capacity = capacity / 4
-		cold := n.run(2*second, load)
-		n.capacity = capacity
-		warm := n.run(3*second, load)
-		return cold.lost() + warm.lost(), cold.wanted + warm.wanted
-	}
-	if lost, wanted := lostAt(15 * second); lost > wanted/100 {
-		t.Fatalf("an older network loses %d calls of %d too", lost, wanted)
-	}
-	var seen error
-	if lost, wanted := lostAt(0); lost > wanted/100 {
-		seen = fmt.Errorf("it loses %d of its first %d calls", lost, wanted)
 	}
 	knownbug.Always(t, seen)
 }

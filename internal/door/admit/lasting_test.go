@@ -3,8 +3,6 @@ package admit
 import (
 	"testing"
 	"time"
-
-	"tidewater/internal/core/backlog"
 )
 
 // lengthen runs while the wait without a queue grows, as when near operators die.
@@ -75,14 +73,5 @@ func TestAPauseOfTheDoorsBeginsNoLimit(t *testing.T) {
 	n.doorWait = 0
 	if n.run(second, 0.5); n.operators[2].budget < unlimited {
 		t.Errorf("the budget is %.0f", n.operators[2].budget)
-	}
-}
-
-func TestUsualRatesThatBroughtLittleOfABacklogAreKeptThoughLittleBecomesFinal(t *testing.T) {
-	const usual, flood, final, wait = 10_000, 100_000, 3000, 2 * second
-	g := governor{limits: true, estimate: estimate{capacity: final, mean: final}, queues: queues{usual: 0.45}}
-	w := backlog.State{Waiting: flood * wait.Seconds(), Rate: final, Wait: wait, Took: wait}
-	if budget := g.step(Interval, w, traffic{offered: flood, protected: usual, limited: true}); budget < usual {
-		t.Errorf("the budget is %.0f", budget)
 	}
 }

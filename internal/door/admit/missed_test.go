@@ -28,8 +28,6 @@ var missed = map[string][]string{
 	},
 	shortQueue: {
 		"TestBytesCount",
-		"TestChainsCutBackToTheCapacityAndNoneIsRefused/{1.3_0}",
-		"TestChainsCutBackToTheCapacityAndNoneIsRefused/{4_0}",
 		"TestField08OverloadIsShedAlikeAndRecovers/{1.2_0}",
 		"TestRetriesThatMeetSlowOperatorsKeepPromise4/0.3",
 	},

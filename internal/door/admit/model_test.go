@@ -46,6 +46,7 @@ type network struct {
 	doorWait time.Duration
 	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
 	doorsUse float64 // the share of a call's cost that is paid as it is admitted, and so ahead of the queue
+	busy     float64 // the share of its processors that each operator says a full load takes, or zero
 	lumpy    bool    // makes the feed show nothing of a backlog until all of it is done
 
 	now      time.Duration
@@ -417,7 +418,8 @@ func (n *network) observe() {
 		for ; o.read < shown; o.read++ {
 			o.Ordered(protocol.SpanOf(n.finished[o.read].at), n.finished[o.read].txs)
 		}
-		load := Load{Lag: n.now, Strain: Strain{Room: n.room, BytesPerSecond: cmp.Or(o.memory, n.memory)}}
+		load := Load{Lag: n.now, Strain: Strain{Room: n.room, BytesPerSecond: cmp.Or(o.memory, n.memory), Quorum: o.poll.Quorum(n.now),
+			Busy: n.busy * min((n.makers.rate+n.retail.rate)/capacity, 1)}}
 		if shown > 0 {
 			load.Lag -= n.finished[shown-1].at + n.lead
 		}
@@ -434,8 +436,8 @@ func (n *network) observe() {
 			backlog += len(b.txs)
 		}
 		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
-		if i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
-			fmt.Printf("%v lag %v budget %.2f offered %.2f W %.2f share %.0f %s\n", n.now, load.Lag, o.budget/capacity, o.spends(o.level)/capacity, load.Window.Waiting/capacity, o.level.Share, o.Controller.window.String())
+		if w := &o.Controller.window; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
+			fmt.Printf("%v lag %v path %.2f slack %.2f pace %.0f budget %.0f level %.2f W %.0f\n", n.now, load.Lag, w.path.delay, w.slack, w.pace.rate, o.budget, o.level, load.Window.Waiting)
 		}
 	}
 }

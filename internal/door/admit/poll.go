@@ -73,6 +73,43 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, 
 	return agreed, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, math.Float64bits(own.Budget)), own.Salt)
 }
 
+// Quorum says whom the network must wait for. Its zero value stands for one with operators to spare.
+//
+// Liars can lower Last alone, and Needed beside one slow operator. So those only shorten the window, which
+// begins no limit unless the feed trails too. It would do that if they fell silent.
+type Quorum struct {
+	// Last is the f-th lowest wish, and Needed the next. A silent operator wishes for the least.
+	Last, Needed float64
+}
+
+// widest returns the seconds of a wide window, at a rate that is offered.
+func (q Quorum) widest(offered float64) float64 {
+	const troubled = 0.75 // an operator that wishes for less than this part of the load is in trouble
+	switch {
+	case q.Needed > 0 && q.Needed < troubled*offered:
+		return widestInTrouble
+	case q.Last > 0 && q.Last < troubled*offered:
+		return widestWithNoSpare
+	}
+	return widest
+}
+
+// Quorum returns what the wishes show.
+func (p *Poll) Quorum(now time.Duration) Quorum {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	budgets := make([]float64, 1, 1+len(p.wishes)) // the first is Last if f is zero
+	for _, w := range p.wishes {
+		if now >= w.until {
+			w.Budget = minRate
+		}
+		budgets = append(budgets, w.Budget)
+	}
+	slices.Sort(budgets)
+	f := len(p.wishes) / 4
+	return Quorum{budgets[f], budgets[f+1]}
+}
+
 // salt returns the commonest salt if n-f operators have it. Otherwise it
 // returns the salt of the king, a role that rotates among the operators. As in
 // the phase-king protocol, honest operators agree after the first honest king,

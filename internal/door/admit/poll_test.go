@@ -124,3 +124,19 @@ func FuzzHear(f *testing.F) {
 		}
 	})
 }
+
+func TestTheQuorumCountsSilentOperatorsAsInTrouble(t *testing.T) {
+	const n, f, offered = 9, 2, 10_000
+	for silent, want := range []float64{widest, widest, widestWithNoSpare, widestInTrouble} {
+		p := NewPoll(n, 0)
+		_, message := p.Agree(0, 0, Wish{Budget: 2 * offered})
+		for peer := 1; peer < n-silent; peer++ {
+			if err := p.Hear(0, peer, message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := p.Quorum(0).widest(offered); got != want {
+			t.Errorf("with %d silent and f = %d, the window is %v s", silent, f, got)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func TestALongDelayThatWaversStaysExcused(t *testing.T) {
 	}
 }
 
-// The governor then knows only the rate before the step.
+// The window then knows only the rate before the step.
 func TestTrapAStallAtAStepOfTheLoadShedsNothing(t *testing.T) {
 	each(t, []time.Duration{0, 200 * time.Millisecond, 500 * time.Millisecond, 2 * second}, func(n *network, after time.Duration) {
 		n.heeding()
@@ -55,6 +55,15 @@ func TestTheCapacityIsSoonRegainedAfterASlowSpell(t *testing.T) {
 func TestAThirdOfTheCapacityIsAdmittedThoughSyncsAreSlow(t *testing.T) {
 	if err := newNetwork(t).slowTheSyncs(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestALightLoadIsAdmittedHoweverSlowSyncsWaver(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(21); seed < 45; seed++ {
+		if err := seededNetwork(t, seed).slowTheSyncs(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"tidewater/internal/core/backlog"
 )
 
 // machines are like those of real networks: see journal/a-steady-governor.md.
@@ -90,18 +88,4 @@ func TestTheWaitsOfRealStepsCostLittleOfThem(t *testing.T) {
 			n.Errorf("of %d before and after the step, %d were lost", wanted, lost)
 		}
 	})
-}
-
-// At 21 operators the wait stood at 2.2 s for six seconds, since each catching up kept the capacity too high. The doors shut four times.
-func TestAWaitThatStandsNearTheShuttingPointIsCutWhateverTheCapacity(t *testing.T) {
-	const final, wait = 300_000, 2200 * time.Millisecond
-	g := governor{limits: true, estimate: estimate{capacity: 500_000, mean: final, lumps: longestLump, now: 20}, queues: queues{usual: 0.7}}
-	var budget float64
-	for look := range second / Interval {
-		w := backlog.State{Waiting: final * wait.Seconds(), Final: final * (look * Interval).Seconds(), Rate: final, Wait: wait, Took: wait}
-		budget = g.step(Interval, w, traffic{offered: final, limited: true})
-	}
-	if budget > 0.75*final {
-		t.Errorf("%.0f a second are admitted while %d become final", budget, final)
-	}
 }

@@ -1,182 +1,180 @@
 package admit
 
 import (
-	"cmp"
 	"math"
 	"time"
 
 	"tidewater/internal/core/backlog"
 )
 
-// P is for the search.
-type params struct {
-	Target, Horizon, HopeTime, PaceTime, OpenTime, BestTime, Sure, PathCap, Grow, Shrink,
-	PeakTime, First, Flat, Span, Ahead, Stood, DoorsPart, Near, FlatTime, Fell, Least, Leap, Full, Rise, MinQueue, MinStood, Hold, Outage, Queue, Young, Aging, After, Dead, Over float64
-}
+// These times are in seconds. journal/one-window.md says how they were chosen.
+const (
+	// A wide window is this long, which leaves time for clients to hear of a limit before the doors shut. It is shorter
+	// with no operator to spare, and with a needed one in trouble: the slowest machine must then finish all of it.
+	widest, widestWithNoSpare, widestInTrouble = 2.19, 1.8, 1.5
+	// Any of those is at least leastMargin longer than a narrow one.
+	leastMargin = 0.5
+	// A narrow window keeps a queue of target, so that no operator is idle. The rest is worked off, or filled, in horizon.
+	target  = 0.28
+	horizon = 1.45
+	// While it holds somebody back and has no queue, it widens by growth in a second.
+	growth = 1.1
+	// It is wide again once it has held nobody back for forgetTime. Chains that had holes are silent for less.
+	forgetTime = 3
+	// A load over the pace is met foresight before it would fill the window, and as much earlier as its queue has grown.
+	// The queue must have stood for proof, or less if the backlog is over steep.
+	foresight = 1.6
+	proof     = 0.39
+	steep     = 1.3
+	// A load that the processors have room for needs patience of proof.
+	patience = 1.25
+)
 
-var P = params{Full: 2.19, Target: 0.26, Horizon: 1.4, HopeTime: 0.3, PaceTime: 3, OpenTime: 10, BestTime: 15, Sure: 0.85, PathCap: 0.95, Grow: 1, Shrink: 1.2,
-	Least: 0.55, PeakTime: 15, First: 1.7, Flat: 0.15, Span: 0.8, Ahead: 0.6, Stood: 1, DoorsPart: 0.35, Near: 0.8, FlatTime: 2, Fell: 0.33, Leap: 0.15, Rise: 1.5, MinQueue: .28, MinStood: .2, Hold: 1.1, Outage: 1.8, Queue: .15, Young: .7, Aging: .5, After: .5, Dead: .05, Over: 2}
+const (
+	// While a queue is worked off, all traffic keeps leastShare of the flow. It keeps firstShare at first, which falls by
+	// shareFall in a second, since doors must take what clients sent before they heard.
+	leastShare, firstShare, shareFall = 0.52, 0.9, 0.24
+	// Usual rates keep keptShare of the flow. If they brought under smallShare of the backlog they keep all, since to cut them would gain little.
+	keptShare, smallShare = 0.7, 0.17
+	// roomShare of the lane's room may be used. Lanes run out of it at different moments, and would then admit different frames.
+	roomShare = 0.8
+	roomTime  = 0.77
+	// minRate is a load that any operator can carry. A wait under it has some other cause, so it is never shed.
+	minRate = 1000
+)
 
-var Ranges = map[string][2]float64{"Full": {2.17, 2.2}, "Target": {.22, .35}, "Horizon": {.7, 2}, "BestTime": {5, 30}, "Sure": {.5, 1}, "PathCap": {.8, 1.3}, "MinQueue": {.25, .8}, "Hold": {.7, 1.5},
-	"PeakTime": {4, 30}, "Stood": {.1, 3}, "PaceTime": {1, 8}, "Flat": {.1, .25}, "Span": {.5, 1.5}, "DoorsPart": {.05, 1}, "Near": {.05, 1}, "FlatTime": {1.5, 3}, "Grow": {.5, 4}, "First": {1.3, 2}, "Fell": {.25, .6}, "Least": {.3, .7}, "OpenTime": {2, 15}}
+var unlimited = math.Inf(1)
 
+// window bounds the backlog, and turns the room that is left into a budget, which is the rate to admit.
+//
+// Its size is so many seconds of the pace. It is wide until it fills, so that a stall or a step costs nothing. It is then
+// narrow, so that calls wait little. Only what becomes final makes room, so a wrong pace moves the queue, and not the rate.
 type window struct {
-p *params
-known, busy, limited, calm float64
-	pace, best, hope        float64
-	outflow, ahead          float64
-	wait, path, peak, floor float64
-	slack, stood, queued            float64
-	limits                  bool
-	loaded, idle            float64
-	doors, doorWait         float64
-	now                     float64
-	looks                   []look
-	flat                    struct{ wait, waiting, age float64 }
+	looks looks
+	pace  pace
+	path  path
+	doors doors
+
+	// A wide window has had a queue for queued, stalls left out, which has been growing for grown.
+	queued, grown float64
+	// A narrow one has been so for narrowed, which is otherwise zero. It has held nobody back for idle, and has widened by slack.
+	narrowed, idle, slack float64
 }
 
-func (b *window) ago(span float64) look {
-	return b.looks[max(len(b.looks)-1-int(span/Interval.Seconds()), 0)]
+// traffic is what the doors bring, and what else the node knows.
+type traffic struct {
+	// offered is a rate, and protected the part of it within reserved and usual rates.
+	offered, protected float64
+	doorWait           float64
+	limited            bool // the agreed level sheds, or the node is shut
 }
 
-func (b *window) step(elapsed time.Duration, w backlog.State, in traffic) float64 {
-	dt := elapsed.Seconds()
-	P := cmp.Or(b.p, &P)
-	b.now += dt
-	b.looks = append(b.looks[max(len(b.looks)-int(3*time.Second/Interval), 0):], look{b.now, w})
-	offered, age := max(in.offered, minRate), w.Wait.Seconds()
-	final := (w.Final - b.looks[max(len(b.looks)-2, 0)].Final) / dt
-	follow(&b.outflow, final, dt, 0.7)
+func (w *window) narrow() bool { return w.narrowed > 0 }
 
-	// the path
-	if latest := max(w.Wait, w.Took).Seconds(); w.Took > 0 {
-		b.wait = cmp.Or(b.wait, latest)
-		follow(&b.wait, latest, dt, smoothing.Seconds())
-	}
-	if b.floor = cmp.Or(b.floor, b.wait); !b.limits {
-		b.floor += drift * dt
-	}
-	follow(&b.ahead, b.ago(w.Took.Seconds()).Waiting, dt, smoothing.Seconds())
-	ahead, took := b.ahead, min(b.wait, w.Took.Seconds())
-	switch near := b.path + P.Target*P.Near; {
-	case b.limits && took <= near:
-	case b.limits && ahead < near*P.Sure*b.best:
-		b.path = min(took, P.PathCap)
-	default:
-		b.path = b.floor
-	}
-	switch f := &b.flat; {
-	case !b.limits || math.Abs(b.wait-f.wait) > P.Flat*f.wait || ahead > f.waiting:
-		f.wait, f.waiting, f.age = b.wait, ahead, 0
-	case f.age > P.FlatTime && ahead < (1-P.Fell)*f.waiting && b.wait < MaxLag.Seconds():
-		b.floor, b.pace = b.wait, max(b.pace, f.waiting/f.wait)
-	default:
-		f.age += dt
-	}
-	b.floor = min(b.floor, b.wait, MaxLag.Seconds()+in.ticks)
-	b.path = max(min(b.path, b.wait), b.floor)
-	follow(&b.peak, b.path, dt, P.PeakTime)
-	if then := b.ago(0.5); then.Wait <= MaxLag && then.Wait.Seconds() > age+P.Leap && !b.limits {
-		b.peak = max(b.peak, then.Wait.Seconds())
-	}
+// step returns the budget.
+func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
+	dt, s := elapsed.Seconds(), load.Window
+	in.offered = max(in.offered, minRate)
+	w.looks.add(dt, s)
+	w.doors.observe(dt, in.doorWait, w.narrow())
+	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow()))
+	age := s.Wait.Seconds()
+	queue := age - w.path.delay
+	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, queue > target)
 
-	// the doors
-	switch {
-	case in.doorWait <= doorTarget:
-		b.doors = 0
-	case b.limits:
-		b.doors += dt
-	case in.doorWait > 0.99*b.doorWait:
-		b.doors += dt * min(in.doorWait*in.doorWait/doorTooLong/doorTooLong, 1.5)
+	width := func(seconds float64) float64 {
+		return max(seconds+load.Excused.Seconds(), w.path.delay+target+leastMargin)
 	}
-	b.doorWait = in.doorWait
-	lateDoors := b.doors >= doorProof
-
-	// the pace
-	queue := age - b.path
-	then := b.ago(P.Span)
-	done := w.Final - then.Final - P.DoorsPart*max(then.Waiting-w.Waiting, 0)
-	shown := done / max(b.now-then.at+max(then.Wait-w.Wait, 0).Seconds(), P.Span)
-	if b.limited += dt; !b.limits {
-		b.limited = 0
-	}
-	switch {
-	case lateDoors:
-		follow(&b.pace, min(b.pace, offered), dt, doorProof)
-	case w.Stalled && (!b.limits || age > P.Outage):
-	case !b.limits:
-		follow(&b.pace, final, dt, P.OpenTime)
-	case queue > P.Queue:
-		follow(&b.pace, final, dt, min(P.Young+P.Aging*b.limited, P.PaceTime))
-	}
-	if !b.limits || queue <= P.Queue {
-		b.pace = max(b.pace, shown)
-	} else {
-		follow(&b.pace, max(b.pace, shown), dt, P.Rise)
-	}
-	if w.Rate > minRate || b.loaded > 0 {
-		b.loaded += dt
-	}
-	if b.loaded < P.First && !b.limits {
-		b.pace = max(b.pace, offered)
-	}
-	b.pace = max(b.pace, minRate)
-	follow(&b.best, shown, dt, P.BestTime)
-	b.best = max(b.best, shown)
-
-	switch {
-	case b.limits:
-		b.hope = 0
-	case age < max(b.path+0.03, b.peak):
-		b.hope, b.stood, b.queued = offered, 0, 0
-if in.busy > 0 {
-follow(&b.busy, in.busy, dt, 2)
-b.known = min(b.known, b.known+(b.outflow*0.75/b.busy-b.known)*dt/2)+max(b.outflow*0.75/b.busy-b.known, 0)*dt/2
-}
-	case w.Stalled:
-		b.stood = 0
-	default:
-		follow(&b.hope, w.Rate, dt, P.HopeTime)
-		b.queued += dt
-		if b.stood += dt; then.Wait > w.Wait {
-			b.stood = 0
-		}
-	}
-
-	full := max(P.Full+in.ticks, b.path+0.5+P.Target)
-	pace := max(b.pace, b.hope)
-	if b.queued < P.Hold {
-		pace = max(pace, min(offered, b.known))
-	}
-	if !b.limits {
-		if !lateDoors && (w.Waiting+max(offered-pace*(1+P.Dead), 0)*(P.Ahead+P.Stood*b.stood) <= pace*full || queue*max(w.Waiting/(pace*P.Over), 1) < P.MinQueue || b.queued*max(w.Waiting/(pace*P.Over), 1) < P.MinStood) && age <= full {
+	if !w.narrow() {
+		switch {
+		case w.doors.late():
+			w.pace.rate = in.offered
+		case !w.fills(dt, s, in, width(widest)) && age <= width(load.Quorum.widest(in.offered)):
 			return unlimited
 		}
-		if b.limits, b.idle, b.slack = true, 0, 0; lateDoors {
-			b.pace = offered
-		}
+		w.queued, w.grown, w.idle, w.slack = 0, 0, 0, 0
 	}
-	if queue < P.Target && b.doors == 0 {
-		if b.calm += dt; b.calm > P.After {
-			b.slack = min(b.slack+dt*P.Grow*min(1-queue/P.Target, 1), full-b.path-P.Target)
-		}
-	} else {
-		b.calm = 0
-		follow(&b.slack, 0, dt, P.Shrink)
+	if w.narrowed += dt; w.doors.late() { // they pass on all that they can
+		follow(&w.pace.rate, min(w.pace.rate, in.offered), dt, doorProof)
 	}
-	if b.idle += dt; in.limited || b.doors > 0 || age > full {
-		b.idle = 0
+	full := age > width(widest)
+	if w.idle += dt; in.limited || w.doors.queued > 0 || full {
+		w.idle = 0
 	}
-	if b.idle > forgetTime {
-		b.limits = false
+	if w.idle > forgetTime {
+		w.narrowed = 0
 		return unlimited
 	}
-	size := b.path + P.Target + b.slack
-	room := size - w.Waiting/b.pace
-	budget := b.pace * (1 + min(room, doorTooLong*max(2*(doorTarget/max(in.doorWait, 0)-1), -1))/P.Horizon)
-	flow := min(b.outflow, b.pace)
-	if age > full {
-		return max(min(budget, P.Least*flow), minRate)
+	switch {
+	case queue >= target || w.doors.queued > 0:
+		w.slack = 0
+	case in.limited:
+		w.slack = min(w.slack+dt*growth*min(1-queue/target, 1), widest)
 	}
-	return max(budget, P.Least*flow, min(in.protected/usualShare, max(keptShare*flow, smallShare*came(w))), minRate)
+	return w.budget(s, in.protected, full)
+}
+
+// budget is the pace, and what brings the backlog to a narrow window's size within the horizon.
+func (w *window) budget(s backlog.State, protected float64, full bool) float64 {
+	rate := w.pace.rate
+	room := min(w.path.delay+target+w.slack-s.Waiting/rate, w.doors.room())
+	budget, flow := rate*(1+room/horizon), min(w.pace.flow, rate)
+	least, kept := max(leastShare, firstShare-shareFall*w.narrowed)*flow, min(protected/usualShare, max(keptShare*flow, smallShare*came(s)))
+	switch {
+	case !full:
+		return max(budget, least, kept, minRate)
+	case s.Stalled: // the doors will soon shut, and what is signed then leaves holes in chains
+		return minRate
+	}
+	return max(min(budget, least), kept, minRate)
+}
+
+// came returns the rate at which the backlog was listed.
+func came(s backlog.State) float64 { return s.Waiting / max(s.Wait.Seconds(), short) }
+
+// fills reports whether a load over the pace is about to fill a window of so many seconds. A stall proves nothing,
+// and nor does a wait such as has lately gone by itself.
+func (w *window) fills(dt float64, s backlog.State, in traffic, width float64) bool {
+	age := s.Wait.Seconds()
+	switch {
+	case age < max(w.path.delay+jitter, w.path.peak):
+		w.queued, w.grown = 0, 0
+		return false
+	case s.Stalled:
+		w.grown = 0
+		return false
+	}
+	if w.queued, w.grown = w.queued+dt, w.grown+dt; age < w.looks.ago(span).Wait.Seconds()+jitter {
+		w.grown = 0
+	}
+	rate := max(w.pace.rate, s.Rate)
+	if w.queued < patience {
+		rate = max(rate, min(in.offered, w.pace.known()))
+	}
+	if haste := max(s.Waiting/(rate*steep), 1); haste*w.queued < proof || haste*(age-w.path.delay) < target {
+		return false
+	}
+	excess := max(min(in.offered, came(s))-rate, 0)
+	return in.limited || s.Waiting+excess*(foresight+w.grown) > rate*width
+}
+
+// waits reports whether work waits longer than usual, or there is a limit.
+func (w *window) waits() bool {
+	now := w.looks.ago(0)
+	return w.narrow() || w.doors.queued > 0 || now.Stalled || w.path.least > 0 && now.Wait.Seconds() > w.path.least+short
+}
+
+// strained reports whether there is, or may soon be, a limit.
+func (w *window) strained() bool { return w.narrow() || w.path.wait > w.path.least+target+leastMargin }
+
+// fitting returns the budget that keeps a backlog within a room of so many units. Usual rates may use all of it.
+func (w *window) fitting(s backlog.State, room int, protected float64) float64 {
+	if room == 0 || s.Units < room/4 {
+		return unlimited
+	}
+	if s.Units >= room {
+		protected = 0
+	}
+	left := s.Waiting * (roomShare*float64(room)/float64(s.Units) - 1)
+	return max(w.pace.unstalled+left/roomTime, keptShare*w.pace.unstalled, protected/usualShare, minRate)
 }

@@ -3,8 +3,6 @@ package admit
 import (
 	"testing"
 	"time"
-
-	"tidewater/internal/core/backlog"
 )
 
 const second = time.Second
@@ -302,17 +300,5 @@ func TestTheLevelIsSteadyWhenTheRoomIsTheLimit(t *testing.T) {
 	asBefore(t, alike, disputed <= admitted/30, disputed)
 	if admitted < 9*capacity || disputed > admitted/6 {
 		t.Errorf("%d were admitted, and %d of those disputed", admitted, disputed)
-	}
-}
-
-// After a surge, a queue stands until what waited at the gate has been ordered. The usual load must not be shed for that.
-func TestTheCapacityIsNeverLessThanWhatBecomesFinal(t *testing.T) {
-	const usual, final = 1300, 1600
-	g, rate := governor{limits: true, estimate: estimate{capacity: 1150}, queues: queues{usual: 0.45}}, 0.0
-	for look := range second / Interval {
-		rate = g.step(Interval, backlog.State{Waiting: 0.8 * usual, Rate: final, Final: final * float64(look) * Interval.Seconds(), Wait: 800 * time.Millisecond, Took: 800 * time.Millisecond}, traffic{offered: usual})
-	}
-	if rate < usual {
-		t.Errorf("%.0f a second are admitted while %d become final", rate, final)
 	}
 }
