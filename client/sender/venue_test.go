@@ -179,7 +179,7 @@ func (v *venue) beat(node int) {
 	if v.advising || v.capacity > 0 {
 		v.say(node, &protocol.Advice{Rate: advice.AccountLimit})
 	}
-	if v.capacity > 0 && !v.ungoverned { // like a governor, they ask for the capacity, less what would empty the queue in a second
+	if v.capacity > 0 && !v.ungoverned { // like real ones, they ask for the capacity, less what would empty the queue in a second
 		aim := float32(v.capacity)
 		for _, b := range v.queued[min(10, len(v.queued)):] {
 			aim -= float32(b.Header().CallCount()) * float32(step.Seconds())

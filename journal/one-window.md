@@ -1,0 +1,1 @@
+# One window in place of the governor and the bound
