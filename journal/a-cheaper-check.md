@@ -74,6 +74,12 @@ The arithmetic cost there what it does here, times 2.6. But plain stores cost 40
 
 So the verifier now hashes 64 signatures at a time, and keeps partial sums in a ring of 24 kB in place of 198. The desk works in parts, and every list that must be long is fetched just before it is written or read.
 
+## Retries
+
+In `panic` a quarter of the clients send a bundle again after 700 ms. A door kept good fingerprints in 524,288 places chosen by hash, and 170,000 had come meanwhile. So by count it knew only 66% of the retries, and verified the rest again. The fingerprints now fill a ring in turn, and an ID's cell says where. It knows 90% in a test of that shape, and the cells take 8 MB more. A verdict still needs the whole fingerprint.
+
+A retry is still hashed, judged and drafted. Its fingerprint covers no calls, and the desk cannot tell whether the lane took the first copy.
+
 ## What stands in the way
 
 Every operator checks every signature. [Vouching for a late door](vouching-for-a-late-door.md) has the only way found to check fewer.

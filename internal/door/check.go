@@ -27,6 +27,7 @@ type Batch struct {
 	items     []deskapi.Item
 	codes     []protocol.Code // each item's refusal, or zero
 	prints    []protocol.Ref  // of each item's bytes, which a bundle's Ref is not
+	places    []uint32        // likewise, among the sightings
 	owners    []*Stream       // of each item
 	waiting   []int           // the items that the verifier has
 	unsettled int             // and their signatures
@@ -115,7 +116,7 @@ func (d *Door) check(b *Batch) {
 	if len(b.waiting) > 0 {
 		d.settle(b)
 	}
-	d.sightings.noteGood(b.prints, b.codes)
+	d.sightings.noteGood(b.prints, b.places, b.codes)
 }
 
 // validate adds the units of some frames to the batch's items.
@@ -164,6 +165,7 @@ func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, fail
 		code = protocol.CodeOf(failure)
 	}
 	b.items, b.prints, b.codes, b.owners = append(b.items, item), append(b.prints, fingerprint), append(b.codes, code), append(b.owners, f.stream)
+	b.places = append(b.places, 0)
 }
 
 // chargeRepeats makes connections pay for what no account will, and knows old forgeries without a check.
@@ -177,13 +179,16 @@ func (d *Door) chargeRepeats(b *Batch, frames []frame) {
 			ref, cost := &b.prints[i], itemCost*(f.calls/f.count)
 			if b.codes[i] != 0 {
 				own, shared = own+cost, shared+cost
-			} else if item := &b.items[i]; d.sightings.note(&item.Ref, 0) { // a bundle that is signed anew is a repeat too
+				continue
+			}
+			item, again := &b.items[i], false
+			if b.places[i], again = d.sightings.see(&item.Ref); again { // a bundle that is signed anew is a repeat too
 				if own += cost; d.sightings.note(&item.Ref, uint64(f.stream.address)+1) {
 					shared, resent = shared+cost, resent+len(item.Body)
 				}
 				if d.sightings.forged.Contains(*ref) {
 					b.codes[i] = protocol.CodeBadSignature
-				} else if d.sightings.isGood(ref) {
+				} else if d.sightings.isGood(ref, b.places[i]) {
 					b.codes[i] = checkedBefore
 				}
 			}
@@ -241,7 +246,7 @@ func (d *Door) settle(b *Batch) {
 }
 
 func (b *Batch) reset() {
-	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
+	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], places: b.places[:0], owners: empty(b.owners), waiting: b.waiting,
 		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0], Passes: b.out.Passes[:0]}, replies: empty(b.replies), dismissals: empty(b.dismissals)}
 }
 

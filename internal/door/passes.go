@@ -47,11 +47,13 @@ func fingerprintOf(pass *protocol.Pass) protocol.Ref {
 func (d *Door) checkPasses(b *Batch) {
 	var frames []*frame
 	var fingerprints []protocol.Ref
+	var places []uint32
 	for i := range b.frames {
 		if f := &b.frames[i]; f.pass != nil && !f.stream.dropped.Load() {
-			if fingerprint := fingerprintOf(f.pass); !d.sightings.isGood(&fingerprint) {
+			fingerprint := fingerprintOf(f.pass)
+			if place, _ := d.sightings.see(&fingerprint); !d.sightings.isGood(&fingerprint, place) {
 				b.verifier.AddPass(f.pass)
-				frames, fingerprints = append(frames, f), append(fingerprints, fingerprint)
+				frames, fingerprints, places = append(frames, f), append(fingerprints, fingerprint), append(places, place)
 			}
 		}
 	}
@@ -65,7 +67,7 @@ func (d *Door) checkPasses(b *Batch) {
 			d.meters.charge(f.stream, b.claimed, 0, forgeryCost*len(frames))
 		}
 	}
-	d.sightings.noteGood(fingerprints, codes)
+	d.sightings.noteGood(fingerprints, places, codes)
 }
 
 // handPass gives the desk a frame's pass, or ends the stream that showed a false one.
