@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
@@ -90,7 +91,11 @@ func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 	case a.meter == nil:
 		a.meter = admit.NewMeter(f.read)
 	}
-	if a.meter.SetBacklog(s.conn.Behind() + s.session.door.batches.wait(s, f.read)); f.bundled {
+	var backlog time.Duration
+	if !s.session.state.Load().trails { // or else other doors are prompt, and admit what this one would refuse for it
+		backlog = s.conn.Behind() + s.session.door.batches.wait(s, f.read)
+	}
+	if a.meter.SetBacklog(backlog); f.bundled {
 		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), f.name(submit))
 	}
 	return a.meter.Take(f.read, rate, weightOf(f, submit), func() float64 { return s.lot(f, submit) })

@@ -277,3 +277,20 @@ func TestAMakerKeepsItsUsualRateThroughARestart(t *testing.T) {
 		s.pass(admit.Interval)
 	}
 }
+
+func TestALateDoorKeepsToTheAllowanceAloneWhileItsOperatorTrails(t *testing.T) {
+	const sent = 40
+	for _, trails := range []bool{false, true} {
+		s := newShedder(t, sharing)
+		s.trails = trails
+		w := s.granted(1)
+		w.unread = time.Second
+		for range sent {
+			w.send(s.sign(0, 1, nil))
+			s.pass(admit.Interval)
+		}
+		if listed, _ := s.taken(); len(listed) == sent != trails {
+			t.Errorf("trailing is %t, and it took %d of %d", trails, len(listed), sent)
+		}
+	}
+}
