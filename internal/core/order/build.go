@@ -64,7 +64,7 @@ func (o *Order) rebase(to Stamp) bool {
 		return false
 	}
 	from := o.grid
-	x.base, o.grid.base, o.grid.far = to, to, map[int]Stamp{}
+	x.base, o.grid.base, o.grid.far = to, to, farStamps{}
 	for number := range o.bands {
 		for s := range slotsOf(number, o.bands[number].pending) {
 			from.read(o.peeked, s)

@@ -11,12 +11,12 @@ import (
 type grid struct {
 	lanes, tileCells int
 	scale
-	codes []int32       // by tile, lane and column. A free slot's may be as they were
-	far   map[int]Stamp // by cell, for each code of a pending transaction that is not near
+	codes []int32 // by tile, lane and column. A free slot's may be as they were
+	far   farStamps
 }
 
 func newGrid(lanes int, by scale) grid {
-	return grid{lanes: lanes, tileCells: lanes * fan, scale: by, far: map[int]Stamp{}}
+	return grid{lanes: lanes, tileCells: lanes * fan, scale: by}
 }
 
 func (g *grid) cell(s Slot, lane int) int { return int(s>>4)*g.tileCells + lane*fan + int(s&(fan-1)) }
@@ -34,47 +34,29 @@ func erase(cells []int32) {
 
 func isFar(code int32) bool { return !isNear(code) && code != missingCode }
 
-// hasFar reports whether a transaction has a code that is not near.
-func (g *grid) hasFar(s Slot) bool {
-	for lane := 0; len(g.far) > 0 && lane < g.lanes; lane++ {
-		if isFar(g.codes[g.cell(s, lane)]) {
-			return true
-		}
-	}
-	return false
-}
-
-func (g *grid) forgetFar(s Slot) {
-	for lane := range g.lanes {
-		if cell := g.cell(s, lane); isFar(g.codes[cell]) {
-			delete(g.far, cell)
-		}
-	}
-}
-
 // put sets a lane's stamp of a transaction, and returns its code.
 func (g *grid) put(s Slot, lane int, at Stamp) int32 {
-	cell, code := g.cell(s, lane), g.code(at)
-	if g.codes[cell] = code; isFar(code) {
-		g.far[cell] = at
+	code := g.code(at)
+	if g.codes[g.cell(s, lane)] = code; isFar(code) {
+		g.far.row(s, g.lanes)[lane] = at
 	}
 	return code
 }
 
+// stamp is unspecified for a free slot.
 func (g *grid) stamp(s Slot, lane int) Stamp {
-	cell := g.cell(s, lane)
-	switch code := g.codes[cell]; {
+	switch code := g.codes[g.cell(s, lane)]; {
 	case isNear(code):
 		return g.base + Stamp(code)
-	case code == missingCode:
+	case code == missingCode || !g.far.has(s):
 		return Missing
 	}
-	return g.far[cell]
+	return g.far.row(s, g.lanes)[lane]
 }
 
 // read fills a row with a transaction's stamps.
 func (g *grid) read(row []Stamp, s Slot) {
-	if len(g.far) == 0 {
+	if !g.far.has(s) {
 		g.decode(row, g.column(s))
 		return
 	}
@@ -91,7 +73,7 @@ func (g *grid) appendStamps(into []Stamp, s Slot) []Stamp {
 
 // together counts how many of some slots, from the first, a lane lists at consecutive ticks, or else lacks.
 func (g *grid) together(lane int, first Slot, most int) int {
-	if len(g.far) > 0 {
+	if g.far.count > 0 {
 		at, count := g.stamp(first, lane), 1
 		for count < most && g.stamp(first+Slot(count), lane) == min(at+Stamp(count), Missing) && (at == Missing || at+Stamp(count) < Missing) {
 			count++
@@ -114,8 +96,8 @@ func (g *grid) together(lane int, first Slot, most int) int {
 
 // following returns the columns of a tile that every lane lists one tick after the slot before, or lacks with it.
 // Only columns that are pending, and come after one that is, have a true answer.
-func (g *grid) following(k simd.Kernel, tile int) (columns uint16) {
-	if len(g.far) == 0 && tile > 0 {
+func (g *grid) following(k simd.Kernel, tile int) (following uint16) {
+	if g.far.count == 0 && tile > 0 {
 		return k.Following(g.tile(tile), g.tile(tile-1))
 	}
 	for s := Slot(max(tile*fan, 1)); s < Slot(tile+1)*fan; s++ {
@@ -123,18 +105,18 @@ func (g *grid) following(k simd.Kernel, tile int) (columns uint16) {
 		for lane < g.lanes && g.together(lane, s-1, 2) == 2 {
 			lane++
 		}
-		columns |= uint16(oneIf(lane == g.lanes)) << (s % fan)
+		following |= uint16(oneIf(lane == g.lanes)) << (s % fan)
 	}
-	return columns
+	return following
 }
 
 // appendTile appends a copy of one of another grid's tiles.
 func (g *grid) appendTile(from *grid, tile int) {
-	moved := len(g.codes) - tile*g.tileCells
+	first := Slot(len(g.codes) / g.lanes)
 	g.codes = append(g.codes, from.tile(tile)...)
-	for cell := tile * g.tileCells; len(from.far) > 0 && cell < (tile+1)*g.tileCells; cell++ {
-		if isFar(from.codes[cell]) {
-			g.far[cell+moved] = from.far[cell]
+	for i := Slot(0); from.far.count > 0 && i < fan; i++ {
+		if s := Slot(tile*fan) + i; from.far.has(s) {
+			copy(g.far.row(first+i, g.lanes), from.far.row(s, g.lanes))
 		}
 	}
 }

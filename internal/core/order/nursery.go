@@ -69,7 +69,7 @@ func (o *Order) enter(tile int, columns uint16, last *entry) *entry {
 		}
 		last = &o.entries[s]
 		last.key, last.row, last.column, last.head, last.length = Missing, nowhere, nowhere, s, 1
-		last.owed, last.far, last.unready, last.risen = owed, o.grid.hasFar(s), false, false
+		last.owed, last.far, last.unready, last.risen = owed, o.grid.far.has(s), false, false
 		o.ranks[s], o.fresh = 0, append(o.fresh, entryID(s))
 	}
 	return last

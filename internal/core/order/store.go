@@ -78,9 +78,13 @@ func (o *Order) initStore(lanes int) {
 	o.takeBand()
 }
 
+// spareSlots is the most that stay free, unless that is under an eighth. Liars can keep millions pending.
+const spareSlots = 1 << 18
+
 // takeBand finds more slots for Add. While half are free, few transactions outlast a round, and so a frame's slots are consecutive.
 func (o *Order) takeBand() {
-	if o.clearedBand, o.cleared = o.freeSlots.takeWord(len(o.refs) / 2); o.cleared == 0 {
+	spare := min(len(o.refs)/2, max(len(o.refs)/8, spareSlots))
+	if o.clearedBand, o.cleared = o.freeSlots.takeWord(spare); o.cleared == 0 {
 		o.clearedBand, o.cleared = len(o.bands), ^uint64(0)
 		o.bands, o.grid.codes = extendWith(o.bands, 1, band{}), extend(o.grid.codes, bandTiles*o.grid.tileCells)
 		o.lives, o.ranks = extendWith(o.lives, bandSlots, 1), extend(o.ranks, bandSlots)
@@ -154,7 +158,7 @@ func (o *Order) copyHead(e *entry) {
 	for cell := 0; cell < len(cells); cell += fan {
 		cells[cell] = from[cell]
 	}
-	e.far = o.grid.hasFar(e.head)
+	e.far = o.grid.far.has(e.head)
 }
 
 // newRow returns a row whose stamps are unspecified.
@@ -230,8 +234,8 @@ func (s *store) freeRow(e *entry) {
 
 // freeSlot ends a transaction's life. The caller gives the slot back.
 func (s *store) freeSlot(member Slot) {
-	if len(s.grid.far) > 0 {
-		s.grid.forgetFar(member)
+	if s.grid.far.count > 0 {
+		s.grid.far.forget(member)
 	}
 	b := s.bandOf(member)
 	b.pending, b.entered = b.pending&^bitOf(member), b.entered&^bitOf(member)
