@@ -34,6 +34,8 @@ On 21 machines, with the next section's changes and others' cuts to the pool, th
 
 So we were wrong that the five atomic stores were dear, and loading ahead gained little over batches. The gain is from fewer instructions and the header.
 
+Smaller cuts followed. A frame is drafted in place, and a batch's draft is used again (ac1b74e1), which was not timed. The writer counts calls as it lists, and an admission goes once it is output (fd146af7). That gave 1.09, 1.07 and 1.14 µs against 1.40, 1.14 and 1.06, so **no gain is shown.**
+
 ## Bounded passes
 
 | Work that grew with a backlog | Now |
@@ -67,3 +69,22 @@ Five operators shared three overloaded cores, with 15,000 tx/s. These are the me
 One operator beside three other busy programs went from 17, 20 and 15 to 12, 13 and 11. The generator was late in all of these runs, so **they show no gain in the wait, and no loss.** The thread of its own may cost 0.01 to 0.02 cores.
 
 It needs root or `LimitNICE`, which the service sets, and four cores. On fewer, the voter could starve the door. It still waits for one of the runtime's processors when all are taken.
+
+## At full size
+
+Each row is one run of `retail` on 21 machines, with all other changes of the time. Hosts differed between the runs.
+
+| Commit | Bundles a second | The median voter, by the clock | The mean voter's cores |
+|---|---|---|---|
+| ccc4b751 | 167,000, with a stall | 56% | 0.40 |
+| dcec06d6, with the usual path and bounded passes | 227,000 | 50% | 0.29 |
+| 98420b31, with all of the above | 231,000 | 40% | 0.31 |
+
+**The aim of 28% is missed.** In a trace of one second at a median operator, the voter ran for 37% of the time, and its longest pass took 9 ms. Locks cost it under 3%. Between passes it was ready and not running for 24%, or 0.3 ms a wake-up. We have no such trace from before, so we cannot say what its own thread adds to that.
+
+What stands in the way is flat. A third of its time is listing, nearly all of it cache misses. Each unit is cold again as it is sealed in the lane, handed to the sealer, published and let go, which is a fifth. The rest is ticks, votes and peers' segments.
+
+| Not built | Why not |
+|---|---|
+| A small table of the IDs that were just listed, for the gate | It would save about 4% of the voter, and every place that clears `Listed` would have to clear it too. |
+| The door looks up the predecessor | A maker's is mostly in the same batch, and so not yet in the pool. |

@@ -44,6 +44,8 @@ That plays 1,000 tx/s round the world, with detours and lost packets, and gives 
 
 The gain there is 1 to 11 ms. The study has no late doors and few cycles, so it shows neither the burst's waits for frames nor the tail at `hold`. We chose 50 ms because a prompt call's last stamp is within about 60 ms of its key, and under load a cycle would wait for what a tighter cut left out.
 
+**At full size no gain is shown.** Two runs of `panic-five-dead` at 150,000 tx/s, on different hosts, were before and after it. The median voter prepared 11 and then 8 ms after the proposal, and blocks were certified after 357 and 360. The wait from the key to the block went from 50 and 196 ms to 43 and 188. With none dead its p99 went from 56 to 68, in a run whose keys were 11 ms later too. The makers' burst with five dead was not played again.
+
 ## Not built
 
 | Option | Why not |
