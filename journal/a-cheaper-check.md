@@ -2,7 +2,7 @@
 
 **Problem.** In [the retail burst](the-retail-burst.md) a door's checkers and the desk took 38% of an operator on 21 Zen 4 machines: signatures 22%, the rest of the check 6%, handing over and judging 6.5%, and the desk's reading of the feed 2.5%. The aim was half.
 
-**Result.** The aim was missed. On one machine a signature costs 14% less with AVX-512, and 10% less without. Over half of a signature is multiplications that no method here avoids.
+**Result.** The aim was missed: on the 21 machines this path costs 8% less. On one machine a signature costs 14% less with AVX-512, and 10% less without. Over half of a signature is multiplications that no method here avoids.
 
 ## Method
 
@@ -72,7 +72,20 @@ The first changes (dcec06d6) took a tenth off a signature here. On the 21 machin
 
 The arithmetic cost there what it does here, times 2.6. But plain stores cost 40 to 50 ns a cache line: appending a signature, setting a digest, keeping a lane's sum. A batch used 2.6 MB of buffers, each once in 10 ms and often on another core, so all were cold. Even bodies that had been fetched ahead missed again in each of the desk's passes. **I had taken sequential access to be free.**
 
-So the verifier now hashes 64 signatures at a time, and keeps partial sums in a ring of 24 kB in place of 198. The desk works in parts, and every list that must be long is fetched just before it is written or read.
+So the verifier now hashes 64 signatures at a time, and keeps partial sums in a ring of 24 kB in place of 198. The desk works in parts, and every list that must be long is fetched just before it is written or read. A third run had all that:
+
+| Cores of the mean operator | Before | dcec06d6 | 98420b31 |
+|---|---|---|---|
+| Signatures | 1.01 | 0.97 | 0.98 |
+| Of which the two innermost loops | 0.54 | 0.52 | 0.54 |
+| The rest of the check | 0.29 | 0.26 | 0.26 |
+| Reading frames, without the sockets | 0.11 | 0.10 | 0.06 |
+| Handing over, which is serial | 0.32 | 0.31 | 0.27 |
+| Reading the feed | 0.12 | 0.10 | 0.11 |
+| **All, with the cutting of batches** | **1.90** | **1.79** | **1.74** |
+| Share of the burst that was ordered | 88% | 98.8% | All |
+
+These are single runs, with others' changes in them too. The stores that had waited are gone from the profile, but **the gain on signatures hardly shows there.** The last run refused nothing, so it may have checked more. I could not time the two verifiers in turn on a Zen 4.
 
 ## Retries
 
