@@ -18,14 +18,14 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 | Operators agree only on how far to read each one's signed list, in two rounds of votes. | [Lanes and cuts](lanes-and-cuts.md), [agreement](agreement-and-quorum.md) | [One round](one-round-commit.md) |
 | A trader's calls keep their order by the agreed rule, and calls of both formats expire by one rule. | [Own order](own-order-rule.md), [one horizon](one-horizon.md) | [Late relays](bug-relayed-after-its-expiry.md) |
 | A certified time says what is settled, so that a venue can delay takers behind cancels. | [The settled time](settled-time.md), [after a stall](takers-after-a-stall.md), [long delays](delays-of-any-length.md) | [Holding it](holding-the-settled-time.md) |
-| Operators heed every stall that could keep a cancel out, and each ordered call earns room for cancels. | [Cancels through any stall](cancels-through-any-stall.md), [room for cancels](room-for-cancels.md) | |
+| Operators heed every stall that could keep a cancel out, and each ordered call earns room for cancels. | [Cancels through any stall](cancels-through-any-stall.md), [room for cancels](room-for-cancels.md), [spells that recur](spells-that-recur.md) | |
 | Rules change by editions that operators approve. Old editions admit nothing. | [Editions](editions.md), [old ones](old-editions.md) | [Rolling upgrades](rolling-upgrades.md), [short names](short-names.md) |
 
 ### Overload
 
 | Decision | Entries | Replaced or not used |
 |---|---|---|
-| In an overload operators agree on a budget, and tell each connection its allowance before it signs. | [Allowances](allowances.md), [the budget](a-steady-governor.md), [its test](testing-the-governor.md), [a bound through stalls](a-bound-through-stalls.md) | [Shedding alike](overload.md), [shedding by queues](shedding-by-queues.md), [reopening](reopening-the-door.md), [one level](level.md), [full processors](full-processors.md), [late doors' level](one-level-for-late-doors.md), [a limit on the backlog](one-limit-on-the-backlog.md), [limited growth](no-operator-to-spare.md), [pacing chains](admitting-bundles.md), [cutting chains](cutting-chains.md), [lots for chains](lots-for-chains.md), [purses](keeping-promise-4.md) |
+| In an overload operators agree on a budget, and tell each connection its allowance before it signs. | [Allowances](allowances.md), [one window](one-window.md) | [A governor](a-steady-governor.md), [its test](testing-the-governor.md), [a bound beside it](a-bound-through-stalls.md), [shedding alike](overload.md), [shedding by queues](shedding-by-queues.md), [reopening](reopening-the-door.md), [one level](level.md), [full processors](full-processors.md), [late doors' level](one-level-for-late-doors.md), [a limit on the backlog](one-limit-on-the-backlog.md), [limited growth](no-operator-to-spare.md), [pacing chains](admitting-bundles.md), [cutting chains](cutting-chains.md), [lots for chains](lots-for-chains.md), [purses](keeping-promise-4.md) |
 | Each client keeps to its allowance with one token bucket. | [Allowances in the clients](client-allowances.md) | [Advice](advice.md), [a window](client-window.md), [cutting back](cutting-back.md) |
 | A refused bundle holds up its Stream for about a round trip, and floods get a bounded part of a door. | [Cheap holes](cheap-holes.md), [sends to few operators](sends-to-few-operators.md), [floods](floods-at-a-door.md) | [Getting past holes](getting-past-holes.md) |
 | Issuers' passes keep spam out of the feed, and a free part stays open to all. | [Passes](passes.md), [lanes that list spam](lanes-that-list-spam.md), [their tests](passes-tested.md) | |
@@ -53,7 +53,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 | A join is one state machine, and gives up no block that the operator has committed to. | [A vote is a promise to keep](a-vote-is-a-promise-to-keep.md), [why the tests missed it](why-the-tests-missed-the-join.md), [at full size](full-size-after-the-join.md) | |
 | By default a node keeps all history, and stops when its disk is full. | [Disks that fill together](disks-that-fill-together.md) | |
 | An operator that is behind has one named state, and catches up with the cores that trading leaves. | [Being behind](being-behind.md), [its faults](being-behind-under-faults.md), [a cheaper return](a-cheaper-return.md), [restarts in turn](restarts-in-turn.md), [witnessed signatures](witnessed-signatures.md), [spare cores](spare-cores.md), [feed strands](feed-strands.md) | [Doors first](doors-first.md), [fixed rates](refill-speed.md) |
-| The burst with half of it from retail: where the time goes, and what each change gained. | [The retail burst](the-retail-burst.md) | |
+| The burst with half of it from retail: where the time goes, and what each change gained. | [The retail burst](the-retail-burst.md), [a cheaper check](a-cheaper-check.md), [lookups under the hash](lookups-under-the-hash.md), [a cheaper voter](a-cheaper-voter.md), [the wait with five dead](the-wait-with-five-dead.md) | [Vouching for a late door](vouching-for-a-late-door.md) |
 | The burst with five faults, and 1,000,000 tx/s: what holds, and what stands in the way. | [Where the time goes](where-the-time-goes.md), [five faults](five-faults-leg-by-leg.md), [five who die in the step](five-die-in-the-step.md), [the parts of the wait](parts-of-the-wait.md), [a million](a-million-on-one-operator.md), [its scripted clients](scripted-solo.md) | [Why the burst failed](why-the-burst-fails.md), [postdating](postdating.md) |
 | Some limits lie outside the promises, and have no known cure. | [The limits](limits-checked-again.md) | [Their first check](limits-without-a-cure.md) |
 

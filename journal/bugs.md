@@ -122,6 +122,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A cancel cut its maker's healthy connections on a thin line](bug-cancel-cuts-a-thin-line.md)
 - [A static link undid the signal mask that a program's constructor had set](bug-static-link-undid-a-programs-mask.md)
 - [A call that was sent again held all later receipts for a round trip](bug-a-resent-call-held-later-receipts.md)
+- [`tw_await` gave an old "unknown" once](bug-tw-await-gave-an-old-unknown.md)
 
 ## Overload and admission
 
@@ -155,6 +156,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [One lying upstream node could make a follower refuse every call](bug-one-upstream-shut-a-follower.md)
 - [A restarted follower made its own followers forget the reserved rates](bug-restarted-follower-voided-reserved-rates.md)
 - [A flood to one operator crowded out the calls that it forwards](bug-a-flood-crowded-out-forwarded-calls.md)
+- [A quote that replaced another had no room for its cancel](bug-replaced-quote-had-no-room.md)
 
 ## Doors
 
@@ -219,6 +221,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [One upstream set a follower's clock, and made it call fresh calls expired](bug-one-upstreams-word.md)
 - [Readers that waited for a topic killed a follower](bug-waiting-readers-killed-a-follower.md)
 - [A follower closed its door and spun, a minute after a badly signed bundle](bug-follower-spun-on-a-bad-signature.md)
+- [A follower believed one liar though an honest follower said otherwise](bug-liar-beside-a-chained-follower.md)
 
 ## Disks, history and buckets
 
@@ -376,6 +379,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Operators did not see an idle maker lose its connection](bug-idle-makers-loss-goes-unseen.md)
 - [Short stalls that recur hold takers for good](bug-short-stalls-hold-takers-for-good.md)
 - [A taker passed a cancel that was still on its way as a short stall ended](bug-taker-passes-a-cancel-on-its-way.md)
+- [A key's new calls got the replacement of an older one rejected](bug-fresh-calls-shut-out-an-old-nonce.md)
 
 ## The rollup
 
@@ -403,6 +407,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The gateway refused viem's batches, and a call from null](bug-gateway-refused-usual-requests.md)
 - [The gateway gave a hash for a transaction that it had not kept](bug-hash-for-an-unkept-transaction.md)
 - [The gateway gave a hash under a pass that had lapsed](bug-gateway-trusted-a-lapsed-pass.md)
+- [A made-up `rationOnlyFrom` gave another chain, with no error](bug-made-up-ration-position.md)
 
 ## Running a node
 
@@ -452,3 +457,5 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Tests that were loosened after they failed](bug-y2-loosened-tests.md)
 - [The test of full disks never ran in CI](bug-y3-full-disk-test.md)
 - [In solo, calls that 20 lanes listed got no position and no answer](bug-solo-calls-with-no-answer.md)
+- [BenchmarkLanes failed in about half of its runs](bug-benchmark-of-lanes-failed-by-chance.md)
+- [Stand-ins confused two held frames, and solo called a chain lost](bug-stand-ins-confused-short-names.md)
