@@ -109,26 +109,28 @@ func (o *Orderer) openRun(run *pool.Run) int {
 	return len(o.sights)
 }
 
+// readSights loads the tables' cells, since on a full machine prefetches of those were mostly dropped.
 func (o *Orderer) readSights(sights []sight) {
 	var room [3 * sightSpan]*uint32
 	cells := room[:0]
 	for i := range sights {
 		s := &sights[i]
 		if s.read(o.naming); len(cells) > len(room)-3 {
-			simd.TouchPointed(cells, 0, 0)
+			loadEach(cells)
 			cells = cells[:0]
 		}
 		if cells = append(cells, o.pending.firstCell(s.hash), o.ordered.firstCell(&s.place)); s.linked {
 			cells = append(cells, o.pending.firstCell(s.after.hash))
 		}
 	}
-	simd.TouchPointed(cells, 0, 0)
+	loadEach(cells)
 }
 
 // guessSlots starts to load what the searches for some sights' predecessors will find.
 func (o *Orderer) guessSlots(sights []sight) {
 	var room [sightSpan]order.Slot
-	slots := room[:0]
+	var cellRoom [sightSpan]*uint32
+	slots, cells := room[:0], cellRoom[:0]
 	for i := range sights {
 		s := &sights[i]
 		if !s.linked {
@@ -137,10 +139,11 @@ func (o *Orderer) guessSlots(sights []sight) {
 		if slot, found := o.pending.guess(s.after.hash); found {
 			slots = append(slots, slot)
 		} else {
-			simd.Touch(o.ordered.firstCell(&s.after.place))
+			cells = append(cells, o.ordered.firstCell(&s.after.place))
 		}
 	}
 	o.rule.Warm(slots)
+	loadEach(cells)
 }
 
 // sightsOf returns those of a run that was not loaded ahead, until the next call.

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 // queued is traffic on some connections, each of which waits in its own queue at each operator.
@@ -88,6 +90,20 @@ func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Under an open valve, an entry with many blockers takes a search for each rung, for each number of dissenters, and for what it owes.
+func TestAnOutputTakesFewTilesThoughManyLanesAreBehind(t *testing.T) {
+	q := queued{rate: 40_000, dead: 8, lost: 0.3, length: 1000 * ms, most: 2000 * ms, block: 500 * ms}
+	stats := q.play(q.lanes()).Stats()
+	var seen error
+	if stats.Tiles > 60*stats.Output {
+		seen = fmt.Errorf("searches compared %d tiles for each output", stats.Tiles/stats.Output)
+	}
+	if stats.Output < 10_000 || stats.Tiles > 300*stats.Output {
+		t.Errorf("%d tiles for %d outputs", stats.Tiles, stats.Output)
+	}
+	knownbug.Always(t, seen)
 }
 
 // A leaf holds stamps in 16 bits. If those span too little, every entry that is seconds late in a lane passes as on time.
