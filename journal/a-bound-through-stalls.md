@@ -1,5 +1,7 @@
 # A bound through stalls
 
+> **Replaced** by [One window](one-window.md).
+
 ## The problem
 
 At full size, promise 4 broke when five operators were dead and one that the quorum needed was slow. The plan was to replace the governor's estimate of a rate with one bound on the backlog. **The bound alone lost. A bound beside the governor stays, and promise 4 is still not kept in every such run.**

@@ -1,5 +1,7 @@
 # A steady governor
 
+> **Replaced** by [One window](one-window.md).
+
 ## The problem
 
 The first governor of [allowances](allowances.md) took the latest final rate for the capacity. The traces of 21 operators show three ways in which that rate misleads.

@@ -1,5 +1,7 @@
 # Testing the governor
 
+> **Replaced** by [One window](one-window.md).
+
 A model that had not written [the governor](a-steady-governor.md) tried to make trouble outlast its cause, and removed each rule in turn.
 
 ## A limit could last for good

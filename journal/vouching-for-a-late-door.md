@@ -1,5 +1,7 @@
 # A late door could take f+1 peers' word for a signature, but that is not built
 
+> **Not used.** For what is, see [A cheaper check](a-cheaper-check.md).
+
 **Question.** A slow machine spends a fifth of its time on signatures that its peers have already checked. In [the retail burst](the-retail-burst.md) the doors of three such machines ran 0.2 to 0.5 s late. Can they skip those checks?
 
 **Answer.** Only with a new stream between peers, whose bytes would cost a large part of what it saves. Nothing here was measured but the figures that the counts start from.
