@@ -48,13 +48,8 @@ func (l *Lanes) SetWideCuts(wide bool) { l.wideCuts = wide }
 
 // Propose returns the freshest valid cut after parent whose debts it can meet. It fails
 // while it lacks a segment that even the parent's tips would owe, or awaits a lane after an outage.
-//
-// It leaves the newest segments that are far past the watermark to a later block. They would reach voters with the proposal,
-// and often before the frames that they name, though the order seldom needs them yet. See journal/the-wait-with-five-dead.md.
 func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
-	hold := l.g.Params.Hold
-	upTo := max(l.reach()+hold/4, l.now.Clock-hold)
-	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return upTo })
+	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return protocol.MaxStamp })
 }
 
 // ProposeUpTo is Propose, but takes a lane past upTo only as far as the cut owes it.
