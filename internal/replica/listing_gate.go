@@ -16,7 +16,7 @@ import (
 // count. To clear it is always safe: at worst the bundle is listed twice, or its successor waits for a block.
 // journal/lane-gate.md has the reasons for this design.
 
-// A pass lists up to maxWoken held bundles, which take about 10 ms. Votes would wait for a longer chain.
+// For each of its Rations a pass lists up to maxWoken held bundles, which take about 10 ms. Votes would wait for a longer chain.
 const maxWoken = 4096
 
 // A held bundle is stale after staleAfter. Until then it wakes at once, so that a chain that peers list soon needs no more relays.
@@ -118,7 +118,7 @@ func (gt *gate) reviewHeld() {
 // listReady lists the bundles whose turn has come, and so gives those after them theirs. They have kept no place, so the
 // stamp must be the present. One that has expired is listed too, or a chain that had fallen behind would go on expiring.
 func (gt *gate) listReady(stamp protocol.Stamp) {
-	for ; gt.woken < maxWoken && gt.held.hasOpened(); gt.woken++ {
+	for ; gt.woken < maxWoken*max(gt.rations, 1) && gt.held.hasOpened(); gt.woken++ {
 		b := gt.held.takeReady(&gt.held.ready, &gt.held.ready)
 		if b == nil && gt.mayWakeStale() {
 			b = gt.held.takeStale()
@@ -138,6 +138,7 @@ func (gt *gate) listReady(stamp protocol.Stamp) {
 			gt.trickle += costOf(b.run)
 			gt.place(b.arrival, gt.pool.Revive(b.run), b.source)
 		}
+		gt.held.overtaken = false
 	}
 }
 

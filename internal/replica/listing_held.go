@@ -39,6 +39,8 @@ type held struct {
 	going fifo.Queue[*waiters]
 	last  protocol.ID // that was taken of it
 	depth int
+	// overtaken says that the bundle that is being listed is of a chain that flows in other lanes. What it opens is not stale.
+	overtaken bool
 }
 
 var holeSeed = maphash.MakeSeed()
@@ -56,7 +58,8 @@ func (h *hole) filled() bool { return h.onWord.first == nil && h.clients.first =
 type waiters struct {
 	heldList
 	// opened says that their turn has come. One more that has to wait for the same ID takes that back.
-	opened bool
+	opened    bool
+	overtaken bool // as it was opened
 }
 
 type heldKey struct {
@@ -172,6 +175,16 @@ func (h *held) takeExcess(limit int) *heldBundle {
 	return h.remove(h.shares.largest().last)
 }
 
+// hasFromClient reports whether a bundle is the first that clients have waiting for its predecessor.
+func (h *held) hasFromClient(tx *pool.Tx) bool {
+	after, linked := tx.After()
+	if h.count == 0 || !linked {
+		return false
+	}
+	at := h.byAfter[maphash.Comparable(holeSeed, after)]
+	return at != nil && at.clients.first != nil && at.clients.first.id == tx.ID
+}
+
 // open gives their turn to the bundles that wait for an ID.
 func (h *held) open(id protocol.ID) {
 	if h.count == 0 {
@@ -187,9 +200,9 @@ func (h *held) openHole(at *hole) {
 		if w.first == nil || w.opened {
 			continue
 		}
-		w.opened = true
+		w.opened, w.overtaken = true, h.overtaken
 		switch {
-		case w.first.arrival == nil || w.first.arrival.Stamp >= h.fresh:
+		case w.overtaken || w.first.arrival == nil || w.first.arrival.Stamp >= h.fresh:
 			h.ready.Push(w)
 		case at.id == h.last && h.depth < maxWoken:
 			h.going.Push(w)
@@ -217,6 +230,7 @@ func (h *held) takeReady(ready, again *fifo.Queue[*waiters]) *heldBundle {
 			if w.first != w.last {
 				again.Push(w)
 			}
+			h.overtaken = w.overtaken
 			return h.remove(w.first)
 		}
 	}

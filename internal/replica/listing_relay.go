@@ -272,7 +272,10 @@ func (rl *relay) listRelayed(run *pool.Run, word int, since protocol.Stamp) prog
 	if run.IsBundle() && !skip(0) && !rl.makeWay(run, rl.now.Clock, word) {
 		return done
 	}
+	// If others list what waits here, the hole was only here. To pace its chain would leave all that follows to be held and relayed too.
+	rl.gate.held.overtaken = !few && run.IsBundle() && rl.gate.held.hasFromClient(run.Txs[0])
 	rl.listOnWord(run, rl.now.Clock, few, skip)
+	rl.gate.held.overtaken = false
 	if !run.Listed() && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && wanted(tx) }) {
 		return refused
 	}

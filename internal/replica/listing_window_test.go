@@ -101,3 +101,25 @@ func TestWhatTheOrderNeedsIsRelayedThroughALongWaitForABlock(t *testing.T) {
 	c.listing.moveLines()
 	c.expectLane("A")
 }
+
+func TestAChainThatFlowsInOtherLanesIsNotPacedHere(t *testing.T) {
+	for listed, paced := range map[int]bool{1: true, 12: false} {
+		c := newBench(t).onChain()
+		items := c.backlog(time.Second)
+		for author := 1; author <= c.Genesis.F()+1; author++ {
+			c.deliver(author, c.report(author, pool.Bodies, items[:listed]...))
+		}
+		if c.settleDown(); int(c.counts.Listed) < len(items) != paced {
+			t.Errorf("the others list %d of %d, and it lists %d", listed, len(items), c.counts.Listed)
+		}
+	}
+}
+
+func TestALongPassWakesMoreBundles(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("AB")
+	c.send(chain[1])
+	c.rations, c.listing.woken = 2, maxWoken
+	c.send(chain[0])
+	c.expectLane("AB")
+}
