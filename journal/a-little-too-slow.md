@@ -31,7 +31,7 @@ At first each job cost 1.5 or 2.5 times what it had taken. That showed the cliff
 | Generations stay open while the ledger trails. | 9c36befd | With 3.5 cores and a door that sheds, loads fell from 1.5 a unit to 0.46, and the pace rose from 0.54 to 0.58. |
 | Nothing is asked for that the doors have read, unless the operator leads. | fa2ab910, c8e3c786 | See below. |
 | Long answers are checked side by side. | a2a1e79b | No figure of its own. |
-| A door refuses nothing for its backlog while its operator trails. | 98420b31 | It moves the operator from the second row below to the first. |
+| A door refuses nothing for its backlog while its operator trails. | 98420b31 | It moves the operator from the second row below towards the first. The simulator's `third` did not change. |
 
 The pace is the share of each second that is ordered. The work needs 3.7 cores.
 
@@ -41,7 +41,7 @@ The pace is the share of each second that is ordered. The work needs 3.7 cores.
 | Sheds a seventh | 0.59 | 0.73 | 0.90 | 0.88 |
 | Hears nothing | 0.67 | 0.79 | 0.75 | 0.73 |
 
-On 21 machines, with only fa2ab910 and 9c36befd of these and with the voter's own gains, four operators were short. They kept 20 to 600 passes a second, and ordered a third to two thirds of each second. The burst was 98.8% ordered, against 88% for the old code on those machines.
+On 21 machines, with only fa2ab910 and 9c36befd of these and with the voter's own gains, four operators were short. They kept 20 to 600 passes a second, and ordered a third to two thirds of each second. The burst was 98.8% ordered, against 88% for the old code on those machines. At 98420b31, with much other work, all was ordered. With five dead and a needed machine that had half of its time, 44% was.
 
 In the simulator's `step-fits`, a needed machine is slow in fits. Of 17,000 bundles it had asked for 6,200 and checked 2,800 on its links, as means of five seeds. With single wants waiting for the doors, and for their sockets too, those were 2,700 and 1,200.
 
@@ -62,6 +62,7 @@ In the simulator's `step-fits`, a needed machine is slow in fits. Of 17,000 bund
 ## What stands in the way
 
 - **The whole shortfall lands on the ledger.** Doors and links have many threads, and take what they need. So a machine that is 15% short orders about half of each second, and is 2 s behind after 4 s. To hold them back would make its lane late in place of its receipts.
-- **A join need not help.** One operator landed 3 s behind, and ordered nothing until it joined again 5 s later. Its voter was full, and it fetched 40,000 bundles a second. That was before answers were checked side by side, and was not reproduced. One lead is that a joiner skips segments by time, and so skips some that it needs of other late lanes.
+- **A join need not help.** One operator landed 3 s behind, and ordered nothing until it joined again 5 s later. Its voter was full, and it fetched 40,000 bundles a second. The same happened at 98420b31, to a machine that had half of its time. It was not reproduced on one machine. One lead is that a joiner skips segments by time, and so skips some that it needs of other late lanes.
+- **A late door judges old frames by a new allowance.** When the budget fell from 720,000 to 200,000, one still refused 392,000 calls in a second, and prompt doors 73,000. How much of that came before it heard that it trailed is not known.
 - **The replica cannot see its doors' sockets.** It fetches what lies there, and the door then checks that again. Any client can make its own socket late, so that must not delay a fetch.
 - **In the simulator, a machine with one core and half the speed that it needs still makes passes of seconds.**
