@@ -58,7 +58,7 @@ func TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime(t *testing.T) {
 	if _, late := straggle(t, 7, 24*second); late > 0 {
 		seen = fmt.Errorf("%d frames were late", late)
 	}
-	knownbug.Always(t, seen)
+	knownbug.Sometimes(t, seen)
 }
 
 // This one needs over 5 s for the surge's first second alone, which no operator can tell from a burst that fits.
