@@ -60,7 +60,6 @@ func (o *outlet) queueGrant(s *Stream, grant *deskapi.Grant) {
 	s.allowance.rate.Store(math.Float32bits(grant.Rate))
 	s.allowance.limit.Store(uint32(grant.Limit))
 	o.queue(s, (&protocol.Allowance{Rate: grant.Rate}).AppendFrame(nil))
-	s.told.granted = protocol.Cutback{Usual: grant.Cutback, Rest: grant.Cutback}
 	o.queueAdvised(s, s.session.state.Load())
 }
 

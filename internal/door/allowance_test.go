@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/deskapi"
 	"tidewater/internal/tune"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
@@ -69,28 +68,6 @@ func TestOnlyBusyStreamsHearOfAnAllowanceAndOfItsEnd(t *testing.T) {
 	bundles := s.chain(0, 20, 100, nil)
 	busy.send(bundles...)
 	s.expectTaken(bundles...)
-}
-
-func TestOnlyAStreamThatTakesStatementsHearsACutbackAndItsEnd(t *testing.T) {
-	s := newShedder(t, calm)
-	asking, other := s.dial(1), s.dial(2)
-	asking.SetOptions(deskapi.Never)
-	for look := range 30 {
-		if look == 20 {
-			s.level = sharing
-		}
-		asking.send(s.sign(0, 40, nil))
-		other.send(s.sign(0, 40, nil))
-		s.pass(admit.Interval)
-	}
-	if got := heard[*protocol.Cutback](asking); len(got) == 0 || got[0].Rest < 0.7 || got[0].Rest > 0.85 || got[0].Usual != got[0].Rest {
-		t.Fatalf("at four times its allowance it heard %v", got)
-	}
-	s.level = calm
-	s.pass(2 * protocol.Heartbeat)
-	if got := heard[*protocol.Cutback](asking); *got[len(got)-1] != (protocol.Cutback{}) || len(heard[*protocol.Cutback](other)) > 0 {
-		t.Errorf("in the end it heard %v, and the other stream %v", got, other.heard)
-	}
 }
 
 // The second door reads everything 30 ms later.

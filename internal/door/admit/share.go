@@ -75,7 +75,6 @@ type busy struct {
 	metered float64
 	// youth makes up for a rate that has had under a second to build up.
 	youth float64
-	kept  float64 // see deskapi.Grant.Cutback
 }
 
 // uses returns what a connection would send of an allowance.
@@ -105,7 +104,7 @@ type demand struct {
 // note adds a connection to the busy ones, if it has become one and there is room.
 func (d *demand) note(c *Connection) {
 	if c.busy == nil && c.rate > lightRate && c.Door != nil && len(d.busy) < deskapi.MaxGrants {
-		c.busy, d.busy = &busy{youth: 1, kept: 1}, append(d.busy, c)
+		c.busy, d.busy = &busy{youth: 1}, append(d.busy, c)
 	}
 }
 
@@ -209,21 +208,18 @@ func (c *Controller) Grants(door any) (grants []deskapi.Grant) {
 		switch level := c.levelOf(conn); {
 		case conn.Door != door:
 		case !c.holdsToPasses(conn) && !level.Sheds():
-			conn.grant, conn.kept = 0, 1
+			conn.grant = 0
 		default:
 			conn.renew(level.allows(conn))
-			grants = append(grants, deskapi.Grant{Stream: conn.Stream, Rate: float32(conn.grant), Cutback: float32(1 - conn.kept), Limit: conn.uncovered.limit})
+			grants = append(grants, deskapi.Grant{Stream: conn.Stream, Rate: float32(conn.grant), Limit: conn.uncovered.limit})
 		}
 	}
 	return grants
 }
 
 func (c *Connection) renew(grant float64) {
-	fits := usualShare * grant / max(c.using, leastRate)
 	if c.grant == 0 {
 		c.granted = max(grant, float64(c.rate))
-	} else {
-		fits = math.Cbrt(min(fits, 2)) // a cutback takes about three heartbeats to show
 	}
-	c.grant, c.kept = grant, min(max(c.kept*fits, leastRate), 1)
+	c.grant = grant
 }

@@ -237,8 +237,6 @@ type Grant struct {
 	Stream Stream
 	// Rate is protocol.Allowance's, and above zero.
 	Rate float32
-	// Cutback is the part of its calls, from 0 to 1, that a client of release 0.6.0 should hold back to keep to that.
-	Cutback float32
 	// Limit is the code of the limit on passes that it has met, or zero.
 	Limit protocol.Code
 }

@@ -218,7 +218,7 @@ func appendGrants(b []byte, grants []deskapi.Grant) []byte {
 	count := min(len(grants), maxOptional/grantSize)
 	b, start := begin(b, kindGrants)
 	for _, grant := range grants[:count] {
-		b = append(appendFloat(appendFloat(appendNumbers(b, grant.Stream), grant.Rate), grant.Cutback), byte(grant.Limit))
+		b = append(appendFloat(appendFloat(appendNumbers(b, grant.Stream), grant.Rate), 0), byte(grant.Limit)) // 0.7.0 has a field after the rate
 	}
 	if b = end(b, start); count == len(grants) {
 		return b
@@ -308,8 +308,8 @@ func (d *decoder) readOptional(k kind) error {
 	case kindGrants:
 		d.granting = true
 		for range r.Fit(uint64(len(d.fields)/grantSize), grantSize, deskapi.MaxGrants-len(d.grants)) {
-			d.grants = append(d.grants, deskapi.Grant{Stream: deskapi.Stream(r.Uint64()), Rate: readFloat(r, math.MaxFloat32), Cutback: readFloat(r, 1),
-				Limit: protocol.Code(r.Uint8())})
+			stream, rate, _ := deskapi.Stream(r.Uint64()), readFloat(r, math.MaxFloat32), readFloat(r, 1)
+			d.grants = append(d.grants, deskapi.Grant{Stream: stream, Rate: rate, Limit: protocol.Code(r.Uint8())})
 		}
 		return r.Finish()
 	case kindPasses:
