@@ -10,4 +10,4 @@
 
 **Cost.** None was seen.
 
-**Test.** `TestTheCapacityIsNeverLessThanWhatBecomesFinal`.
+**Test.** `TestTheCapacityIsNeverLessThanWhatBecomesFinal`, which went with the governor when [the window](one-window.md) replaced it.

@@ -192,12 +192,20 @@ var troubles = []trouble{
 	{"twice", marketUsual, 2 * marketPeak, 0, func(*market) {}},
 }
 
-// What is admitted before the feed trails by two seconds is about five seconds of that machine's work.
+func TestNoCallWaitsFiveSecondsThoughANeededMachineFallsToAThird(t *testing.T) {
+	t.Parallel()
+	third := trouble{before: marketStep, during: marketStep, begin: slowed(0.33, 300*ms)}
+	if all := third.play(t, 2).between(0, troubleTo); all.late > 0 {
+		t.Errorf("%d bundles waited over 5 s, and one for %v", all.late, all.longest)
+	}
+}
+
+// If its first fits are long, that machine does far less than a third of its work in the first five seconds.
 func TestNoCallWaitsFiveSecondsThoughANeededMachineFallsToAThirdInFits(t *testing.T) {
 	t.Parallel()
 	fits := trouble{before: marketStep, during: marketStep, begin: slowed(0.33, 1500*ms)}
 	var seen error
-	if all := fits.play(t, 5).between(0, troubleTo); all.late > 0 {
+	if all := fits.play(t, 101).between(0, troubleTo); all.late > 0 {
 		seen = fmt.Errorf("%d bundles waited over 5 s, and one for %v", all.late, all.longest)
 	}
 	knownbug.Sometimes(t, seen)
