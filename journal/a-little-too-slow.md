@@ -62,7 +62,7 @@ In the simulator's `step-fits`, a needed machine is slow in fits. Of 17,000 bund
 ## What stands in the way
 
 - **The whole shortfall lands on the ledger.** Doors and links have many threads, and take what they need. So a machine that is 15% short orders about half of each second, and is 2 s behind after 4 s. To hold them back would make its lane late in place of its receipts.
-- **A join need not help.** One operator landed 3 s behind, and ordered nothing until it joined again 5 s later. Its voter was full, and it fetched 40,000 bundles a second. The same happened at 98420b31, to a machine that had half of its time. It was not reproduced on one machine. One lead is that a joiner skips segments by time, and so skips some that it needs of other late lanes.
-- **A late door judges old frames by a new allowance.** When the budget fell from 720,000 to 200,000, one still refused 392,000 calls in a second, and prompt doors 73,000. How much of that came before it heard that it trailed is not known.
+- **A join need not help.** One operator landed 3 s behind, and ordered nothing until it joined again 5 s later. Its voter was full, and it fetched 40,000 bundles a second. The same happened at 98420b31, to a machine that had half of its time. It was not reproduced on one machine. One lead is that a joiner skips segments by time, and so skips some that it needs of other late lanes. In a later run, one that had just landed ordered 2 blocks a second with its stages mostly idle, and made 83 requests a second for segments.
+- **A late door still refuses much when the budget falls,** probably since it judges old frames by the new allowance. When the budget fell from 720,000 to 200,000, one still refused 392,000 calls in a second, and prompt doors 73,000. How much of that came before it heard that it trailed is not known.
 - **The replica cannot see its doors' sockets.** It fetches what lies there, and the door then checks that again. Any client can make its own socket late, so that must not delay a fetch.
 - **In the simulator, a machine with one core and half the speed that it needs still makes passes of seconds.**
