@@ -26,8 +26,8 @@ The aim was a third of the cost, and that is **missed**: on real machines it fel
 - **Runs linger for 3 s past the node's own last final block,** and 6 s at most.
 - **A lane's messages are read into used buffers.**
 
-All but the last lean on one promise: a guess counts only once the signed hash has confirmed it, and a run that is not found is fetched. The last leans on `Decode` keeping no part of such a message. The replica's tests wipe each one, and 60 seeds of the simulator passed once with that too.
-Nobody has checked that the simulator's segments reach 1,024 entries. A seeded test covers that path.
+All but the last lean on one promise: a guess counts only once the signed hash has confirmed it, and a run that is not found is fetched. The last leans on `Decode` keeping no part of such a message. The replica's tests and the simulator wipe each one.
+No segment of 100 seeds stopped its lookup early, so `lab/sim/small-constants` lowers that threshold. A seeded test covers the path too.
 
 ## What each change gained
 

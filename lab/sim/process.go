@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/core/lane"
@@ -177,6 +178,10 @@ func (p *process) decode(from *process, class peer.Class, message []byte) {
 	case replica.TagWish:
 		err = p.poll.Hear(p.since(), from.operator, message[1:])
 	default:
+		if class == peer.Lane { // its link reads the next into the same bytes
+			message = slices.Clone(message)
+			defer clear(message)
+		}
 		event, err = p.replica.Decode(from.operator, message)
 	}
 	if err != nil && !p.dead && !from.twin && !p.twin && p.log.Err() == nil {
