@@ -10,7 +10,7 @@ A client passes receipts on in order, each once all but f operators have confirm
 
 ## Fix
 
-- In Go, open copies of one ID share the operators that any of them has reached. TypeScript already did so.
+- In Go, open copies of one ID share the operators that any of them has reached, [unless it was sent after the position](bug-a-repeat-hid-a-mark.md). TypeScript already did so.
 - A repeat, whose position was given before it was sent, waits for its mark in a queue of its own, in Go and TypeScript. Its receipt is out of turn anyway. Python cannot send a call twice.
 
 These are five real operators round the world, one of them dead, at 3,000 calls a second. Each cell is one run's p50 and p99 in ms. With no retries they were 526 and 639.

@@ -104,19 +104,23 @@ func (it *item) noteReach(l *link) {
 
 // shareReach gives each open item of an ID the operators that any of them has reached.
 // Otherwise a call that was sent again just before its receipt would hold that, and all later ones, for a round trip.
-func (s *Sender) shareReach(newest *item) {
+// One that was sent after the entry had no part in its position, and gives nothing.
+func (s *Sender) shareReach(newest *item, entry *protocol.Entry) {
 	if newest.twin == nil {
 		return
 	}
 	var hearers set
 	for it := newest; it != nil; it = it.twin {
+		if s.orderedBefore(it.flight, entry) {
+			continue
+		}
 		for _, l := range s.links {
 			it.noteReach(l)
 		}
 		hearers = hearers.with(it.hearers)
 	}
 	for it := newest; it != nil; it = it.twin {
-		it.hearers = hearers
+		it.hearers = it.hearers.with(hearers)
 	}
 }
 
@@ -210,12 +214,21 @@ func (s *Sender) settleQueue(queue []*unmarked, now time.Time) []*unmarked {
 			break
 		}
 		u.unsure = set{}
-		if s.marking[u.item.id] == u {
-			delete(s.marking, u.item.id)
-		}
+		s.stopMarking(u.item.id)
 		s.ended.add(u.item, u.outcome)
 	}
 	return queue
+}
+
+// stopMarking forgets an ID once none of its receipts awaits an operator. They may be in both queues, and end in any order.
+func (s *Sender) stopMarking(id protocol.ID) {
+	for u := s.marking[id]; u != nil; u = u.twin {
+		if u.unsure.count() > 0 {
+			s.marking[id] = u
+			return
+		}
+	}
+	delete(s.marking, id)
 }
 
 func (s *Sender) onTally(l *link, tally *protocol.Tally, now time.Time) {

@@ -289,3 +289,62 @@ func TestARepeatThatAwaitsItsMarkHoldsNoOtherReceipt(t *testing.T) {
 		t.Errorf("the repeat, which nobody confirmed, ended as %+v", got)
 	}
 }
+
+// sendAgainOncePlaced sends a call that only nodes 0 to 2 confirm, and sends it again well after the time of the receipts that it returns.
+func (s *stage) sendAgainOncePlaced(call Call, meanwhile func()) *protocol.Receipts {
+	s.start(call)
+	s.readAll()
+	for node := range 3 {
+		s.confirm(node)
+	}
+	meanwhile()
+	placed := protocol.Entry{ID: call.IDs[0], Time: s.Clock(s.now)}
+	s.now = s.now.Add(2 * repeatSlack.Duration())
+	s.start(call)
+	s.readAll()
+	return &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{placed}}}
+}
+
+func TestACopyThatIsSentAfterThePositionLiftsNoMark(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	call := s.calls(1, 1)[0]
+	receipts := s.sendAgainOncePlaced(call, func() {
+		s.refuse(call, protocol.CodeBusy, 3, 4)
+		s.confirm(3)
+		s.confirm(4)
+	})
+	for node := range 4 {
+		s.confirm(node)
+	}
+	s.Hear(0, receipts, s.now)
+	if got := s.Ended().outcomes; !slices.Contains(marksOf(got), true) {
+		t.Errorf("a call that two nodes had refused when it was placed ended with the marks %v", marksOf(got))
+	}
+}
+
+func TestARepeatHearsARefusalAfterTheFirstCopyHasEnded(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	call := s.calls(1, 1)[0]
+	receipts := s.sendAgainOncePlaced(call, func() {
+		s.refuse(call, protocol.CodeBusy, 3)
+		s.confirm(3)
+	})
+	s.Hear(0, receipts, s.now)
+	for _, node := range []int{4, 3} {
+		s.refuse(call, protocol.CodeBusy, node)
+		s.confirm(node)
+	}
+	for node := range 3 {
+		s.confirm(node)
+	}
+	if got := s.Ended().outcomes; len(got) != 2 || !got[0].ReachedTooFew || !got[1].ReachedTooFew || len(s.marking) > 0 {
+		t.Errorf("two nodes refused both copies, which ended with the marks %v", marksOf(got))
+	}
+}
+
+func marksOf(outcomes []Outcome) (marks []bool) {
+	for _, outcome := range outcomes {
+		marks = append(marks, outcome.ReachedTooFew)
+	}
+	return marks
+}

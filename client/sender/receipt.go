@@ -54,7 +54,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 			s.restraint.watches.Repay(1)
 		}
 		outcome.OutOfOrder = s.notePosition(first, entry)
-		s.shareReach(it)
+		s.shareReach(it, entry)
 		for ; it != nil; it = it.twin {
 			if it.flight != last {
 				last, sentTo = it.flight, s.audience(it.flight, entry.Time < s.earliest(it.flight))

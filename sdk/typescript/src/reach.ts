@@ -101,8 +101,8 @@ export class Marks {
   readonly #fresh = new Set<Unmarked>();
   /** Their receipts come long before their copies can be confirmed, and are out of turn anyway. */
   readonly #repeats = new Set<Unmarked>();
-  /** A refusal can come after the receipt. */
-  readonly #byId = new Map<string, Reach>();
+  /** A refusal can come after the receipt. A call and its repeats each have a reach. */
+  readonly #byId = new Map<string, Reach[]>();
   #beat = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
 
@@ -119,12 +119,12 @@ export class Marks {
     if (sure.size < needed) for (const [link, { number }] of unsure) link.askForTally(number);
     const queue = repeat ? this.#repeats : this.#fresh;
     queue.add({ id, reach, beat: this.#beat, needed, deliver });
-    this.#byId.set(id, reach);
+    this.#byId.set(id, [...this.reachesOf(id), reach]);
     if (queue.size === 1) this.settle();
   }
 
-  reachOf(id: string): Reach | undefined {
-    return this.#byId.get(id);
+  reachesOf(id: string): readonly Reach[] {
+    return this.#byId.get(id) ?? [];
   }
 
   /** Passes on the receipts whose operators have answered, or are late. */
@@ -134,7 +134,9 @@ export class Marks {
         const tooFew = this.#judge(receipt);
         if (tooFew === undefined) break;
         queue.delete(receipt);
-        if (this.#byId.get(receipt.id) === receipt.reach) this.#byId.delete(receipt.id);
+        const others = this.reachesOf(receipt.id).filter((reach) => reach !== receipt.reach);
+        if (others.length > 0) this.#byId.set(receipt.id, others);
+        else this.#byId.delete(receipt.id);
         receipt.deliver(tooFew);
       }
     }

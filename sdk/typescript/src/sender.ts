@@ -393,7 +393,7 @@ export class Sender implements Listener, Swept {
   }
 
   #noteMiss(link: Link, id: string): void {
-    for (const reach of [this.#pending.get(id)?.reach ?? this.#awaited.get(id)?.reach, this.#marks.reachOf(id)]) reach?.refused(link);
+    for (const reach of [this.#pending.get(id)?.reach ?? this.#awaited.get(id)?.reach, ...this.#marks.reachesOf(id)]) reach?.refused(link);
   }
 
   #refused(link: Link, id: string, code: ErrorCode): void {

@@ -39,9 +39,21 @@ test("a receipt waits for tallies, asks each operator once, and is marked if the
 test("a refusal between the receipt and the tally is a miss", (t) => {
   const { two, marks, told, write, count, order } = stage(t);
   order(write(new Reach()));
-  for (const link of two) marks.reachOf("id").refused(link);
+  for (const link of two) marks.reachesOf("id")[0].refused(link);
   count();
-  assert.deepEqual([told, marks.reachOf("id")], [[true], undefined]);
+  assert.deepEqual([told, marks.reachesOf("id")], [[true], []]);
+});
+
+test("a call and its repeat each hear refusals until their own marks are known", (t) => {
+  const { links, two, marks, told, write, count, order } = stage(t), first = write(new Reach()), repeat = write(new Reach());
+  order(first);
+  order(repeat, true);
+  assert.deepEqual(marks.reachesOf("id").map((reach) => reach === first), [true, false]);
+  for (const link of two) repeat.refused(link);
+  count(links.slice(0, 3));
+  assert.deepEqual([told, marks.reachesOf("id").map((reach) => reach === first)], [[true], [true]]);
+  count();
+  assert.deepEqual([told, marks.reachesOf("id")], [[true, false], []]);
 });
 
 test("a counted copy outlasts its connection and the refusal of another, and a tally is of one connection", (t) => {
