@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/prefetch"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // Batch is frames of one class, which are checked together.

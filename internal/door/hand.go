@@ -6,8 +6,8 @@ import (
 	"unsafe"
 
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/prefetch"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // handNext hands over one batch, and reports whether any was ready.

@@ -7,8 +7,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"tidewater/internal/prefetch"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // sightings remembers references, and the fingerprints of bundles. It may

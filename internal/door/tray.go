@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
-	"tidewater/internal/prefetch"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // never is the time of the oldest of no frames.

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"unsafe"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 const leastSlotBits = 8

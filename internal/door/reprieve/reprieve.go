@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/prefetch"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
+	"tidewater/protocol/prefetch"
 )
 
 const (

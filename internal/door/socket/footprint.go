@@ -3,7 +3,7 @@ package socket
 import (
 	"reflect"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 // footprint is the memory that one read or write of a stream visits. With a crowd it is in no cache, and each part

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/prefetch"
 	"tidewater/internal/tune"
+	"tidewater/protocol/prefetch"
 	"tidewater/protocol/tcp"
 )
 

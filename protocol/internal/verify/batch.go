@@ -43,7 +43,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 // maxWaiting is how many signatures are checked at once. It bounds a Batch's

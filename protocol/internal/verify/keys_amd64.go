@@ -3,7 +3,7 @@ package verify
 import (
 	"encoding/binary"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 // leastKeysToCache spares a program that checks only certificates the cache's 1.4 MB.

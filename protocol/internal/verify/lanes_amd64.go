@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 // scalarBits is the length of L.

@@ -7,7 +7,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 // cachedKeys is how many decoded keys an engine keeps, at 200 bytes each.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/prefetch"
+	"tidewater/protocol/prefetch"
 )
 
 // summer is the scratch space for a sum of many terms, by Pippenger's method with one digit of the scalars in each lane.
