@@ -26,9 +26,9 @@ func (s *Sender) WantedDials(now time.Time) (nodes []int) {
 	}
 	s.pressing = false
 	s.Refresh(now)
-	patience := sync.OnceValue(s.answerWithin)
+	largest := sync.OnceValue(s.largestFrame)
 	for _, l := range s.links {
-		if now.Sub(l.redialled) >= advice.RedialWithin && l.unheard(now, patience) {
+		if now.Sub(l.redialled) >= advice.RedialWithin && l.unheard(now, largest) {
 			l.redialled, nodes = now, append(nodes, l.number)
 		}
 	}
@@ -38,23 +38,22 @@ func (s *Sender) WantedDials(now time.Time) (nodes []int) {
 // Unheard reports whether a node is down, or has long owed an answer.
 func (s *Sender) Unheard(node int, now time.Time) bool {
 	l := s.links[node]
-	return !l.up || l.unheard(now, s.answerWithin)
+	return !l.up || l.unheard(now, s.largestFrame)
 }
 
-func (s *Sender) answerWithin() time.Duration {
-	largest := 0
+func (s *Sender) largestFrame() (largest int) {
 	for f := s.queue.oldest; f != nil; f = f.newer {
 		largest = max(largest, f.bytes)
 	}
-	return advice.AnswerWithin(largest, len(s.links))
+	return largest
 }
 
-// unheard waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line.
-// It asks for its patience last, since that walks the queue.
-func (l *link) unheard(now time.Time, patience func() time.Duration) bool {
+// unheard takes the line to be half as fast after each connection that never spoke, since a probe waits behind large frames.
+// That costs nothing while all are small. It asks for the largest last, since that walks the queue.
+func (l *link) unheard(now time.Time, largest func() int) bool {
 	if !l.up {
 		return now.Sub(l.lost) >= advice.RedialWithin
 	}
 	owed := now.Sub(l.probed)
-	return !l.probed.IsZero() && owed >= advice.RedialWithin && owed >= patience()<<min(l.mutes, maxDoublings)
+	return !l.probed.IsZero() && owed >= advice.RedialWithin && owed >= advice.AnswerWithin(largest()<<min(l.mutes, maxDoublings), len(l.sender.links))
 }

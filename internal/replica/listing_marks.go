@@ -88,6 +88,7 @@ func (sg *signer) noteRefusing() {
 	if sure := stall.ended-from >= advice.Hiccup+sg.period().Duration(); listens && (sure || harmed >= stall.began) {
 		if r.extend(max(stall.ended, harmed)); harmed >= stall.began {
 			r.suspend(from, now)
+			r.catch(stall.ended)
 		}
 		if late >= stall.began {
 			r.lose(late)
@@ -95,6 +96,7 @@ func (sg *signer) noteRefusing() {
 	}
 	if f := &r.fullness; full {
 		r.extend(f.last)
+		r.catch(f.last)
 		if r.suspend(f.began, now); f.last-f.began >= advice.Hiccup {
 			r.lose(f.last)
 		}

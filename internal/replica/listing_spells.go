@@ -14,6 +14,10 @@ import (
 // maxSpells bounds the spells that are waited out at once. Past it the last two count as one.
 const maxSpells = 64
 
+// quiet is the unbroken time that makers get after a spell that may have caught them. In it a client notices that its
+// connections have died and places another cancel, or sends a refused one again. It looks once in a Heartbeat.
+const quiet = advice.ResendWithin + protocol.Heartbeat
+
 // comeback follows the makers' way back after one spell.
 type comeback struct {
 	refused time.Duration // when the spell ended, plus what later ones have set it back
@@ -62,6 +66,7 @@ func (f *fullness) note(now, last time.Duration) bool {
 //   - If the operator refused all cancels, the makers' time starts again.
 //   - If a cancel died, its maker gets the time to place another.
 //   - If a connection ended or a door was full, the makers' time stands still for as long as the spell lasts.
+//     It then lasts until they have had quiet.
 type reopening struct {
 	last    comeback
 	earlier []comeback // oldest first
@@ -74,6 +79,7 @@ type reopening struct {
 	openFor  time.Duration // as of the last pass
 	inSpell  bool
 	counted  time.Duration // how far the spells' time has been counted
+	caught   time.Duration // when a spell may last have caught a maker
 	empty    time.Duration // when the feed was last empty, so that no maker had anything to cancel
 }
 
@@ -108,6 +114,9 @@ func (r *reopening) suspend(from, to time.Duration) {
 	r.counted = to
 }
 
+// catch notes that the present spell may have cut a maker's way back at a time, so that it must begin again.
+func (r *reopening) catch(at time.Duration) { r.caught = max(r.caught, at) }
+
 // lose notes that a cancel may have died at a time in the present spell.
 func (r *reopening) lose(at time.Duration) {
 	if r.died = true; r.replacing == nil || r.replacing.refused < at-advice.ResendWithin {
@@ -136,7 +145,7 @@ func (r *reopening) markable(now Moment, horizon, watermark protocol.Stamp) prot
 			back = i
 		}
 	}
-	if back < 0 || r.replacing != nil {
+	if back < 0 || r.replacing != nil || now.Since < r.caught+quiet {
 		return 0
 	}
 	r.earlier = r.earlier[back:]

@@ -78,6 +78,7 @@ func TestAStallHoldsMarksForAsLongAgainAndSetsEarlierMakersBackOnlyIfItDidHarm(t
 func TestALaterSpellSetsMakersBackByNoMoreThanItCouldHaveCost(t *testing.T) {
 	const pass, length, start, never = 50 * time.Millisecond, 400 * time.Millisecond, time.Hour, time.Minute
 	hinders := func(r *reopening, now, began time.Duration) { r.extend(now); r.suspend(began, now) }
+	catches := func(r *reopening, now, began time.Duration) { hinders(r, now, began); r.catch(now) }
 	kills := func(r *reopening, now, began time.Duration) { hinders(r, now, began); r.lose(now) }
 	for name, c := range map[string]struct {
 		spell       func(r *reopening, now, began time.Duration)
@@ -88,6 +89,8 @@ func TestALaterSpellSetsMakersBackByNoMoreThanItCouldHaveCost(t *testing.T) {
 		"it hinders":                            {hinders, 3 * time.Second, 5*time.Second + length},
 		"it hinders often":                      {hinders, time.Second, 5*time.Second + 8*length},
 		"more wait than are kept":               {hinders, length + pass + pass, 5*time.Second + 49*length},
+		"it catches makers":                     {catches, 4 * time.Second, 4*time.Second + quiet},
+		"it catches them before they are back":  {catches, quiet, never},
 		"a cancel dies":                         {kills, 4500 * time.Millisecond, 4500*time.Millisecond + advice.ReplaceWithin},
 		"cancels die before they are replaced":  {kills, 2 * time.Second, never},
 		"all are refused before they come back": {func(r *reopening, now, _ time.Duration) { r.open(now, 0) }, 4 * time.Second, never},
@@ -127,7 +130,7 @@ func TestAFullDoorHoldsMarksAndKillsCancelsOnlyIfItStaysFull(t *testing.T) {
 				t.Fatalf("%v after a door was full for %v, the spell lasts: %v", into-length, length, sg.reopening.inSpell)
 			}
 		}
-		if r := &sg.reopening; r.last.refused != start+length || r.replacing != nil != kills {
+		if r := &sg.reopening; r.last.refused != start+length || r.caught != start+length || r.replacing != nil != kills {
 			t.Errorf("after a door was full for %v, the makers' time counts from %v, and a cancel may have died: %v", length, r.last.refused-start, r.replacing != nil)
 		}
 	}

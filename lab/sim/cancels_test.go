@@ -52,6 +52,7 @@ type race struct {
 	length, into          time.Duration // of the stall, and from its start to the cancel
 	lifetime, delay, away time.Duration
 	every                 time.Duration // how often the stall and its mishap come again, or zero
+	during                time.Duration // for how long they do, or zero for no end
 }
 
 func drawRace(seed uint64) race {
@@ -142,8 +143,10 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 		if r.every > 0 {
 			w.comeAndGo()
 			w.repeat(r.every, func() {
-				r.strike(w)
-				mishaps[r.mishap](maker, r.length)
+				if r.during == 0 || w.now < end+r.during {
+					r.strike(w)
+					mishaps[r.mishap](maker, r.length)
+				}
 			})
 		}
 		trade(w.now + r.into)
@@ -206,7 +209,7 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 	}
 }
 
-// The stalls never end, and each can catch the maker on its way back from the last.
+// Each stall can catch the maker on its way back from the last. They never end if they leave it 3.6 s, and else takers wait until they do.
 func TestTakersGoOnAndPassNoCancelThoughShortStallsRecur(t *testing.T) {
 	t.Parallel()
 	seeds := uint64(12)
@@ -220,6 +223,9 @@ func TestTakersGoOnAndPassNoCancelThoughShortStallsRecur(t *testing.T) {
 			r.stall, r.mishap = pick(d, "all pause", "two pause", "cut off"), pick(d, "nothing", "its bytes wait", "its dials hang")
 			r.length, r.delay = time.Duration(400+d.IntN(350))*ms, min(r.delay, second)
 			r.into, r.every = pick(d, 0, r.length-20*ms, r.length/2), 5*r.length+time.Duration(d.IntN(2000))*ms
+			if r.every-r.length < 3600*ms {
+				r.during = 11 * second
+			}
 			ordered, resumed, beaten := r.run(t)
 			if beaten != nil {
 				t.Error(beaten)
@@ -255,10 +261,27 @@ func TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall(t *testing.T
 	}
 }
 
-// Each of its cancels dies in the next stall, unseen. It needs longer than any wait that still lets takers go.
+// Each stall cuts the maker's way back unseen, and it must begin again.
+func TestACancelGoesFirstThoughEachStallComesBeforeItsMakerIsBack(t *testing.T) {
+	t.Parallel()
+	for _, r := range []race{
+		{seed: 154, stall: "all pause", length: 656 * ms, every: 3316 * ms, lifetime: ms, away: 172 * ms},
+		{seed: 178, stall: "cut off", length: 574 * ms, every: 3642 * ms, lifetime: ms, away: 120 * ms},
+		{seed: 181, stall: "cut off", length: 587 * ms, every: 3464 * ms, lifetime: ms, away: 199 * ms},
+		{seed: 182, stall: "cut off", length: 475 * ms, every: 3152 * ms, lifetime: 2 * second, away: 179 * ms},
+		{seed: 197, stall: "cut off", length: 794 * ms, every: 2956 * ms, lifetime: ms, away: 108 * ms},
+	} {
+		r.mishap, r.delay, r.during = "its connections and dials hang", r.away+60*ms, 11*second
+		if _, _, beaten := r.run(t); beaten != nil {
+			t.Error(beaten)
+		}
+	}
+}
+
+// Each of its cancels dies in the next stall, unseen. It is so far away that it needs longer than pauses 4 s apart leave.
 func TestACancelGoesFirstThoughItsMakerIsCutOffInStallAfterStall(t *testing.T) {
 	t.Parallel()
-	r := race{seed: 123, stall: "all pause", mishap: "its connections and dials hang", length: 613 * ms, every: 3445060 * time.Microsecond, lifetime: ms, delay: 255 * ms, away: 199 * ms}
+	r := race{seed: 11, stall: "all pause", mishap: "its connections and dials hang", length: 481 * ms, every: 4143 * ms, during: 11 * second, lifetime: ms, delay: 251 * ms, away: 191 * ms}
 	_, _, beaten := r.run(t)
 	knownbug.Sometimes(t, beaten) // it rests on the stalls' keeping time with the maker
 }
@@ -297,7 +320,7 @@ func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
 	}
 }
 
-// Makers get their time only between the pauses, and no entry can say that the settled time trails by so much.
+// No maker that a pause has cut off can be back before the next.
 func TestTakersGoOnThoughTwoOperatorsPauseForAThirdOfTheTime(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, pauseTwoEvery(t, 6))

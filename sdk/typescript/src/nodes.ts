@@ -158,9 +158,10 @@ export class Link {
    * Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow. If that opens
    * first, the link takes it. The twin of client/sender/cancel.go.
    */
-  dialAside(answerMs: number, signal: AbortSignal): void {
+  dialAside(largestBytes: number, nodes: number, signal: AbortSignal): void {
     const now = performance.now();
-    this.#answerMs = answerMs;
+    // A probe waits behind large frames, so each connection that never spoke halves the guess at the line.
+    this.#answerMs = answerWithinMs(largestBytes * 2 ** Math.min(this.#mutes, 6), nodes);
     this.refresh();
     if (!this.#unheard || now - Math.max(this.#dialledAsideAt, this.#downAt) < REDIAL_MS) return;
     this.#dialledAsideAt = now;
@@ -179,9 +180,8 @@ export class Link {
     return aside;
   }
 
-  /** It waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line. */
   get #unheard(): boolean {
-    return !this.connection || this.connection.overdueMs >= this.#answerMs * 2 ** Math.min(this.#mutes, 6);
+    return !this.connection || this.connection.overdueMs >= this.#answerMs;
   }
 
   /** Notes a frame that came after a connection's greeting. */
@@ -345,7 +345,7 @@ export class Nodes {
 
   /** A cancel is held up. `largestBytes` is the size of the largest open frame. */
   dialAside(largestBytes: number): void {
-    for (const link of this.links) link.dialAside(answerWithinMs(largestBytes, this.links.length), this.#closing.signal);
+    for (const link of this.links) link.dialAside(largestBytes, this.links.length, this.#closing.signal);
   }
 
   /** Renews whatever old word of a node's stands in a transaction's way. */

@@ -13,7 +13,7 @@ from ._doors import Connection, Doors
 from ._errors import SHEDDING, TidewaterError
 from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, Refusals, watch_frame
 from ._passes import Passes
-from ._urgent import REDIAL_MS
+from ._urgent import REDIAL_MS, answer_within_ms
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -185,10 +185,11 @@ class Link:
         if self._cut and not self._cut.expired():
             self._cut.reschedule(0)
 
-    def dial_aside(self, answer_ms: float) -> None:
+    def dial_aside(self, largest_bytes: int, nodes: int) -> None:
         """Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow.
         If that opens first, the link takes it. The twin of client/sender/cancel.go."""
-        self._answer_ms = answer_ms
+        # A probe waits behind large frames, so each connection that never spoke halves the guess at the line.
+        self._answer_ms = answer_within_ms(largest_bytes << min(self._mutes, 6), nodes)
         self.refresh()
         if self._unheard and stopwatch() - self._dialled_at >= REDIAL_MS:
             self._dialled_at, dial = stopwatch(), asyncio.create_task(self._open_aside())
@@ -206,8 +207,7 @@ class Link:
 
     @property
     def _unheard(self) -> bool:
-        """It waits longer after each connection that never spoke, since a probe waits behind large frames on a thin line."""
-        return self.head is None or self._overdue_ms >= self._answer_ms * (1 << min(self._mutes, 6))
+        return self.head is None or self._overdue_ms >= self._answer_ms
 
     async def keep(self, listener: Listener) -> None:
         """Keeps a connection up."""

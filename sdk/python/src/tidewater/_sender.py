@@ -17,7 +17,6 @@ from ._reach import Marks, Reach
 from ._receipt import Receipt
 from ._restraint import Restraint
 from ._sweep import Sweep
-from ._urgent import answer_within_ms
 
 _LOOKUP_CODES = ("limit", "pruned", "not_held", "timeout")  # these refuse a Watch, and not a copy
 
@@ -179,7 +178,7 @@ class Sender:
                 self.end(flight, error)
         for link in self.nodes.links:
             if sweep.pressing:
-                link.dial_aside(answer_within_ms(sweep.largest_bytes, len(self.nodes.links)))
+                link.dial_aside(sweep.largest_bytes, len(self.nodes.links))
             elif not link.head or ((sweep.wants_heads or not link.ready) and not link.strained):
                 link.refresh()
         self.outbox.flush()
