@@ -60,7 +60,7 @@ func (o *outlet) queueGrant(s *Stream, grant *deskapi.Grant) {
 	s.allowance.rate.Store(math.Float32bits(grant.Rate))
 	s.allowance.limit.Store(uint32(grant.Limit))
 	o.queue(s, (&protocol.Allowance{Rate: grant.Rate}).AppendFrame(nil))
-	o.queueAdvised(s, s.session.state.Load())
+	o.queueChangedAdvice(s, s.session.state.Load())
 }
 
 // withinAllowance reports whether a frame is, and if so charges for it. A stream that forwards has many traders, so

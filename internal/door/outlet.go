@@ -37,10 +37,7 @@ type letter struct {
 type told struct {
 	marks       atomic.Int32 // that it has not drained
 	busy        atomic.Bool  // it sends often enough to get Heads
-	cutsBack    atomic.Bool  // it is of a client that knows bundles
 	advice      float32
-	cutback     protocol.Cutback
-	granted     protocol.Cutback // that of its grant, which stands in for the desk's
 	issuers     *protocol.Issuers
 	changes     uint32 // of the list of doors
 	certificate uint64 // a hash of the commit
@@ -456,21 +453,16 @@ func (o *outlet) queueHead(s *Stream, slow bool) {
 		o.queueTally(s)
 	}
 	o.queue(s, head.AppendFrame(make([]byte, 0, 34)))
-	o.queueAdvised(s, state)
+	o.queueChangedAdvice(s, state)
 	if head.Ready != s.told.ready || s.told.probing {
 		s.told.ready, s.told.probing = head.Ready, false
 		o.setIdler(s)
 	}
 }
 
-// queueAdvised tells a stream what has changed of the advice and the cutback.
-func (o *outlet) queueAdvised(s *Stream, state *state) {
+func (o *outlet) queueChangedAdvice(s *Stream, state *state) {
 	if state.advice != s.told.advice {
 		o.queueAdvice(s, state.advice)
-	}
-	if cutback := cmp.Or(s.told.granted, state.cutback); cutback != s.told.cutback && s.told.cutsBack.Load() {
-		s.told.cutback = cutback
-		o.queue(s, cutback.AppendFrame(nil))
 	}
 }
 

@@ -40,7 +40,6 @@ type state struct {
 	head    protocol.Head
 	advice  float32
 	sheds   bool
-	cutback protocol.Cutback
 	moved   uint64
 	issuers *protocol.Issuers // nil if there are none, and the same until they change
 	doors   []string
@@ -138,7 +137,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 		s.decide(delivery.Undecided)
 	}
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, sheds: news.Advice > 0, cutback: news.Cutback, moved: news.Moved, several: len(news.Doors) > 1,
+		next := &state{head: news.Head, advice: news.Advice, sheds: news.Advice > 0, moved: news.Moved, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard, needlessUntil: news.NeedlessUntil, trails: news.Trails, issuers: news.Issuers}
 		if s.crowdWaits(news) && next.advice == 0 {
 			next.advice = admit.AccountLimit

@@ -209,8 +209,7 @@ type Credit struct{ Items, Bytes uint64 }
 type State struct {
 	Head protocol.Head
 	// Advice is protocol.Advice's rate.
-	Advice  float32
-	Cutback protocol.Cutback
+	Advice float32
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.

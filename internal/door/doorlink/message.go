@@ -193,7 +193,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
 		b = protocol.AppendFlag(b, true) // or a door of 0.6.0 refuses bundles
 		b = appendCount(appendCount(append(b, make([]byte, sieveSize)...), 0), 0)
-		b = appendCount(s.Cutback.Append(appendFloat(b, s.Advice)), len(s.Doors))
+		b = appendCount(new(protocol.Cutback).Append(appendFloat(b, s.Advice)), len(s.Doors)) // 0.7.0 reads a cutback
 		for _, url := range s.Doors {
 			b = appendText(b, url)
 		}
@@ -499,7 +499,7 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s.Beat, _, _ = r.Flag(), r.Flag(), r.Bytes(sieveSize)
 	r.Bytes(r.Count(1, maxKnown))
 	r.Bytes(4 * r.Count(4, maxSpared))
-	s.Advice, s.Cutback, s.Doors = math.Float32frombits(r.Uint32()), r.Cutback(), nil
+	s.Advice, _, s.Doors = math.Float32frombits(r.Uint32()), r.Cutback(), nil
 	for range r.Count(4, protocol.MaxDoors) {
 		s.Doors = append(s.Doors, readURL(r))
 	}
