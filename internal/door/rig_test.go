@@ -83,29 +83,29 @@ func (r *rig) Positions(ids []protocol.ID, positions []uint64) {
 
 type rigDraft struct {
 	*rig
-	first int
+	frames []desk.Frame
 }
 
 func (r *rig) Draft(frames []desk.Frame) desk.Draft {
-	d := rigDraft{r, len(r.drafted)}
+	first := len(r.drafted)
 	for _, frame := range frames {
 		if !r.discard {
 			frame.Items = slices.Clone(frame.Items)
 			r.drafted = append(r.drafted, frame)
 		}
 	}
-	return d
+	return rigDraft{r, r.drafted[first:]}
 }
 
 func (d rigDraft) List(frame int, stamp protocol.Stamp) {
 	if !d.discard {
-		d.listed = append(d.listed, listing{stamp, d.drafted[d.first+frame].Items})
+		d.listed = append(d.listed, listing{stamp, d.frames[frame].Items})
 	}
 }
 
 func (d rigDraft) TurnAway(frame int, _ protocol.Stamp) {
 	if !d.discard {
-		d.late = append(d.late, d.drafted[d.first+frame].Items[0].ID)
+		d.late = append(d.late, d.frames[frame].Items[0].ID)
 	}
 }
 
