@@ -49,6 +49,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Liars who plant cycles win close races (open: no rule can end it)](bug-w6-r9-tilt.md)
 - [A process that woke could vote where its stand-in did](bug-waking-beside-a-stand-in.md)
 - [Two cut links halted nine operators of which two were dead](bug-two-cut-links-halt-nine.md)
+- [One slow lane let every forker back](bug-one-slow-lane-let-the-forkers-back.md)
 
 ## Clients and their outcomes
 
@@ -157,6 +158,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A restarted follower made its own followers forget the reserved rates](bug-restarted-follower-voided-reserved-rates.md)
 - [A flood to one operator crowded out the calls that it forwards](bug-a-flood-crowded-out-forwarded-calls.md)
 - [A quote that replaced another had no room for its cancel](bug-replaced-quote-had-no-room.md)
+- [Lonely calls pinned the horizon, and chains stayed in the gate](bug-chains-stayed-in-the-gate.md)
 
 ## Doors
 
@@ -380,6 +382,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Short stalls that recur hold takers for good](bug-short-stalls-hold-takers-for-good.md)
 - [A taker passed a cancel that was still on its way as a short stall ended](bug-taker-passes-a-cancel-on-its-way.md)
 - [A key's new calls got the replacement of an older one rejected](bug-fresh-calls-shut-out-an-old-nonce.md)
+- [Takers passed a maker that each stall caught on its way back](bug-stalls-cut-a-makers-way-back.md)
 
 ## The rollup
 
