@@ -124,6 +124,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A static link undid the signal mask that a program's constructor had set](bug-static-link-undid-a-programs-mask.md)
 - [A call that was sent again held all later receipts for a round trip](bug-a-resent-call-held-later-receipts.md)
 - [`tw_await` gave an old "unknown" once](bug-tw-await-gave-an-old-unknown.md)
+- [A call that was sent again could lose its `ReachedTooFew` mark](bug-a-repeat-hid-a-mark.md)
 
 ## Overload and admission
 
@@ -159,6 +160,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A flood to one operator crowded out the calls that it forwards](bug-a-flood-crowded-out-forwarded-calls.md)
 - [A quote that replaced another had no room for its cancel](bug-replaced-quote-had-no-room.md)
 - [Lonely calls pinned the horizon, and chains stayed in the gate](bug-chains-stayed-in-the-gate.md)
+- [A standing lag of 2.15 s cut admission to 1,000 calls a second](bug-a-standing-lag-limited-a-load-that-fits.md)
+- [After an outage, chains went on at their full rate behind dead bundles](bug-chains-filled-the-gate-behind-dead-bundles.md)
 
 ## Doors
 
