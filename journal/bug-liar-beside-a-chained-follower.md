@@ -14,3 +14,5 @@ One draft would have passed the old test. But a follower that reads only from th
 `TestOneUpstreamClosesNoExpiryThatAnotherLeavesOpen` had a case in which a relayed word that closed nothing was ignored, for the sake of rings. That is the bug, so the case is gone, and the new test plays whole rings in its place.
 
 A follower whose only answering upstream is a liar still believes it, up to the newest certificate. Periods are not signed, and a proof of never is the answer that needs no trust.
+
+A follower of 0.7.0 gives no drafts, and so passes for an operator. If an upgraded follower names one that reads only from it, each waits for the other, and neither closes an expiry. A model tester saw that on real processes. Upgrading the old one ends it. `TestAnOldFollowerThatReadsOnlyFromThisOneKeepsNoExpiryOpen` is expected to fail.
