@@ -53,3 +53,81 @@ The machines were Zen 4. Hosts took 2% of the median one's time, and 33% of the 
 On the same machines, the makers' step with five dead was all ordered at a p99 of 879 ms, on 3.4 cores, and every promise held.
 
 So there are three jobs: give every machine less to do, let a full one trail without falling, and bound admission by work.
+
+## After each large change
+
+Each column is its own set of Zen 4 machines, and one run. Hosts took 3 to 5% of the median machine in the step.
+
+- **dcec06d6** has the first cuts to [the check](a-cheaper-check.md), [the lookups](lookups-under-the-hash.md), [the voter](a-cheaper-voter.md) and [the order](a-grid-of-stamps.md), and [lanes that go on through long passes](a-little-too-slow.md).
+- **98420b31** adds most of the rest, [the window](one-window.md), and [room for the heap](touching-memory.md#room-for-the-retail-burst).
+- **aaac4a71** has the last of those.
+
+| `retail`, seconds 2 to 13 of the step | dcec06d6 | 98420b31 | aaac4a71 |
+|---|---|---|---|
+| Most that a host took | 17% | 25% | 33% |
+| Ordered, of the whole step | 98.8% | **All** | 96.4% |
+| The wait, p50 and p99, ms | 801; none | 606; 795 | 711; none |
+| Certified at half, 90% and all | 422, 445, 447 | 318, 334, 361 | 389, 433, 1,048 |
+| Executed | 444, 872, 918 | 327, 822, 1,394 | 396, 1,430, 1,701 |
+| Published | 577, 892, 972 | 434, 822, 1,394 | 538, 1,529, 1,770 |
+| The median operator's cores | 4.5 | 4.1 | 3.9 |
+| Computing; kernel and packets; disk; idle | 49; 26; 1; 18% | 48; 22; 1; 22% | 44; 22; 1; 23% |
+| The voter is busy, at half, 90% and all | 50, 80, 80% | 40, 59, 74% | 39, 66, 76% |
+| The order | 47, 53, 59% | 41, 53, 61% | 41, 46, 56% |
+| Why the last were last | Four were full | Three were full | Five were full |
+| ccc4b751 on the same machines | 88% | Not run | Not run |
+
+The first column lacks six operators, whose records were too large to fetch. In the third, the leader was among the slow ones. It was replaced as the step began, and the window took that stall for an overload.
+
+| The mean operator's cores, seconds 1 to 5 | ccc4b751 | 98420b31 |
+|---|---|---|
+| All | 4.67 | 4.05 |
+| Signatures | 0.98 | 0.87 |
+| The rest of the checkers | 0.69 | 0.70 |
+| Peers' links | 0.61 | 0.50 |
+| The voter; the order | 0.40; 0.33 | 0.31; 0.32 |
+| First touches of memory | 0.30 | Under 0.03 |
+| The collector's marking | 0.14 | 0.06 |
+
+The later run ordered more in those seconds, so it understates the gain for each bundle.
+
+### The harder cases
+
+| Share of the step ordered | 0.7.0 | dcec06d6 | 98420b31 | aaac4a71 | The same, with the governor |
+|---|---|---|---|---|---|
+| `retail-five-dead` | 47% | | | 74% | 74%, with no verdict |
+| `panic` | 50% | | 83% | 68% | |
+| `panic-five-dead` | | 50% | 44% | | |
+| `five-die` | | | 87% | 98% | All, at a p99 of 1,831 ms |
+
+0.7.0 and the last two columns shared their machines. Hosts took 18 to 51% of the worst one. Every run with a verdict kept every promise. The one without was ended while the checker read it. **The window and the governor cannot be told apart here.**
+
+In `panic-five-dead`, the ordinary load's median wait fell from 924 to 627 ms through [a fix in the client](bug-a-resent-call-held-later-receipts.md).
+
+### What failed
+
+- **A build guided by these profiles** took 4.11 cores against 4.05, on the same machines. It was not kept.
+- **Gains on one Zen 5 shrank on these machines,** whose cores are threads with small caches. A signature costs 1.5 µs here and about 4 there.
+- **Dropping the second copy of each segment** was weighed and not tried. It is a sixth of an operator's bytes, but [takes 100 ms off the p99](lossy-links.md#copies-with-five-dead) with five dead.
+
+### Against the baseline
+
+On one machine of 32 cores, 21 operators took 22,500 calls a second and then 60,000 for 10 s, half of them single. The builds ran alternately.
+
+| | 0b39b9aa | 172de6d9 |
+|---|---|---|
+| Ordered, in each run | 34, 59, 68% | 61%, all, all |
+| p99, ms | None | None, 952, 1,090 |
+| Processor time for a call, µs | 37, 31, 30 | 34, 21, 21 |
+| An operator's peak memory, GB | 0.8 to 1.0 | 3.0 to 3.1 |
+
+In each build's first run the generator was over 2 s late, and the baseline broke promise 4.
+
+## What stands in the way
+
+1. **The work is 2.6 times its limit, and is spread thin.** The target of 2.8 cores needs another quarter off. Signatures are the largest part, and [their arithmetic is near its limit](a-cheaper-check.md#the-limit). Most of the rest is cache misses, of which no line has 3%.
+2. **So three to five of 21 machines are still full.** Healthy, the quorum can do without them. With five dead it cannot, and the step runs at the slowest one's pace, with the median machine a third idle.
+3. **A full machine puts its doors and links before its order.** [One that is 15% short](a-little-too-slow.md#what-stands-in-the-way) orders about half of each second.
+4. **Lanes that list only a part make the order dearer for all.** In `panic` the median order was 62 to 65% busy, against 41% in `retail`. [The searches](searches-beside-slow-lanes.md) are the cause.
+5. **Retries add up to a third more frames,** just when the network is slow. Each is still hashed, judged and drafted.
+6. **With five dead the p99 is about 800 ms at the ordinary load,** [250 over its limit](the-wait-with-five-dead.md). That leaves the burst 200 ms.
