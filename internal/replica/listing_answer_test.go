@@ -11,12 +11,12 @@ import (
 func TestABacklogOfOutcomesIsToldOverSeveralTicks(t *testing.T) {
 	const count = 3 * maxJudged
 	c, told := newBench(t).onChain(), new(refusals)
-	run := pool.Draft(c.bundle("", protocol.ID{}, time.Second, 1))
+	run := pool.Draft(c.bundle("", protocol.ID{}, 6*time.Second, 1)) // so all are overdue before any is dead
 	for range count {
 		c.listing.await(&Arrival{Stamp: c.now.Clock, run: run, client: told}, run)
 	}
 	c.commitFor(3 * time.Second)
-	for range 12 {
+	for range 17 {
 		recent, before := c.listing.awaited.recent.Len(), len(*told)
 		c.listing.answer()
 		if c.sync(); recent-c.listing.awaited.recent.Len() > maxJudged || len(*told)-before > maxJudged {

@@ -27,7 +27,8 @@ var unease = map[string]func(*listing){
 	"in debt": func(ls *listing) {
 		ls.entries[0].usual, ls.entries[0].lanes[ls.Self] = 1, entryAccount{debt: 1000, repaid: ls.now.Clock}
 	},
-	"heavy and lonely": func(ls *listing) { ls.own.lonely, ls.awaited.late = 1, lateSum{1, float64(ls.own.mostLonely())} },
+	"heavy and lonely":   func(ls *listing) { ls.own.lonely, ls.awaited.late = 1, lateSum{1, float64(ls.own.mostLonely())} },
+	"behind the horizon": func(ls *listing) { ls.own.execution.(*execution).chain.horizon = ls.now.Clock + 2*protocol.Second },
 	"breaking": func(ls *listing) {
 		spell := &ls.breaks[ls.Self][restrained]
 		spell.first, spell.last = ls.now.Clock-2*breakTrial, ls.now.Clock
