@@ -1,4 +1,6 @@
 // Package prefetch starts to bring memory into the processor's cache. It reads and changes nothing, so a wrong address does no harm.
+//
+// It serves Tidewater's own packages, and may change in any release.
 package prefetch
 
 import "unsafe"
