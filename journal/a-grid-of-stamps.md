@@ -27,6 +27,7 @@ Every block's result had to be equal, with its checkpoint's hash. These are rati
 | Sessions, five scattering | 2.8, 3.6 | **1.06, 1.05** |
 
 [Slow lanes](searches-beside-slow-lanes.md) have their own table. Format 1 now pays for each transaction in each lane, and a report of what is ripe is written twice.
+So with whole frames of 1, 4, 16 and 100 format 1 transactions, a model tester measured 0.88, 1.05, 1.19 and **1.27** of 0.7.0's time. That was the best of five runs, with both builds sharing one core.
 
 | Step, with healthy sessions | Gain by itself |
 |---|---|
@@ -54,6 +55,8 @@ The last profile showed the tables' cells missing the cache after their prefetch
 - I took reports to be all cache misses, and expected the grid alone to halve the stage. A busy core here runs about seven instructions in a nanosecond, and the first loop had 155 for a report.
 - Prefetching the next batch's notes in bursts of 32, between reports, was 3% slower. First-level prefetches everywhere changed nothing.
 - Far stamps were first kept in a map. A backlog of a million after an outage then took five to seven times as long. With rows it takes about two thirds of what it did before the grid.
+- One far stamp anywhere made every tile compare its stamps one by one. A model tester found that a single lonely bundle then cost all frames of 16 bundles 45% more.
+  Absent lanes can keep such a bundle pending for 120 s. Only tiles that have a far stamp pay now, since codes are exact for twice the near range.
 - Savepoints were spaced by the number of slots, which had doubled. A test of the replica caught it.
 
 ## What stands in the way

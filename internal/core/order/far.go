@@ -10,6 +10,15 @@ type farStamps struct {
 
 func (f *farStamps) has(s Slot) bool { return int(s) < len(f.rowOf) && f.rowOf[s] != 0 }
 
+func (f *farStamps) inTile(tile int) bool {
+	for s := tile * fan; s < min((tile+1)*fan, len(f.rowOf)); s++ {
+		if f.rowOf[s] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // row returns a slot's, and gives it one if it has none.
 func (f *farStamps) row(s Slot, lanes int) []Stamp {
 	if int(s) >= len(f.rowOf) {

@@ -73,7 +73,7 @@ func (g *grid) appendStamps(into []Stamp, s Slot) []Stamp {
 
 // together counts how many of some slots, from the first, a lane lists at consecutive ticks, or else lacks.
 func (g *grid) together(lane int, first Slot, most int) int {
-	if g.far.count > 0 {
+	if g.far.has(first) { // otherwise the codes that could follow are exact: see exactRange
 		at, count := g.stamp(first, lane), 1
 		for count < most && g.stamp(first+Slot(count), lane) == min(at+Stamp(count), Missing) && (at == Missing || at+Stamp(count) < Missing) {
 			count++
@@ -97,7 +97,7 @@ func (g *grid) together(lane int, first Slot, most int) int {
 // following returns the columns of a tile that every lane lists one tick after the slot before, or lacks with it.
 // Only columns that are pending, and come after one that is, have a true answer.
 func (g *grid) following(k simd.Kernel, tile int) (following uint16) {
-	if g.far.count == 0 && tile > 0 {
+	if tile > 0 && !g.far.inTile(tile) { // the code before a near one is exact
 		return k.Following(g.tile(tile), g.tile(tile-1))
 	}
 	for s := Slot(max(tile*fan, 1)); s < Slot(tile+1)*fan; s++ {
