@@ -3,6 +3,7 @@ package admit
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/knownbug"
 )
@@ -65,4 +66,32 @@ func TestClientsThatReachOnlySomeOperatorsShareOneBudget(t *testing.T) {
 		seen = fmt.Errorf("the network takes on %.0f a second, with a budget of %d", rate, budget)
 	}
 	knownbug.Always(t, seen)
+}
+
+// A wait of over 1.3 s is taken for a queue until a deep cut has failed to shorten it.
+func TestNoLimitOutlastsAStallThatLeavesAMuchLongerWait(t *testing.T) {
+	var seen error
+	if o := newNetwork(t).afterAStall(1150*time.Millisecond, 0.5); o.lost() > 0 {
+		seen = fmt.Errorf("%d calls of %d are lost", o.lost(), o.wanted)
+	}
+	knownbug.Always(t, seen)
+}
+
+// A first load is taken to fit, whatever its size, until it has filled a wide window.
+func TestAnOverloadIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(5*second, 0.02)
+	var seen error
+	if o := n.run(12*second, 3); o.worstWait > 5*second {
+		seen = fmt.Errorf("a call waits %v", o.worstWait)
+	}
+	knownbug.Always(t, seen)
+}
+
+// Dead operators and liars wish for the least, which shortens the window.
+func TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare(t *testing.T) {
+	n := newNetwork(t)
+	n.operators[0].lie = &Wish{Budget: minRate}
+	knownbug.Always(t, n.replay("five liars"))
 }

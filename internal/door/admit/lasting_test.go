@@ -75,3 +75,22 @@ func TestAPauseOfTheDoorsBeginsNoLimit(t *testing.T) {
 		t.Errorf("the budget is %.0f", n.operators[2].budget)
 	}
 }
+
+// The wait is only a little over a narrow window's, so the cut is gentle, and the best rate fades as fast as it deepens.
+func TestNoLimitOutlastsAStallThatLeavesALongerWait(t *testing.T) {
+	const load, ms = 0.5, time.Millisecond
+	each(t, []time.Duration{400 * ms, 650 * ms, 850 * ms}, func(n *network, longer time.Duration) {
+		o := n.afterAStall(longer, load)
+		n.require(o.lost() == 0, "nothing is lost from 3 s after it", o)
+	})
+}
+
+// afterAStall returns what becomes of a load from 3 s after a stall, which has left the wait with no queue so much longer.
+func (n *network) afterAStall(longer time.Duration, load float64) outcome {
+	n.heeding()
+	n.run(8*second, load)
+	n.lengthen(longer, load)
+	n.pause(2*second, load)
+	n.run(3*second, load)
+	return n.run(12*second, load)
+}

@@ -33,7 +33,8 @@ type path struct {
 }
 
 // observe takes the latest look. If a wait has just proved to be no queue, it returns the rate that was cut for it.
-func (p *path) observe(dt float64, l looks, best float64, narrow bool) (carried float64) {
+// fitted says that the load is one that fitted until a stall. A gentle cut of it would take long to prove a detour.
+func (p *path) observe(dt float64, l looks, best float64, narrow, fitted bool) (carried float64) {
 	now := l.ago(0)
 	if latest := max(now.Wait, now.Took).Seconds(); now.Took > 0 {
 		p.wait = cmp.Or(p.wait, latest)
@@ -45,7 +46,7 @@ func (p *path) observe(dt float64, l looks, best float64, narrow bool) (carried 
 	follow(&p.ahead, l.ago(now.Took.Seconds()).Waiting, dt, smoothing.Seconds())
 	switch took, aim := min(p.wait, now.Took.Seconds()), p.delay+target; {
 	case narrow && took <= aim:
-	case narrow && p.ahead < aim*sure*best:
+	case narrow && (p.ahead < aim*sure*best || fitted && took < longestDetour+target):
 		p.delay = min(took, longestDetour)
 	default:
 		p.delay = p.least

@@ -1,10 +1,14 @@
 package admit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/core/backlog"
+	"tidewater/internal/knownbug"
 )
 
 // machines are like those of real networks: see journal/a-steady-governor.md.
@@ -72,20 +76,63 @@ var recorded = map[string][]time.Duration{
 // The waits are played as if no load had caused them. A step that begins with a stall looks like an overload for a second.
 func TestTheWaitsOfRealStepsCostLittleOfThem(t *testing.T) {
 	each(t, slices.Sorted(maps.Keys(recorded)), func(n *network, name string) {
-		n.heeding()
-		n.capacity = 100 * capacity
-		var wanted, lost [2]int
-		for i, lag := range recorded[name] {
-			from, stepped := n.delay, min(i/13, 1)
-			for part := range time.Duration(10) {
-				n.delay = from + (lag*10*time.Millisecond+60*time.Millisecond-from)*(part+1)/10
-				o := n.run(Interval, 0.375+0.625*float64(stepped))
-				wanted[stepped], lost[stepped] = wanted[stepped]+o.wanted, lost[stepped]+o.lost()
-			}
-		}
-		percent := map[string]int{"five dead, stalls of over 1 s": 11, "five liars": 7}[name]
-		if n.Log(wanted, lost); lost[0] > 0 || lost[1] > wanted[1]*percent/100 {
-			n.Errorf("of %d before and after the step, %d were lost", wanted, lost)
+		if err := n.replay(name); err != nil {
+			n.Error(err)
 		}
 	})
+}
+
+func (n *network) replay(name string) error {
+	n.heeding()
+	n.capacity = 100 * capacity
+	var wanted, lost [2]int
+	for i, lag := range recorded[name] {
+		from, stepped := n.delay, min(i/13, 1)
+		for part := range time.Duration(10) {
+			n.delay = from + (lag*10*time.Millisecond+60*time.Millisecond-from)*(part+1)/10
+			o := n.run(Interval, 0.375+0.625*float64(stepped))
+			wanted[stepped], lost[stepped] = wanted[stepped]+o.wanted, lost[stepped]+o.lost()
+		}
+	}
+	percent := map[string]int{"five dead, stalls of over 1 s": 11, "five liars": 7}[name]
+	if n.Log(wanted, lost); lost[0] > 0 || lost[1] > wanted[1]*percent/100 {
+		return fmt.Errorf("of %d before and after the step, %d were lost", wanted, lost)
+	}
+	return nil
+}
+
+// At 21 operators the wait stood at 2.2 s for six seconds, since each catching up kept the pace too high. The doors shut four times.
+func TestAWaitThatStandsNearTheShuttingPointIsCutWhateverThePace(t *testing.T) {
+	const final, wait = 300_000, 2200 * time.Millisecond
+	w := window{narrowed: 20, pace: pace{rate: 500_000, best: 500_000, flow: final}, path: path{least: 0.7, delay: 0.7}}
+	s := backlog.State{Waiting: final * wait.Seconds(), Rate: final, Wait: wait, Took: wait}
+	if budget := w.stand(s, traffic{offered: final, limited: true}); budget > 0.75*final {
+		t.Errorf("%.0f a second are admitted while %d become final", budget, final)
+	}
+}
+
+// After a surge, a queue stands until what waited at the gate has been ordered. The usual load must not be shed for that.
+func TestALoadUnderWhatBecomesFinalIsNotShedForAShortQueue(t *testing.T) {
+	const usual, final, wait = 1300, 1600, 800 * time.Millisecond
+	shed := func(narrowed float64) error {
+		w := window{narrowed: narrowed, pace: pace{rate: 1150, flow: final}, path: path{least: 0.45, delay: 0.45}}
+		s := backlog.State{Waiting: usual * wait.Seconds(), Rate: final, Wait: wait, Took: wait}
+		if budget := w.stand(s, traffic{offered: usual}); budget < usual {
+			return fmt.Errorf("after a limit of %v s, %.0f a second are admitted while %d become final", narrowed, budget, final)
+		}
+		return nil
+	}
+	if err := shed(1); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Always(t, shed(20)) // the pace is then a mean over paceTime
+}
+
+// stand returns the budget after a second in which the backlog has stayed the same.
+func (w *window) stand(s backlog.State, in traffic) (budget float64) {
+	for range second / Interval {
+		budget = w.step(Interval, Load{Strain: Strain{Window: s}}, in)
+		s.Final += s.Rate * Interval.Seconds()
+	}
+	return budget
 }

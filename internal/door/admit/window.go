@@ -30,6 +30,9 @@ const (
 	patience = 1.25
 )
 
+// A load within usualRise of the one before a stall is the same load.
+const usualRise = 1.25
+
 const (
 	// While a queue is worked off, all traffic keeps leastShare of the flow. It keeps firstShare at first, which falls by
 	// shareFall in a second, since doors must take what clients sent before they heard.
@@ -59,6 +62,8 @@ type window struct {
 	queued, grown float64
 	// A narrow one has been so for narrowed, which is otherwise zero. It has held nobody back for idle, and has widened by slack.
 	narrowed, idle, slack float64
+	// fitted is the pace until a stall narrowed it. It is zero if a load did that.
+	fitted float64
 }
 
 // traffic is what the doors bring, and what else the node knows.
@@ -77,7 +82,7 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	in.offered = max(in.offered, minRate)
 	w.looks.add(dt, s)
 	w.doors.observe(dt, in.doorWait, w.narrow())
-	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow()))
+	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), in.offered < usualRise*w.fitted))
 	age := s.Wait.Seconds()
 	queue := age - w.path.delay
 	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, queue > target)
@@ -92,7 +97,10 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 		case !w.fills(dt, s, in, width(widest)) && age <= width(load.Quorum.widest(in.offered)):
 			return unlimited
 		}
-		w.queued, w.grown, w.idle, w.slack = 0, 0, 0, 0
+		w.queued, w.grown, w.idle, w.slack, w.fitted = 0, 0, 0, 0, 0
+		if s.Stalled {
+			w.fitted = w.pace.rate
+		}
 	}
 	if w.narrowed += dt; w.doors.late() { // they pass on all that they can
 		follow(&w.pace.rate, min(w.pace.rate, in.offered), dt, doorProof)
