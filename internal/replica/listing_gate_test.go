@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // The bench fails any test in which the ledger skips an own report.
@@ -509,4 +510,18 @@ func TestOnlyOneBundleIsHeldBehindADeadOne(t *testing.T) {
 	}
 	c.commitFor(2 * time.Second)
 	c.expectLane("B")
+}
+
+// The one that is held is listed even after its expiry, when its cancel can no longer be sent again.
+func TestACancelIsHeldWithTheQuoteThatFollowsADeadBundle(t *testing.T) {
+	c := newBench(t).onChain()
+	lost := c.bundle("A", protocol.ID{}, time.Second, 1)
+	quote := c.bundle("B", lost.ID, 10*time.Second, 1)
+	urgent := advice.ExpiryAfter(quote.ID.UnitExpiry(), 0, protocol.MaxStamp, true)
+	cancel := c.bundle("C", quote.ID, (urgent - c.now.Clock).Duration(), 1)
+	c.execution.chain.result.Time = lost.ID.UnitExpiry() + 1 // and the horizon stays behind
+	c.send(quote, cancel)
+	c.settleDown()
+	c.commitFor(2 * time.Second)
+	c.expectLane("BC")
 }
