@@ -94,3 +94,12 @@ A bound of 1.75 s of the proved rate, on a queue over 0.6 s old, took that block
 - **Not tried:** the slow machine asks for about two runs for each that it needs; `Late` operators relay nothing that holds the horizon; one late lane lets all forkers back; a new network's first seconds; the burst that is half retail.
 
 A model tester read the argument that no design holds the check with a machine at a ninth, and found it plausible but not proved. It rests on 0.6 s against 0.65 s, and on this code's own rate, waste included. What is known is that no design tried holds it.
+
+Another played `TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime` from nine seeds. **The window does worse there than the governor did.** The cause was not sought.
+
+| Code | Longest lag of the feed | Its median | Late frames, in all |
+|---|---|---|---|
+| ccc4b751 | 4.2 to 7.0 s | 4.9 s | 92 |
+| e2edf8dc, just before the window | 4.0 to 6.4 s | 5.0 s | 421 |
+| 3b5ab0de, three seeds | 7.1 to 8.9 s | | |
+| After 8447a6cf | 6.0 to 9.5 s | 7.7 s | 837 |

@@ -51,7 +51,7 @@ func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 	knownbug.Sometimes(t, seen)
 }
 
-// The faults last until the doors have opened again. Two frames are late or none, as unrelated changes shift the run.
+// The faults last until the doors have opened again. By the seed, from none to hundreds of frames are late.
 func TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime(t *testing.T) {
 	t.Parallel()
 	var seen error
