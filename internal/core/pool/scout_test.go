@@ -40,6 +40,11 @@ func TestAScoutFindsWhatThePoolHasAndLeavesTheRest(t *testing.T) {
 				keys[i], want[i] = draft.Key(), p.Adopt(draft)
 			}
 		}
+		for i, key := range keys {
+			if want[i] != drafted && len(p.runs.others[key]) > 0 { // by the pool's salt, it found its bucket full
+				want[i] = nil
+			}
+		}
 		var scout Scout
 		scout.Start(p, keys, runs)
 		for from := 0; from < count; from += ScoutSpan {
