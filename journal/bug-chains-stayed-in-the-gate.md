@@ -6,7 +6,7 @@ A model's reading of the code found the first three, after the ordinary load had
 |---|---|---|
 | With f lanes absent, a call that one operator lists holds the horizon until it is ordered. A late network swept none of those, and afterwards 65,536 in two seconds. | The sweep takes all such calls, in a late network and with a full window too. | `TestALateNetworkSweepsWhatHoldsTheHorizonAndNothingElse` |
 | Nor did it relay them, which saved no work. | Absent lanes count as listers in deciding whether a relay may wait. The lister's budget and the check of the signature still apply. | `TestALateNetworkRelaysWhatAbsentLanesKeepAlive` |
-| While the horizon stood still, a chain behind a dead bundle went on into the gate. | The gate holds one bundle behind a dead one, and refuses the next [unless it is urgent](bug-a-held-quote-lost-its-cancel.md). A client of 0.7.0 stops at that. A newer one sends only the first. | `TestOnlyOneBundleIsHeldBehindADeadOne` |
+| While the horizon stood still, a chain behind a dead bundle went on into the gate. | The gate refused all but one bundle behind a dead one (3a69232d). That [lost cancels](bug-a-held-quote-lost-its-cancel.md), and was removed. [Clients](bug-chains-filled-the-gate-behind-dead-bundles.md) now send only one. | None |
 | An operator that had joined had a hole in every chain. It paced what waited behind those, as it must when the whole network has held them. So for the last 6 s of a run it held 30,000 to 77,000 bundles a second, relayed up to 45,000, and made 10 to 16 passes. The network needed its lane. | Once it relays, on f+1 lanes' word, a bundle that it holds from a client, that chain is not paced. A long pass also wakes more bundles. | `TestAChainThatFlowsInOtherLanesIsNotPacedHere`, `TestALongPassWakesMoreBundles` |
 
 ## What they gained

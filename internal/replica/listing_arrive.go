@@ -158,10 +158,6 @@ func (in *intake) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	case a.admitted(0) && in.state.leftBehind() && in.gate.outOfTurn(run): // it would be final by the time that its turn came
 		a.turnAway(run, protocol.CodeBehind)
 	case a.admitted(0) && in.gate.outOfTurn(run) && !in.pickUp(run, a.Stamp):
-		if in.gate.behindTheDead(run) {
-			a.turnAway(run, protocol.CodeBusy)
-			break
-		}
 		held := *a
 		held.run = run // a repeat's draft has a second copy of the body
 		in.gate.hold(run, source, &held)

@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // The ledger counts a lane's report of a bundle only after that lane's report of its predecessor, or once the
@@ -58,19 +57,6 @@ func (gt *gate) outOfTurn(run *pool.Run) bool {
 func (gt *gate) mayFollow(id protocol.ID) bool {
 	tx := gt.pool.Known(protocol.Ref(id))
 	return tx != nil && (tx.Reached == pool.Output || tx.Listed && tx.IsBundle()) || gt.execution.decided(id)
-}
-
-// behindTheDead reports whether a bundle that is out of turn follows one that waits for nothing but the horizon. That can
-// take seconds, in which its chain would fill the gate. A refusal stops the client, and the one that is held finds out when to go on.
-// A cancel is held too, or its quote would be listed without it.
-func (gt *gate) behindTheDead(run *pool.Run) bool {
-	after, _ := run.Txs[0].After()
-	previous := gt.pool.Known(protocol.Ref(after))
-	if previous == nil || !previous.IsBundle() || advice.Urgent(run.Txs[0].Expiry()) {
-		return false
-	}
-	hole, linked := previous.After()
-	return linked && hole.UnitExpiry() < gt.execution.result().Time && !gt.mayFollow(hole)
 }
 
 // limit returns the bytes that may be held.

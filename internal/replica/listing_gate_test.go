@@ -495,33 +495,18 @@ func TestWhatOverflowedTheGateIsRelayedInItsTurn(t *testing.T) {
 	c.expectLane("ABCDEFGH")
 }
 
-func TestOnlyOneBundleIsHeldBehindADeadOne(t *testing.T) {
-	c := newBench(t).onChain()
-	lost := c.bundle("A", protocol.ID{}, time.Second, 1)
-	first := c.bundle("B", lost.ID, 10*time.Second, 1)
-	second := c.bundle("C", first.ID, 10*time.Second, 1)
-	c.execution.chain.result.Time = lost.ID.UnitExpiry() + 1 // and the horizon stays behind
-	var told refusals
-	for _, item := range []pool.Item{first, second} {
-		c.read(Frame{Stamp: c.now.Clock, Items: []pool.Item{item}, Client: &told})
-	}
-	if c.settleDown(); !slices.Equal(told, refusals{{ID: second.ID, Code: protocol.CodeBusy}}) {
-		t.Errorf("the client was told %v", told)
-	}
-	c.commitFor(2 * time.Second)
-	c.expectLane("B")
-}
-
-// The one that is held is listed even after its expiry, when its cancel can no longer be sent again.
+// A quote that is held is listed even after its expiry, when its cancel can no longer be sent again.
 func TestACancelIsHeldWithTheQuoteThatFollowsADeadBundle(t *testing.T) {
-	c := newBench(t).onChain()
-	lost := c.bundle("A", protocol.ID{}, time.Second, 1)
-	quote := c.bundle("B", lost.ID, 10*time.Second, 1)
-	urgent := advice.ExpiryAfter(quote.ID.UnitExpiry(), 0, protocol.MaxStamp, true)
-	cancel := c.bundle("C", quote.ID, (urgent - c.now.Clock).Duration(), 1)
-	c.execution.chain.result.Time = lost.ID.UnitExpiry() + 1 // and the horizon stays behind
-	c.send(quote, cancel)
-	c.settleDown()
-	c.commitFor(2 * time.Second)
-	c.expectLane("BC")
+	for _, urgent := range []bool{false, true} {
+		c := newBench(t).onChain()
+		lost := c.bundle("A", protocol.ID{}, time.Second, 1)
+		quote := c.bundle("B", lost.ID, 10*time.Second, 1)
+		expiry := advice.ExpiryAfter(quote.ID.UnitExpiry(), 0, protocol.MaxStamp, urgent)
+		cancel := c.bundle("C", quote.ID, (expiry - c.now.Clock).Duration(), 1)
+		c.execution.chain.result.Time = lost.ID.UnitExpiry() + 1 // and the horizon stays behind
+		c.send(quote, cancel)
+		c.settleDown()
+		c.commitFor(2 * time.Second)
+		c.expectLane("BC")
+	}
 }
