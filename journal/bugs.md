@@ -162,6 +162,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Lonely calls pinned the horizon, and chains stayed in the gate](bug-chains-stayed-in-the-gate.md)
 - [A standing lag of 2.15 s cut admission to 1,000 calls a second](bug-a-standing-lag-limited-a-load-that-fits.md)
 - [After an outage, chains went on at their full rate behind dead bundles](bug-chains-filled-the-gate-behind-dead-bundles.md)
+- [The gate held a quote and refused its cancel](bug-a-held-quote-lost-its-cancel.md)
+- [After a stall that left a longer wait, a load that fitted stayed limited](bug-a-limit-outlasted-a-stall.md)
 
 ## Doors
 
