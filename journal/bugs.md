@@ -388,6 +388,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A taker passed a cancel that was still on its way as a short stall ended](bug-taker-passes-a-cancel-on-its-way.md)
 - [A key's new calls got the replacement of an older one rejected](bug-fresh-calls-shut-out-an-old-nonce.md)
 - [Takers passed a maker that each stall caught on its way back](bug-stalls-cut-a-makers-way-back.md)
+- [A venue could take its last addresses, and crash before it said so](bug-a-venue-took-its-last-addresses.md)
 
 ## The rollup
 
