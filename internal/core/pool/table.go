@@ -78,7 +78,7 @@ func (b *bucket) place(m mixed) place {
 }
 
 func (t *table[T]) init(name func(*T) Name) {
-	t.salt, t.name = salt{rand.Uint64() | 1, rand.Uint64() | 1}, name
+	t.salt, t.name = drawSalt(), name
 	t.others = map[Key]map[protocol.Hash]*T{}
 	t.buckets.Store(new(make(buckets, leastBuckets)))
 	t.grow(1)
@@ -86,6 +86,8 @@ func (t *table[T]) init(name func(*T) Name) {
 
 // salt keeps clients from aiming keys at one bucket. No result depends on it.
 type salt struct{ key, count uint64 }
+
+var drawSalt = func() salt { return salt{rand.Uint64() | 1, rand.Uint64() | 1} }
 
 // mix is one to one among the keys of one length.
 func (s salt) mix(key Key) mixed {
