@@ -331,6 +331,7 @@ func TestWhatFPlusOneLanesListIsRelayedWhileTheWholeNetworkIsLate(t *testing.T) 
 // After a join, one pass once relayed seconds of the feed, and the lane stood still meanwhile.
 func TestABacklogOfRelaysIsSpreadOverPasses(t *testing.T) {
 	b := newBench(t).ready()
+	b.pool.Reserve(1 << 18) // as an operator does; in a small table a bucket may be full
 	var runs []*pool.Run
 	for _, item := range b.forgeries(0, 2*maxTurns+1) {
 		runs = append(runs, pool.Draft(item))
