@@ -53,7 +53,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 | A join is one state machine, and gives up no block that the operator has committed to. | [A vote is a promise to keep](a-vote-is-a-promise-to-keep.md), [why the tests missed it](why-the-tests-missed-the-join.md), [at full size](full-size-after-the-join.md) | |
 | By default a node keeps all history, and stops when its disk is full. | [Disks that fill together](disks-that-fill-together.md) | |
 | An operator that is behind has one named state, and catches up with the cores that trading leaves. | [Being behind](being-behind.md), [its faults](being-behind-under-faults.md), [a cheaper return](a-cheaper-return.md), [restarts in turn](restarts-in-turn.md), [witnessed signatures](witnessed-signatures.md), [spare cores](spare-cores.md), [feed strands](feed-strands.md) | [Doors first](doors-first.md), [fixed rates](refill-speed.md) |
-| The burst with half of it from retail: where the time goes, and what each change gained. | [The retail burst](the-retail-burst.md), [a cheaper check](a-cheaper-check.md), [lookups under the hash](lookups-under-the-hash.md), [a cheaper voter](a-cheaper-voter.md), [a little too slow](a-little-too-slow.md), [a grid of stamps](a-grid-of-stamps.md), [searches beside slow lanes](searches-beside-slow-lanes.md), [the wait with five dead](the-wait-with-five-dead.md), [the crowd in solo](the-crowd-in-solo.md) | [Vouching for a late door](vouching-for-a-late-door.md) |
+| The burst with half of it from retail: where the time goes, and what each change gained. | [The retail burst](the-retail-burst.md), [with liars](the-limits-with-liars.md), [a cheaper check](a-cheaper-check.md), [lookups under the hash](lookups-under-the-hash.md), [a cheaper voter](a-cheaper-voter.md), [a little too slow](a-little-too-slow.md), [a grid of stamps](a-grid-of-stamps.md), [searches beside slow lanes](searches-beside-slow-lanes.md), [the wait with five dead](the-wait-with-five-dead.md), [the crowd in solo](the-crowd-in-solo.md) | [Vouching for a late door](vouching-for-a-late-door.md) |
 | The burst with five faults, and 1,000,000 tx/s: what holds, and what stands in the way. | [Where the time goes](where-the-time-goes.md), [five faults](five-faults-leg-by-leg.md), [five who die in the step](five-die-in-the-step.md), [the parts of the wait](parts-of-the-wait.md), [a million](a-million-on-one-operator.md), [its scripted clients](scripted-solo.md) | [Why the burst failed](why-the-burst-fails.md), [postdating](postdating.md) |
 | Some limits lie outside the promises, and have no known cure. | [The limits](limits-checked-again.md) | [Their first check](limits-without-a-cure.md) |
 

@@ -6,10 +6,10 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // grace is how long after a transaction is ordered its reports are still awaited.
@@ -189,13 +189,13 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, na
 func (c *conduct) noteFew(reports []laneReport) {
 	for _, r := range reports {
 		if s, known := c.recent.Get(r.run.Number()); known {
-			simd.Touch(&s.stamps)
-			simd.Touch(&s.forgotten)
+			prefetch.FarLine(&s.stamps)
+			prefetch.FarLine(&s.forgotten)
 		}
 	}
 	for _, r := range reports {
 		if s, known := c.recent.Get(r.run.Number()); known {
-			simd.Touch(&s.stamps[r.lane])
+			prefetch.FarLine(&s.stamps[r.lane])
 		}
 	}
 	for _, r := range reports {

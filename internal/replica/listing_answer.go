@@ -3,10 +3,10 @@ package replica
 import (
 	"slices"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/fifo"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // A listed transaction can still come to nothing: its lane may be cut off until it has
@@ -81,7 +81,7 @@ func (w *awaited) keep(late overdue) {
 // next removes the oldest of the recent, and starts to load a later one.
 func (w *awaited) next() admission {
 	if ahead := w.recent.At(warmAhead); ahead != nil {
-		simd.Touch(&ahead.tx.Reached)
+		prefetch.FarLine(&ahead.tx.Reached)
 	}
 	return w.recent.Pop()
 }

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 )
@@ -24,3 +25,15 @@ func Resize[T any](list []T, length int) []T {
 	List(list)
 	return list
 }
+
+// Numbered fetches an element of a table for each item, which begins with its index in 32 bits. An index may be out of range.
+func Numbered[T, I any](table []T, items []I) {
+	numbered(addressOf(table), unsafe.Sizeof(table[0]), firstOf(items), 0, unsafe.Sizeof(items[0]), len(items), math.MaxUint32)
+}
+
+// Pointed fetches the field at some offset of each value.
+func Pointed[T any](values []*T, offset uintptr) { pointed(firstOf(values), len(values), offset) }
+
+func firstOf[T any](list []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(list)) }
+
+func addressOf[T any](list []T) uintptr { return uintptr(firstOf(list)) }

@@ -1,4 +1,4 @@
-// Package prefetch starts to bring memory into the processor's cache. It reads and changes nothing, so a wrong address does no harm.
+// Package prefetch starts to bring memory into the processor's cache. But for Load it reads nothing, so a wrong address does no harm.
 //
 // It serves Tidewater's own packages, and may change in any release.
 package prefetch
@@ -9,6 +9,12 @@ import "unsafe"
 func Value[T any](value *T) {
 	first := uintptr(unsafe.Pointer(value))
 	lines(first, first+max(unsafe.Sizeof(*value), 1)-1)
+}
+
+// ToWrite fetches so many bytes from p, and takes them from other processors' caches. They may pass the end of its object.
+func ToWrite[T any](p *T, size uintptr) {
+	first := uintptr(unsafe.Pointer(p))
+	linesToWrite(first, first+size-1)
 }
 
 // Span is memory to fetch later. It keeps nothing alive, and the zero Span is empty.

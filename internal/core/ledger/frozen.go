@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
+	"tidewater/protocol/prefetch"
 )
 
 // Frozen is a copy of what is pending after a block. It never changes, and any goroutine may read it.
@@ -49,7 +49,7 @@ func (z *Frozen) Copies(i int, room []Copy) []Copy {
 func warmHeaders(txs []*pool.Tx) {
 	for _, tx := range txs {
 		if header := tx.Header(); header != nil {
-			simd.TouchAcross(header)
+			prefetch.Value(header)
 		}
 	}
 }
@@ -66,7 +66,7 @@ func (z *Frozen) encode(naming Naming) (snapshot, signatures []byte) {
 	for part := range slices.Chunk(listed, warmSpan) {
 		for at, i := range part {
 			txs[at] = z.txs[i]
-			simd.Touch(&z.Refs[i])
+			prefetch.FarLine(&z.Refs[i])
 		}
 		pool.WarmTxs(txs[:len(part)])
 		warmHeaders(txs[:len(part)])

@@ -7,9 +7,9 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // Reading waits for memory, not for arithmetic: each entry leads to a note and a slot of the order,
@@ -101,7 +101,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 		entries = entries[:o.seeStrangers(len(entries))]
 	}
 	listings := o.listings[:len(entries)]
-	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
+	prefetch.FarList(all[len(entries):min(len(all), len(entries)+readSpan)])
 
 	strange, sights := o.strange, o.sights
 	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
@@ -126,7 +126,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Report, out *Ordered) int {
 // drawListings makes the entries' listings from their notes, and collects the strangers. It returns
 // the number of entries that make a batch of a size to fit the cache.
 func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) int {
-	simd.TouchRing(o.ring, entries, unsafe.Offsetof(lane.Report{}.Number))
+	prefetch.FarRing(o.ring, entries, unsafe.Offsetof(lane.Report{}.Number))
 	o.strange = o.strange[:0]
 	work := 0
 	for _, i := range o.drawSingles(entries, frontier) {
@@ -134,7 +134,7 @@ func (o *Orderer) drawListings(entries []lane.Report, frontier protocol.Stamp) i
 		case note == nil:
 			o.strange = append(o.strange, stranger{entry: int(i)})
 		case note.isSeveral():
-			simd.Touch(&o.namesOf(note)[0])
+			prefetch.FarLine(&o.namesOf(note)[0])
 			if work += countOf(note); work >= batchWork {
 				return int(i) + 1
 			}
@@ -244,7 +244,7 @@ func (o *Orderer) skipEarly(lane int, out *Ordered) {
 		return
 	}
 	for _, i := range early {
-		simd.Touch(&o.unread.Run(i).Txs)
+		prefetch.FarLine(&o.unread.Run(i).Txs)
 	}
 	for _, i := range early {
 		out.Skipped = append(out.Skipped, Skip{lane, o.unread.Run(i).Txs[0], OutOfTurn})

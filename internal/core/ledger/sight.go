@@ -5,9 +5,9 @@ import (
 	"unsafe"
 
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // lookup is what it takes to find a name among the pending and the ordered.
@@ -90,7 +90,7 @@ func (o *Orderer) findRuns(runs []*pool.Run, strangers []stranger) {
 	}
 	// The only transaction of a run lies right after it.
 	for offset := unsafe.Offsetof(pool.Run{}.Txs); offset < unsafe.Sizeof(pool.Run{})+unsafe.Sizeof(pool.Tx{}); offset += 64 {
-		simd.TouchPointed(runs, 0, offset)
+		prefetch.Pointed(runs, offset)
 	}
 }
 
@@ -103,7 +103,7 @@ func (o *Orderer) openRun(run *pool.Run) int {
 	for i, tx := range run.Txs {
 		s := &o.sights[from+i]
 		if s.tx, s.header = tx, tx.Header(); s.header != nil {
-			simd.TouchAcross(s.header)
+			prefetch.Value(s.header)
 		}
 	}
 	return len(o.sights)

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 const (
@@ -83,7 +83,7 @@ func (t *table) warm(places []place) {
 // loadEach has nothing else in its loop, so that the most misses overlap.
 func loadEach(cells []*uint32) {
 	for _, cell := range cells {
-		simd.Load(cell)
+		prefetch.Load(cell)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // These only trade time and memory. None can affect the output.
@@ -100,7 +101,7 @@ func (o *Order) gatherFresh() {
 	c.lanes, c.items = o.n, c.items[:0]
 	for item, id := range o.fresh {
 		if item%lookahead == 0 {
-			simd.TouchNumbered(o.entries, o.fresh[min(item+4*lookahead, len(o.fresh)):min(item+5*lookahead, len(o.fresh))], 0)
+			prefetch.FarNumbered(o.entries, o.fresh[min(item+4*lookahead, len(o.fresh)):min(item+5*lookahead, len(o.fresh))], 0)
 		}
 		e, codes := &o.entries[id], c.codesOf(int64(item))
 		cells := o.cells(e)

@@ -3,7 +3,7 @@ package order
 import (
 	"math/bits"
 
-	"tidewater/internal/core/order/simd"
+	"tidewater/protocol/prefetch"
 )
 
 // Keys are found for a whole leaf at once, and only when the watermark may have reached one.
@@ -31,7 +31,7 @@ func (o *Order) refreshKeys() {
 	reached := x.code(o.watermark)
 	woken := o.wakeTiles(x.wake, reached)
 	for i, leaf := range woken {
-		simd.TouchAll(x.tile(0, int(woken[min(i+1, len(woken)-1)])))
+		prefetch.FarList(x.tile(0, int(woken[min(i+1, len(woken)-1)])))
 		o.wakeLeaf(int(leaf), reached)
 	}
 	kept := q.fresh[:0]

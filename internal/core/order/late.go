@@ -3,7 +3,7 @@ package order
 import (
 	"math/bits"
 
-	"tidewater/internal/core/order/simd"
+	"tidewater/protocol/prefetch"
 )
 
 // A lateMark has the slots of a band that a lane has listed since they got their entries.
@@ -49,8 +49,8 @@ func (o *Order) warmLate(late lateMark) {
 	first := Slot(late.band) * bandSlots
 	for s := first; s < first+bandSlots; s += fan {
 		if tileOf(late.slots, int(s/fan)) != 0 {
-			simd.Touch(&o.grid.codes[o.grid.cell(s, int(late.lane))])
-			simd.TouchAll(o.entries[s : s+fan])
+			prefetch.FarLine(&o.grid.codes[o.grid.cell(s, int(late.lane))])
+			prefetch.FarList(o.entries[s : s+fan])
 		}
 	}
 }
@@ -58,7 +58,7 @@ func (o *Order) warmLate(late lateMark) {
 // write takes new codes in some leaves.
 func (x *index) write(writes []leafWrite) {
 	leaves, above, wake, tileCells := x.levels[0].codes, x.levels[1].codes, x.wake, x.tileCells
-	simd.TouchNumbered(leaves, writes, 0)
+	prefetch.FarNumbered(leaves, writes, 0)
 	for _, w := range writes {
 		leaf, lane := int(w.leaf), int(w.lane)
 		wake[leaf] = min(wake[leaf], w.code)

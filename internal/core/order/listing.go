@@ -1,6 +1,6 @@
 package order
 
-import "tidewater/internal/core/order/simd"
+import "tidewater/protocol/prefetch"
 
 // A Name stands for one transaction. Unlike a Slot, it may be kept after that has left: no other
 // gets it until 2^32 have passed through the same slot.
@@ -32,8 +32,8 @@ type Listing struct {
 
 // Warm starts to load what Name and Has will need of some slots.
 func (o *Order) Warm(slots []Slot) {
-	simd.TouchNumbered(o.refs, slots, 0)
-	simd.TouchNumbered(o.lives, slots, 0)
+	prefetch.FarNumbered(o.refs, slots, 0)
+	prefetch.FarNumbered(o.lives, slots, 0)
 }
 
 // ReportAll is like calling Report for each pending transaction in listings[from:]. It returns the

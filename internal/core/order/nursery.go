@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/core/order/simd"
+	"tidewater/protocol/prefetch"
 )
 
 // nursery watches the waiting transactions: those that f+1 lanes list, and that have no entry.
@@ -43,7 +44,7 @@ func (o *Order) ripen(until Stamp) {
 	}
 	var last *entry
 	for i, tile := range woken {
-		simd.TouchAll(g.tile(int(woken[min(i+1, len(woken)-1)])))
+		prefetch.FarList(g.tile(int(woken[min(i+1, len(woken)-1)])))
 		var ripe [fan]uint16
 		codes, waiting := g.tile(int(tile)), o.waitingIn(int(tile))
 		if o.kernel.Scan(&ripe, codes, 1, v.query, 3*o.f); waiting&^ripe[0] != 0 {

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"tidewater/internal/core/order/simd"
+	"tidewater/protocol/prefetch"
 )
 
 // These only trade time and memory. None can affect the output.
@@ -234,7 +235,7 @@ func (s *searcher) sift(found func(entryID)) bool {
 			word := bits.TrailingZeros64(words)
 			for columns := passed[word/8][word%8]; columns != 0; columns &= columns - 1 {
 				id := v.members[first*simd.SheetColumns+64*word+bits.TrailingZeros64(columns)]
-				simd.Touch(&o.entries[id])
+				prefetch.FarLine(&o.entries[id])
 				v.passed = append(v.passed, id)
 			}
 		}

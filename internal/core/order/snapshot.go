@@ -10,8 +10,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // A snapshot is
@@ -95,7 +95,7 @@ func follows(row, last []Stamp, by Stamp) bool {
 // warm starts to load what the runs after the first will need.
 func (z *Frozen) warm(next []keyed) {
 	if len(next) > lookahead {
-		simd.Touch(&z.Refs[next[lookahead].id])
+		prefetch.FarLine(&z.Refs[next[lookahead].id])
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // maxRun bounds the transactions in an entry, and so the cost of cutting one.
@@ -192,7 +193,7 @@ const lookahead = 8
 // prefetch starts loading the entries and rows that a loop at ids[i] will soon come to.
 func (s *store) prefetch(ids []entryID, i int) {
 	if i+2*lookahead < len(ids) {
-		simd.Touch(&s.entries[ids[i+2*lookahead]])
+		prefetch.FarLine(&s.entries[ids[i+2*lookahead]])
 	}
 	if i+lookahead < len(ids) {
 		s.warmRow(ids[i+lookahead])
@@ -201,12 +202,12 @@ func (s *store) prefetch(ids []entryID, i int) {
 
 func (s *store) warmRow(id entryID) {
 	if row := s.entries[id].row; row != nowhere {
-		simd.Prefetch(s.row(row))
+		prefetch.FarList(s.row(row))
 	}
 }
 
 func (s *store) warmKeyed(records []keyed) {
-	simd.TouchNumbered(s.entries, records, unsafe.Offsetof(keyed{}.id))
+	prefetch.FarNumbered(s.entries, records, unsafe.Offsetof(keyed{}.id))
 }
 
 // lowerRef breaks every tie in the rule.

@@ -1,11 +1,11 @@
 package pool
 
-import "tidewater/internal/core/order/simd"
+import "tidewater/protocol/prefetch"
 
 // ExpectBundle starts to load what Enlist will need of a draft with a key. Call it some drafts ahead.
 func (p *Pool) ExpectBundle(draft *Run, key Key) {
-	simd.TouchToWrite(draft, 2*RecordBytes) // Draft puts its Tx behind it
-	simd.TouchToWrite(p.runs.bucketOf(p.runs.mix(key)), 1)
+	prefetch.ToWrite(draft, 2*RecordBytes) // Draft puts its Tx behind it
+	prefetch.ToWrite(p.runs.bucketOf(p.runs.mix(key)), 1)
 }
 
 // Enlist is Adopt and Keep for the draft of a bundle with its body, and marks it as listed. It

@@ -1,10 +1,6 @@
 package pool
 
-import (
-	"unsafe"
-
-	"golang.org/x/sys/cpu"
-)
+import "golang.org/x/sys/cpu"
 
 var hasProbe = cpu.X86.HasAVX2 && cpu.X86.HasBMI1
 
@@ -20,17 +16,4 @@ func (bs buckets) probe(aims []aim, cells []uint32) {
 		return
 	}
 	probeAVX2(&bs[0], &aims[0], &cells[:len(aims)][0], len(aims))
-}
-
-// These prefetch into the first cache. With simd's, which aim at the second, most lines had not come when they were used.
-
-//go:noescape
-func fetchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
-
-//go:noescape
-func fetchRuns(runs []*Run)
-
-// fetch starts to load an element of table for each item, which begins with its index in 32 bits.
-func fetch[T, I any](table []T, items []I) {
-	fetchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Pointer(unsafe.SliceData(items)), unsafe.Sizeof(items[0]), len(items))
 }

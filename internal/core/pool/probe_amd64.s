@@ -43,38 +43,3 @@ second:
 	MATCH
 	JNZ  found
 	JMP  store
-
-// func fetchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
-TEXT ·fetchNumbered(SB), NOSPLIT, $0-40
-	MOVQ table+0(FP), DI
-	MOVQ size+8(FP), BX
-	MOVQ numbers+16(FP), SI
-	MOVQ stride+24(FP), DX
-	MOVQ count+32(FP), CX
-	JMP  test
-
-item:
-	MOVL       (SI), AX
-	IMULQ      BX, AX
-	PREFETCHT0 (DI)(AX*1)
-	ADDQ       DX, SI
-
-test:
-	DECQ CX
-	JGE  item
-	RET
-
-// func fetchRuns(runs []*Run)
-TEXT ·fetchRuns(SB), NOSPLIT, $0-24
-	MOVQ runs_base+0(FP), SI
-	MOVQ runs_len+8(FP), CX
-	JMP  test
-
-item:
-	MOVQ       (SI)(CX*8), AX
-	PREFETCHT0 (AX)
-
-test:
-	DECQ CX
-	JGE  item
-	RET

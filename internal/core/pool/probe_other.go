@@ -3,7 +3,3 @@
 package pool
 
 func (bs buckets) probe(aims []aim, cells []uint32) { bs.probePortable(aims, cells) }
-
-func fetch[T, I any]([]T, []I) {}
-
-func fetchRuns([]*Run) {}

@@ -1,6 +1,6 @@
 package pool
 
-import "tidewater/internal/core/order/simd"
+import "tidewater/protocol/prefetch"
 
 // A lookup waits for memory three times: for a bucket, a cell and a run. Hashing waits only for itself. So a Scout has
 // three spans of keys under way, each at another stage, and its caller hashes meanwhile. See journal/lookups-under-the-hash.md.
@@ -50,7 +50,7 @@ func (s *Scout) Next() (all bool) {
 		s.buckets.warm(aims)
 		values := *s.table.values.Load()
 		for _, cell := range cells {
-			simd.Load(&values[cell])
+			prefetch.Load(&values[cell])
 		}
 	}
 	from, to := s.bounds(0, ScoutSpan)
@@ -81,11 +81,11 @@ func usualBundles(keys []Key, runs []*Run) int {
 func (s *Scout) Step(part int) {
 	switch at := part * stepKeys % ScoutSpan; part * stepKeys / ScoutSpan {
 	case 0:
-		fetchRuns(s.take(at, stepKeys))
+		prefetch.Pointed(s.take(at, stepKeys), 0)
 	case 1:
-		fetch(*s.table.values.Load(), s.probe(at, stepKeys))
+		prefetch.Numbered(*s.table.values.Load(), s.probe(at, stepKeys))
 	case 2:
-		fetch(s.buckets, s.aim(at, stepKeys))
+		prefetch.Numbered(s.buckets, s.aim(at, stepKeys))
 	}
 	s.stepped = true
 }
@@ -123,5 +123,5 @@ func (s *Scout) aim(at, count int) []aim {
 
 // FetchNames is a Step for runs that are found. It starts to load a part of what WarmNames would.
 func FetchNames(runs []*Run, part int) {
-	fetchRuns(runs[min(part*stepKeys, len(runs)):min((part+1)*stepKeys, len(runs))])
+	prefetch.Pointed(runs[min(part*stepKeys, len(runs)):min((part+1)*stepKeys, len(runs))], 0)
 }

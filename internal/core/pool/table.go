@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 const (
@@ -105,7 +105,7 @@ func (t *table[T]) bucketOf(m mixed) *bucket {
 func (t *table[T]) warm(keys []Key) {
 	bs := *t.buckets.Load()
 	for _, key := range keys {
-		simd.Load(&bs[bs.numberOf(t.mix(key))])
+		prefetch.Load(&bs[bs.numberOf(t.mix(key))])
 	}
 }
 
@@ -114,7 +114,7 @@ func (t *table[T]) warmLaps(keys []Key) {
 	for _, key := range keys {
 		b := t.bucketOf(t.mix(key))
 		for i := range bucketLoad {
-			simd.Load(&t.lap[place(b[i].Load()).page()&^3])
+			prefetch.Load(&t.lap[place(b[i].Load()).page()&^3])
 		}
 	}
 }
@@ -132,7 +132,7 @@ func (t *table[T]) aim(bs buckets, keys []Key, aims []aim) {
 
 func (bs buckets) warm(aims []aim) {
 	for _, a := range aims {
-		simd.Load(&bs[a.bucket])
+		prefetch.Load(&bs[a.bucket])
 	}
 }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"unsafe"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/protocol"
+	"tidewater/protocol/prefetch"
 )
 
 // A cache miss that must be waited for costs as much as twenty that are taken together. So these functions go over many
@@ -63,7 +63,7 @@ func (p *Pool) Expect(drafts ...*Run) {
 	keys = keys[:0]
 	for _, draft := range drafts {
 		if draft.Source != nil {
-			simd.Load(draft.Source)
+			prefetch.Load(draft.Source)
 		}
 		if !draft.IsBundle() {
 			keys = appendKeys(keys, draft.Txs[:min(len(draft.Txs), warmSpan)])
@@ -89,8 +89,8 @@ func runAt[I any](item *I, offset uintptr) *Run {
 func WarmRuns[I any](items []I, offset uintptr) {
 	for i := range items {
 		r := runAt(&items[i], offset)
-		simd.Load(&r.state)
-		simd.Load(&r.Txs)
+		prefetch.Load(&r.state)
+		prefetch.Load(&r.Txs)
 	}
 }
 
@@ -98,7 +98,7 @@ func WarmRuns[I any](items []I, offset uintptr) {
 func WarmNames(runs []*Run) {
 	for _, r := range runs {
 		if r != nil {
-			simd.Load(&r.state)
+			prefetch.Load(&r.state)
 		}
 	}
 }
@@ -114,9 +114,9 @@ func WarmUnits(runs []*Run) {
 func WarmHeaders(runs []*Run) {
 	for _, r := range runs {
 		if body := r.Txs[0].Body; len(body) >= protocol.BundleHeaderSize && r.IsBundle() {
-			simd.Load(&body[0])
-			simd.Load(&body[protocol.BundleHeaderSize-len(protocol.ID{})])
-			simd.Load(&body[protocol.BundleHeaderSize-4])
+			prefetch.Load(&body[0])
+			prefetch.Load(&body[protocol.BundleHeaderSize-len(protocol.ID{})])
+			prefetch.Load(&body[protocol.BundleHeaderSize-4])
 		}
 	}
 }
@@ -125,8 +125,8 @@ func WarmHeaders(runs []*Run) {
 func WarmTxs(txs []*Tx) {
 	for _, tx := range txs {
 		if tx != nil {
-			simd.Load(&tx.Ref)
-			simd.Load(&tx.ID)
+			prefetch.Load(&tx.Ref)
+			prefetch.Load(&tx.ID)
 		}
 	}
 }
@@ -142,7 +142,7 @@ func WarmAhead(txs []*Tx, at int) {
 func WarmStateAhead(txs []*Tx, at int) {
 	if at%warmSpan == 0 {
 		for _, tx := range txs[at:min(at+warmSpan, len(txs))] {
-			simd.Load(&tx.Ref)
+			prefetch.Load(&tx.Ref)
 		}
 	}
 }
@@ -152,7 +152,7 @@ func WarmBodyAhead(txs []*Tx, at int) {
 	if WarmAhead(txs, at); at%warmSpan == 0 {
 		for _, tx := range txs[at:min(at+warmSpan, len(txs))] {
 			if len(tx.Body) >= 4 {
-				simd.Load(&tx.Body[0])
+				prefetch.Load(&tx.Body[0])
 			}
 		}
 	}
@@ -161,14 +161,14 @@ func WarmBodyAhead(txs []*Tx, at int) {
 // Warm starts to load what holding, logging or listing r will need.
 func (r *Run) Warm() {
 	if r != nil { // or the compiler's own check would load the run, and wait for it
-		simd.Touch(&r.Txs)
+		prefetch.FarLine(&r.Txs)
 	}
 }
 
 // WarmName starts to load r's digest and length.
 func (r *Run) WarmName() {
 	if r != nil {
-		simd.Touch(&r.Digest)
+		prefetch.FarLine(&r.Digest)
 	}
 }
 
@@ -176,6 +176,6 @@ func (r *Run) WarmName() {
 func WarmUnitAhead(bodies *protocol.Bodies, at int) {
 	if at += warmSpan / 4; at < len(bodies.Txs) && !bodies.Continues(at) {
 		unit := bodies.Unit(at)
-		simd.TouchAll(unit[:min(len(unit), 1<<10)]) // the processor fetches the rest of a long one by itself
+		prefetch.FarList(unit[:min(len(unit), 1<<10)]) // the processor fetches the rest of a long one by itself
 	}
 }

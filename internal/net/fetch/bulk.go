@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
+	"tidewater/protocol/prefetch"
 )
 
 // An operator whose clients' frames are late lacks the same runs in every lane,
@@ -79,7 +79,7 @@ func (b *Bulk) Claim(r *Round, names []pool.Name) (claimed []pool.Name) {
 	b.makeRoom(r, len(names))
 	for i, name := range names {
 		if ahead := i + claimSpan; ahead < len(names) {
-			simd.TouchAll(b.marks[b.home(names[ahead].Key):][:1])
+			prefetch.FarList(b.marks[b.home(names[ahead].Key):][:1])
 		}
 		m, key, alias := b.markOf(r, name)
 		if m.key == 0 {

@@ -3,7 +3,7 @@ package wal
 import (
 	"slices"
 
-	"tidewater/internal/core/order/simd"
+	"tidewater/protocol/prefetch"
 )
 
 // maxSpareBatches bounds the lists that are kept for AppendLater. A sync serves about twenty calls of it.
@@ -80,7 +80,7 @@ func (b *batch) copy() {
 	for i, payload := range b.payloads {
 		if i+ahead < len(b.payloads) {
 			next := b.payloads[i+ahead]
-			simd.TouchAll(next[:min(len(next), warmBytes)])
+			prefetch.FarList(next[:min(len(next), warmBytes)])
 		}
 		h := header{length: uint32(len(b.prefix) + len(payload)), kind: b.kind, lag: uint32(min(at-b.synced, unknownLag))}
 		head, body := cutRoom(few[0][:0], &room, headerBytes), cutRoom(few[1][:0], &room, int(h.length))

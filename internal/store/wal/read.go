@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"tidewater/internal/ahead"
-	"tidewater/internal/core/order/simd"
+	"tidewater/protocol/prefetch"
 )
 
 // ReadAt fills p with the bytes at loc, synced or not. They must lie in one
@@ -44,7 +44,7 @@ func (l *Log) Gather(room []byte, spans []Span) error {
 	for part := range slices.Chunk(spans, together) {
 		pieces := l.lendWhole(few[:0], part)
 		for _, piece := range pieces {
-			simd.TouchAll(piece.data[:min(len(piece.data), 1<<10)]) // the processor fetches the rest of a long one by itself
+			prefetch.FarList(piece.data[:min(len(piece.data), 1<<10)]) // the processor fetches the rest of a long one by itself
 		}
 		for _, piece := range pieces {
 			room = room[copy(room, piece.data):]

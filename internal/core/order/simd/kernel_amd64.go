@@ -1,9 +1,6 @@
 package simd
 
 import (
-	"unsafe"
-
-	"math"
 	"math/bits"
 
 	"golang.org/x/sys/cpu"
@@ -103,66 +100,6 @@ func (k Kernel) Offsets(codes []int32, row []protocol.Stamp, base protocol.Stamp
 	}
 	return offsetsPortable(codes, row, base)
 }
-
-// Prefetch starts loading a row into the cache.
-func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
-
-// Touch starts loading the cache line at p. Nothing is read, so p may be the
-// last byte of its object.
-//
-//go:nocheckptr
-func Touch[T any](p *T) { prefetch((*protocol.Stamp)(unsafe.Pointer(p)), 1) }
-
-// TouchAcross starts loading each cache line of a value, however that is aligned.
-//
-//go:nocheckptr
-func TouchAcross[T any](p *T) { touchAcross(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
-
-//go:noescape
-func touchAcross(p unsafe.Pointer, size uintptr)
-
-// TouchAll starts loading a slice.
-//
-//go:nocheckptr
-func TouchAll[T any](items []T) {
-	if len(items) > 0 {
-		prefetch((*protocol.Stamp)(unsafe.Pointer(&items[0])), (len(items)*int(unsafe.Sizeof(items[0]))+7)/8)
-	}
-}
-
-// TouchNumbered prefetches one element of table for each item. The element's
-// index is the 32-bit value at offset in the item, and may be out of range.
-func TouchNumbered[T, I any](table []T, items []I, offset uintptr) {
-	touchMasked(table, items, offset, math.MaxUint32)
-}
-
-// TouchRing is TouchNumbered for a table whose length is a power of two, and with each index modulo that.
-func TouchRing[T, I any](ring []T, items []I, offset uintptr) {
-	touchMasked(ring, items, offset, uint32(len(ring)-1))
-}
-
-func touchMasked[T, I any](table []T, items []I, offset uintptr, mask uint32) {
-	if len(items) > 0 {
-		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items), mask)
-	}
-}
-
-// TouchPointed prefetches a field of what each item points to. The pointer is
-// at offset in the item.
-func TouchPointed[I any](items []I, offset, field uintptr) {
-	if len(items) > 0 {
-		touchPointed(field, unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
-	}
-}
-
-//go:noescape
-func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int, mask uint32)
-
-//go:noescape
-func touchPointed(field uintptr, pointers unsafe.Pointer, stride uintptr, count int)
-
-//go:noescape
-func prefetch(row *protocol.Stamp, lanes int)
 
 var best = func() Kernel {
 	switch {

@@ -275,67 +275,6 @@ group:
 	MOVQ DX, ret+40(FP)
 	RET
 
-// These load into the second-level cache. Of a burst of over about 16 for the first level, Zen drops most.
-
-// func prefetch(row *protocol.Stamp, lanes int)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
-	MOVQ row+0(FP), AX
-	MOVQ lanes+8(FP), CX
-
-line:
-	PREFETCHT1 (AX)
-	ADDQ       $64, AX
-	SUBQ       $8, CX
-	JG         line
-	RET
-
-// func touchAcross(p unsafe.Pointer, size uintptr)
-TEXT ·touchAcross(SB), NOSPLIT, $0-16
-	MOVQ p+0(FP), AX
-	MOVQ size+8(FP), CX
-	PREFETCHT0 -1(AX)(CX*1)
-
-line:
-	PREFETCHT0 (AX)
-	ADDQ       $64, AX
-	SUBQ       $64, CX
-	JG         line
-	RET
-
-// func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int, mask uint32)
-TEXT ·touchNumbered(SB), NOSPLIT, $0-44
-	MOVL mask+40(FP), R8
-	MOVQ table+0(FP), DI
-	MOVQ size+8(FP), BX
-	MOVQ numbers+16(FP), SI
-	MOVQ stride+24(FP), DX
-	MOVQ count+32(FP), CX
-
-item:
-	MOVL       (SI), AX
-	ANDL       R8, AX
-	IMULQ      BX, AX
-	PREFETCHT1 (DI)(AX*1)
-	ADDQ       DX, SI
-	DECQ       CX
-	JNZ        item
-	RET
-
-// func touchPointed(field uintptr, pointers unsafe.Pointer, stride uintptr, count int)
-TEXT ·touchPointed(SB), NOSPLIT, $0-32
-	MOVQ field+0(FP), DI
-	MOVQ pointers+8(FP), SI
-	MOVQ stride+16(FP), DX
-	MOVQ count+24(FP), CX
-
-item:
-	MOVQ       (SI), AX
-	PREFETCHT0 (AX)(DI*1)
-	ADDQ       DX, SI
-	DECQ       CX
-	JNZ        item
-	RET
-
 // func offsetsAVX512(codes *int32, row *protocol.Stamp, length int, base protocol.Stamp) bool
 TEXT ·offsetsAVX512(SB), NOSPLIT, $0-33
 	MOVQ         codes+0(FP), DI

@@ -30,17 +30,3 @@ func (Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int
 func (Kernel) Offsets(codes []int32, row []protocol.Stamp, base protocol.Stamp) bool {
 	return offsetsPortable(codes, row, base)
 }
-
-func Prefetch([]protocol.Stamp) {}
-
-func Touch[T any](*T) {}
-
-func TouchAcross[T any](*T) {}
-
-func TouchAll[T any]([]T) {}
-
-func TouchNumbered[T, I any]([]T, []I, uintptr) {}
-
-func TouchPointed[I any]([]I, uintptr, uintptr) {}
-
-func TouchRing[T, I any]([]T, []I, uintptr) {}

@@ -1,6 +1,6 @@
 //go:build !amd64 || race
 
-package simd
+package prefetch
 
 // Load is documented in load_amd64.go.
-func Load[T any](p *T) { Touch(p) }
+func Load[T any](p *T) { FarLine(p) }
