@@ -366,11 +366,6 @@ paths:
                 required: [size, closed]
                 properties:
                   size: {$ref: "#/components/schemas/Count"}
-                  drafts:
-                    type: array
-                    maxItems: 3
-                    items: {type: array, maxItems: 1024, items: {type: object}}
-                    description: Periods in the form of closed, for followers that name each other. They may be wrong, so ignore them.
                   closed:
                     type: array
                     maxItems: 1024

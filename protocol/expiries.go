@@ -19,27 +19,10 @@ type Expiries struct {
 	// No transaction that expires in Closed takes a position from Size on.
 	Size   uint64  `json:"size"`
 	Closed Periods `json:"closed"`
-	// Drafts are only for followers. A node that has its word from named upstream nodes gives ExpiryDrafts of them,
-	// and any other none. The asker may be among those nodes, and Closed would then wait for it. The first draft waits
-	// for no such node, and each later one only for their draft before it. Closed follows the last in the same way.
-	Drafts []Periods `json:"drafts,omitempty"`
 }
 
-// ExpiryDrafts is through how many followers in a row an honest word overrules a liar's.
-const ExpiryDrafts = 3
-
-// Validate checks the periods, and the number of drafts.
-func (e *Expiries) Validate() error {
-	if len(e.Drafts) != 0 && len(e.Drafts) != ExpiryDrafts {
-		return errors.New("it has the wrong number of drafts")
-	}
-	for _, draft := range e.Drafts {
-		if err := draft.Validate(); err != nil {
-			return err
-		}
-	}
-	return e.Closed.Validate()
-}
+// Validate checks the periods.
+func (e *Expiries) Validate() error { return e.Closed.Validate() }
 
 // Period is the times from From up to To, which it excludes.
 type Period struct {
@@ -83,12 +66,4 @@ func (p Periods) Add(from, to Stamp) Periods {
 		return p
 	}
 	return append(p[max(len(p)+1-MaxPeriods, 0):], Period{from, to})
-}
-
-// Before returns the times that they have before end.
-func (p Periods) Before(end Stamp) (before Periods) {
-	for _, period := range p {
-		before = before.Add(period.From, min(period.To, end))
-	}
-	return before
 }

@@ -43,12 +43,12 @@ func TestReceiptsDoNotWaitBehindAPastThatComesSlowly(t *testing.T) {
 // following is a rig whose desk is a follower's.
 type following struct {
 	desk.Backend
-	closed protocol.Periods
+	horizon protocol.Stamp
 }
 
 func (f *following) State() desk.State {
 	state := f.Backend.State()
-	state.Final, state.Closed, state.Lingering = state.Clock, f.closed, &desk.Lingering{Time: f.closed.End()}
+	state.Final, state.Horizon = state.Clock, f.horizon
 	return state
 }
 
@@ -58,15 +58,15 @@ func TestAFollowerCallsABundleExpiredOnceTheOperatorsHaveClosedItsExpiry(t *test
 		follower.Backend, c.Backend = c.Backend, &follower
 		c.Gather = func(uint32, []protocol.ID, func([]desk.Fate)) {}
 	})
-	expiry := (r.clock() - 10*protocol.Second).WholeMilliseconds()
-	follower.closed = protocol.Periods{}.Add(0, expiry)
+	expiry := (r.clock() - 3*protocol.Second).WholeMilliseconds()
+	follower.horizon = expiry
 	w := r.dial(1)
 	w.send(r.SignBundle(1, 2, expiry, protocol.ID{}))
 	r.wait(time.Second)
 	if _, refusals := w.answers(); refusals > 0 {
 		t.Fatalf("while it could be ordered, it heard %v", w.heard)
 	}
-	follower.closed = protocol.Periods{}.Add(0, expiry+protocol.Millisecond)
+	follower.horizon = expiry + protocol.Millisecond
 	if r.wait(time.Second); w.refused(protocol.CodeExpired) != 1 {
 		t.Errorf("it heard %v", w.heard)
 	}

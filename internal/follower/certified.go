@@ -25,9 +25,13 @@ type certified struct {
 
 func newCertified(f *follower) *certified {
 	c := &certified{follower: f}
-	c.clock = recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Certified: c.reached,
-		Genesis: f.config.Genesis, Nodes: f.clockNodes(), Logger: f.config.Logger})
+	c.clock = f.newClock(c.reached)
 	return c
+}
+
+func (f *follower) newClock(certified func() protocol.Stamp) *recency.Clock {
+	return recency.New(recency.Config{Limit: maxAge, Stopwatch: f.now, Certified: certified,
+		Genesis: f.config.Genesis, Nodes: f.clockNodes(), Logger: f.config.Logger})
 }
 
 func (f *follower) clockNodes() recency.Nodes {

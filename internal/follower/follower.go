@@ -114,7 +114,7 @@ type follower struct {
 	verdict   atomic.Pointer[verdict]
 	copies    copies
 	inquiries *inquiries
-	words     []atomic.Pointer[protocol.Expiries] // by upstream: see hearExpiries
+	horizon   atomic.Pointer[horizon]
 	forgone   atomic.Pointer[forgone]
 	lack      reportsLack
 	// reconsidered is when refill last asked for the forgone holes.
@@ -145,6 +145,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	f.copies.outbound.memory = config.Memory
 	f.verdict.Store(&verdict{reason: "starting"})
 	f.forgone.Store(new(forgone))
+	f.horizon.Store(new(horizon))
 	// A follower would write to an operator's log, and prune it by its own setting.
 	if names, _ := fsys.List(config.DataDir); slices.Contains(names, wal.OwnerFile) {
 		return fmt.Errorf("%s is an operator's data; give the follower a folder of its own", config.DataDir)
@@ -174,10 +175,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	f.passes = pass.NewBook(pass.Config{Network: f.config.Genesis.Network(), Operators: f.config.Genesis.N(), Memory: config.Memory,
 		Carry: func(told protocol.Pass) { _ = f.client.Carry(told) }}) // its door has verified it
 	f.upstream = remote.New(f.config.Genesis, f.upstreamURLs)
-	f.words = make([]atomic.Pointer[protocol.Expiries], len(f.client.Status()))
-	for i := range f.words {
-		f.words[i].Store(new(protocol.Expiries)) // so that the first to answer is not alone
-	}
 
 	config.Logger.Info("following", "from", f.next.Load(), "listen", listener.Addr().String())
 	if err = f.run(running, listener); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
@@ -223,9 +220,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		group.Go(func() error { return f.keepReports(ctx) })
 		group.Go(func() error { f.watchReports(ctx); return nil })
 	}
-	for upstream := range f.words {
-		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
-	}
+	group.Go(func() error { f.proveHorizons(ctx); return nil })
 	group.Go(func() error { f.hearReserved(ctx); return nil })
 	every(syncInterval, f.sync)
 	group.Go(func() error { return newJudge(f).run(ctx) })

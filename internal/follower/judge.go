@@ -38,10 +38,6 @@ type verdict struct {
 	// report it as the present size.
 	size    uint64
 	current bool
-	// closed has the expiries of what can no longer be ordered. Questions about those from decided on wait.
-	closed  protocol.Periods
-	drafts  []protocol.Periods
-	decided desk.Lingering
 	// These are what the upstream nodes ask of clients.
 	advice, allowance float32
 }
@@ -49,7 +45,11 @@ type verdict struct {
 // State implements desk.Backend. It reports no lag, because only operators shed
 // load. It reads the stopwatch at every call, since the process may just have
 // woken.
-func (f *follower) State() desk.State { return f.verdict.Load().state(f.now()) }
+func (f *follower) State() desk.State {
+	state, proved := f.verdict.Load().state(f.now()), f.horizon.Load()
+	state.Horizon, state.Crossover = proved.passed, proved.crossover
+	return state
+}
 
 // meeting starts the next verdict from the claim met. Claims' times jitter a
 // little, so the final time never falls, unless the clock has been set back to
@@ -67,11 +67,10 @@ func (v *verdict) meeting(met *claim, now time.Duration) verdict {
 
 func (v *verdict) state(now time.Duration) desk.State {
 	if v.met == nil {
-		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason, Lingering: &v.decided, Drafts: v.drafts}
+		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason}
 	}
 	age := now - v.met.asOf
-	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed, Drafts: v.drafts,
-		Advice: v.advice, Allowance: v.allowance}
+	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Advice: v.advice, Allowance: v.allowance}
 	switch {
 	case v.doubt != "" && now > v.backedUntil:
 		state.Behind = cmp.Or(v.reason, v.doubt)
@@ -92,7 +91,7 @@ type judge struct {
 }
 
 func newJudge(f *follower) *judge {
-	count := len(f.words)
+	count := len(f.client.Status())
 	j := &judge{follower: f, heard: make([]time.Time, count), pace: pace{vouchers: 1, upstreams: make([]upstream, count)}}
 	if len(f.config.Upstreams) == 0 {
 		j.pace.vouchers += f.config.Genesis.F()
@@ -132,11 +131,6 @@ func (j *judge) judge() error {
 	if issuers := j.client.Issuers(); issuers != nil {
 		j.passes.SetIssuers(issuers)
 	}
-	// Just after a start, the upstreams' first answers about expiries are still
-	// on their way.
-	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {
-		v.decided.Time = max(v.decided.Time, v.final-protocol.SpanOf(wordPatience))
-	}
 	switch v.size, v.current = j.pace.size(now); {
 	case !v.current:
 		slices.SortFunc(nodes, func(a, b client.NodeStatus) int { return cmp.Compare(b.Head.Size, a.Head.Size) })
@@ -156,15 +150,12 @@ func (j *judge) judge() error {
 // meet starts the next verdict. Nobody vouches for named upstreams, so their word counts only as far as operators have signed.
 func (j *judge) meet(met *claim, now time.Duration) verdict {
 	if j.certified == nil {
-		v := j.verdict.Load().meeting(met, now)
-		v.closed, _ = j.vouchedClosed()
-		return v
+		return j.verdict.Load().meeting(met, now)
 	}
 	until, doubt := j.certified.backing()
 	v, certified := j.verdict.Load().meeting(j.certified.correct(met), now), j.certified.reached()
 	v.backedUntil, v.doubt = until, doubt
-	v.closed, v.drafts = j.vouchedClosed()
-	v.final, v.closed = min(v.final, certified), v.closed.Before(certified)
+	v.final = min(v.final, certified)
 	return v
 }
 

@@ -114,8 +114,8 @@ func (c *Clock) unlapsed(elapsed time.Duration) []check {
 	return slices.DeleteFunc(slices.Clone(c.checks), func(held check) bool { return elapsed-held.asked > c.config.Limit })
 }
 
-// Check asks for the operators' clocks once, and logs a failure.
-func (c *Clock) Check(ctx context.Context) {
+// Check asks for the operators' clocks once, and logs a failure. An honest operator's clock read at most signed when it was called.
+func (c *Clock) Check(ctx context.Context) (signed protocol.Stamp, known bool) {
 	var asked time.Duration
 	ask := func(hops int) ([]protocol.SignedClock, error) {
 		var nonce protocol.Hash
@@ -134,12 +134,13 @@ func (c *Clock) Check(ctx context.Context) {
 					"and let operators reach each other's client URLs", "error", err)
 			})
 		}
-		return
+		return 0, false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	answered := c.config.Stopwatch()
-	c.checks = append(c.unlapsed(answered), check{asked, answered, median(clocks)})
+	answered, signed := c.config.Stopwatch(), median(clocks)
+	c.checks = append(c.unlapsed(answered), check{asked, answered, signed})
+	return signed, true
 }
 
 func median(clocks []protocol.SignedClock) protocol.Stamp {

@@ -65,17 +65,13 @@ type State struct {
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp
-	// Lingering is nil only if nothing can be pending past its expiry, as in tests.
+	// Lingering is nil at a follower, and if nothing can be pending past its expiry, as in tests.
 	Lingering *Lingering
-	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
-	Closed protocol.Periods
-	// Drafts are those of a follower with named upstreams: see protocol.Expiries.
-	Drafts []protocol.Periods
 	// Notary is nil but at an operator.
 	Notary Notary
 	// Horizon is that of the last block which the archive has been given, or zero. An ID that expires
 	// below it has a position in that block or an earlier one, or never will. In format 1 that
-	// holds from Crossover on, and Lingering speaks of the rest. Both are zero at a follower.
+	// holds from Crossover on, and Lingering speaks of the rest. A follower gives the last that it has proved.
 	Horizon   protocol.Stamp
 	Crossover ledger.Crossover
 }

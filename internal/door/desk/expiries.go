@@ -7,18 +7,19 @@ import (
 	"tidewater/protocol"
 )
 
-// getExpiries tells followers, which have no ledger, what they may call expired. What a final
-// checkpoint says holds for good, so a node that is behind answers too. A period must be closed to
-// both formats, so none passes the horizon.
+// getExpiries tells what can no longer be ordered. What a final checkpoint says holds for good, so a node that
+// is behind answers too. A period must be closed to both formats, so none passes the horizon.
 func (d *Desk) getExpiries(*http.Request) (any, error) {
 	state := d.state()
 	closed := protocol.Periods{}
 	switch l := state.Lingering; {
+	case d.config.Gather != nil:
+		if state.Crossover != 0 {
+			closed = closed.Add(protocol.Stamp(state.Crossover), state.Horizon)
+		}
 	case l == nil:
 		closed = closed.Add(0, d.passedBy(state))
-	case l.Names == nil:
-		closed = append(closed, state.Closed...)
-	default:
+	case l.Names != nil:
 		ids, bodiless := l.Names()
 		end := state.Horizon
 		if state.Crossover == 0 || l.Time < protocol.Stamp(state.Crossover) { // more may come to linger
@@ -26,7 +27,7 @@ func (d *Desk) getExpiries(*http.Request) (any, error) {
 		}
 		closed = closedBefore(end, ids, bodiless)
 	}
-	return protocol.Expiries{Size: d.config.Archive.Size(), Closed: closed, Drafts: state.Drafts}, nil
+	return protocol.Expiries{Size: d.config.Archive.Size(), Closed: closed}, nil
 }
 
 // closedBefore returns the times before end at which none of ids and refs expires. Of a

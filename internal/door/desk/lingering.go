@@ -13,7 +13,7 @@ import (
 type Lingering struct {
 	Time protocol.Stamp
 	// Names gives the IDs of those, and the references of any that an earlier release left bare, both sorted.
-	// It is nil while Time is zero, and at a follower.
+	// It is nil while Time is zero.
 	Names func() ([]protocol.ID, []protocol.Ref)
 }
 

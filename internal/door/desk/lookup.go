@@ -31,16 +31,18 @@ func formatOf(id protocol.ID) int {
 	return 0
 }
 
-// decided has the expiries below which a lookup need not wait. passed is for format 1 below the crossover,
-// and for both formats at a follower, which has no horizon of its own.
+// horizonPatience is how long a follower's lookup waits for a proof of the horizon. Then it gets timeout.
+const horizonPatience = 6 * protocol.Second
+
+// decided has the expiries below which a lookup need not wait. passed is for format 1 below the crossover.
+// gathered is for a client that takes statements from a follower.
 type decided struct {
-	horizon, passed protocol.Stamp
-	crossover       ledger.Crossover
-	follows         bool
+	horizon, passed, gathered protocol.Stamp
+	crossover                 ledger.Crossover
 }
 
 func (d *decided) has(id protocol.ID) bool {
-	if d.crossover.ByHorizon(id) && !d.follows {
+	if d.crossover.ByHorizon(id) {
 		return id.UnitExpiry() < d.horizon
 	}
 	return id.UnitExpiry() < d.passed
@@ -50,7 +52,7 @@ func (d *decided) has(id protocol.ID) bool {
 // leaves statements to the operators, so it asks for them as soon as an ID has expired.
 func (c *Client) decided(id protocol.ID) bool {
 	d := c.line.desk
-	return d.decided.has(id) || c.never && d.config.Gather != nil && id.UnitExpiry() < d.decided.horizon
+	return d.decided.has(id) || c.never && id.UnitExpiry() < d.decided.gathered
 }
 
 // soonest is a heap of lookups, since one that must wait for the feed may not hold up one that need not.
@@ -135,7 +137,13 @@ func (c *Client) needless(l lookup) bool { return l.beside && !c.line.desk.watch
 // decidedBy returns the expiries below which an ID with no position is no longer on its way to one, unless it lingers.
 // A node that is not ready has nothing to wait for, since it will say only that. Mere lag leaves a horizon worth the wait.
 func (d *Desk) decidedBy(state State) decided {
-	by := decided{max(state.Horizon, state.Final), d.passedBy(state), state.Crossover, d.config.Gather != nil}
+	by := decided{horizon: state.Horizon, passed: d.passedBy(state), crossover: state.Crossover}
+	if d.config.Gather != nil {
+		by.horizon, by.gathered = max(state.Horizon, state.Final-horizonPatience), state.Final
+		if state.Horizon == 0 {
+			by.horizon = state.Final
+		}
+	}
 	if d.unready(state) != "" {
 		by.passed = protocol.MaxStamp
 	}
@@ -211,7 +219,10 @@ func (d *Desk) resolve(l lookup, statements bool) (*protocol.Proven, protocol.Co
 	case !expired:
 	case !decided.has(l.id):
 		return nil, protocol.CodeBehind
-	case !d.closed(before, l.id):
+	case d.closed(before, l.id):
+	case d.config.Gather != nil && (before.Horizon == 0 || !before.Crossover.ByHorizon(l.id)):
+		return nil, denied // no horizon speaks of it, so it needs a proof of its own
+	default:
 		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so the wait could be endless
 	}
 	return nil, l.orElse

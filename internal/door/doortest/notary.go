@@ -2,6 +2,7 @@ package doortest
 
 import (
 	"context"
+	"slices"
 
 	"tidewater/internal/door/desk"
 	"tidewater/internal/recency"
@@ -71,5 +72,14 @@ func (s *Sequencer) clocksBeside(seat int) func() []recency.Source {
 			}
 		}
 		return sources
+	}
+}
+
+// corroborate has every seat deny what one has. They all share one state.
+func (s *Sequencer) corroborate(_ context.Context, ids []protocol.ID, found func(*protocol.NeverProof)) {
+	for part := range slices.Chunk(ids, protocol.MaxNeverIDs) {
+		for seat := range s.Genesis.N() {
+			found(&protocol.NeverProof{Statements: []*protocol.Never{&s.SignNevers(seat, [][]protocol.ID{part})[0]}})
+		}
 	}
 }

@@ -74,6 +74,7 @@ func Start(t testing.TB, configure func(*door.Config, *desk.Config)) *Sequencer 
 	t.Cleanup(servers.Wait)
 	for seat, listener := range listeners {
 		outer, inner := door.Config{Genesis: s.Genesis}, desk.Config{Genesis: s.Genesis, Backend: s, Archive: s.Archive, Clocks: recency.Nodes{Sources: s.clocksBeside(seat)}}
+		inner.Corroborate = s.corroborate
 		if configure != nil {
 			configure(&outer, &inner)
 		}
@@ -305,7 +306,9 @@ func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archi
 	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{
 		Height: s.height, Size: s.edge.Size(), Root: s.edge.Root(), Batches: s.edge.Size(), Time: now,
 	}}}
-	if s.settles {
+	if s.state.Crossover != 0 { // as from edition 8
+		page.Certificate.Result.SetHeldSettled(now.WholeMilliseconds())
+	} else if s.settles {
 		page.Certificate.Result.SetSettled(now.WholeMilliseconds())
 	}
 	return page
