@@ -96,6 +96,8 @@ type state struct {
 	Split bool `json:"split,omitzero"`
 	// OldKeys is the last of the keys whose counters could once get no window of their own: in an Import, under the rules of release 0.7.0, or before Keys rose.
 	OldKeys flat.Ref `json:"old_keys,omitzero"`
+	// OldTime is that of the Import, or of the end of those rules. Their keys may have forgotten what was stale by then.
+	OldTime protocol.Stamp `json:"old_time,omitzero"`
 	// Forgotten is later than the nonces of all guests that came before Keys rose.
 	Forgotten protocol.Stamp `json:"forgotten,omitzero"`
 	Tables    []flat.Shape   `json:"tables"`

@@ -52,7 +52,7 @@ func (x *Executor) Import(past Past) error {
 			_ = x.nonces.add(key, nonce, func() bool { return false }) // a refused nonce is as good as spent
 		}
 	}
-	x.state.OldKeys = x.nonces.signers.Highest()
+	x.state.OldKeys, x.state.OldTime = x.nonces.signers.Highest(), past.Time
 	return nil
 }
 

@@ -13,7 +13,7 @@ const (
 	nonceWindow = 128
 	// freshTime is how long a default nonce stays fresh.
 	freshTime = 60 * protocol.Second
-	// firstKeys may use any nonce at any time. A later key forgets its stale default nonces, so it keeps few.
+	// Under the rules of release 0.7.0, a key after the firstKeys forgets its stale default nonces.
 	firstKeys = 10_000
 	// leastDefault is too high for a counter. It names a time in 2004.
 	leastDefault = 1 << 62
@@ -188,18 +188,16 @@ func (n *nonces) admit(key *protocol.PublicKey, owner protocol.PublicKey, until 
 	return ref
 }
 
-// isSurelyUnspent reports whether a stale nonce is neither in a lasting key's window nor among those that dropStale may have forgotten.
-// Those are all below the window's second default nonce. Unless the old rules have had the key, that one is stale if there are any.
-func (n *nonces) isSurelyUnspent(key flat.Ref, nonce uint64, old bool) bool {
+// isAboveForgotten reports whether a stale nonce is above all that dropStale may have taken from a key. Those
+// are below the window's second default nonce. A window of one has lost none, unless it may have been split.
+func (n *nonces) isAboveForgotten(key flat.Ref, nonce uint64, split bool) bool {
 	if key == 0 || n.signers.Peek(key).Value.Count == 0 {
 		return true
 	}
-	s := n.signers.Value(key)
-	spent := n.peekWindow(s)
+	spent := n.peekWindow(n.signers.Value(key))
 	first, _ := slices.BinarySearch(spent, leastDefault)
 	at, found := slices.BinarySearch(spent, nonce)
-	whole := len(spent) == 1 && first == 0 && !s.Filled || !old && (len(spent) < first+2 || !n.isStale(spent[first+1]))
-	return !found && (at >= first+2 || whole)
+	return !found && (at >= first+2 || len(spent) == 1 && first == 0 && !split)
 }
 
 // peekWindow is window for a caller that must leave a ring as it is.
@@ -216,7 +214,7 @@ func (n *nonces) add(key flat.Ref, nonce uint64, newRules func() bool) error {
 	s := n.signers.Value(key)
 	if s.Count == nonceWindow {
 		ring := n.many.At(s.Block)
-		if nonce > ring[(s.Oldest-1)%nonceWindow] && (key <= firstKeys || !n.isStaleDefault(ring[(s.Oldest+1)%nonceWindow])) {
+		if nonce > ring[(s.Oldest-1)%nonceWindow] && (key <= firstKeys || !n.isStaleDefault(ring[(s.Oldest+1)%nonceWindow]) || !s.Guest && newRules()) {
 			ring[s.Oldest], s.Oldest = nonce, (s.Oldest+1)%nonceWindow
 			return nil
 		}
@@ -227,7 +225,7 @@ func (n *nonces) add(key flat.Ref, nonce uint64, newRules func() bool) error {
 		}
 	}
 	spent := n.window(s)
-	if len(spent) == cap(spent) && key > firstKeys && !n.isStaleDefault(nonce) { // a stale one must stay above all that are dropped
+	if len(spent) == cap(spent) && key > firstKeys {
 		spent = n.dropStale(s, spent, newRules)
 	}
 	at, err := s.find(spent, nonce)
@@ -246,8 +244,8 @@ func (n *nonces) add(key flat.Ref, nonce uint64, newRules func() bool) error {
 	return nil
 }
 
-// dropStale forgets stale nonces, which isSurelyUnspent then refuses. The lowest stays, since Filled speaks of it.
-// The highest stays too, and shows where the forgotten end. So what an outage kept out is taken, though fresh calls pass it.
+// dropStale forgets the stale nonces of a guest, which may use none, and under the old rules those of any key.
+// The lowest stays, since Filled speaks of it.
 func (n *nonces) dropStale(s *signer, spent []uint64, newRules func() bool) []uint64 {
 	from := 1
 	if !isDefault(spent[from]) {
@@ -257,11 +255,7 @@ func (n *nonces) dropStale(s *signer, spent []uint64, newRules func() bool) []ui
 	for to < len(spent) && n.isStale(spent[to]) {
 		to++
 	}
-	if to > from && newRules() {
-		first, _ := slices.BinarySearch(spent, leastDefault)
-		from, to = first+1, to-1
-	}
-	if to > from {
+	if to > from && (s.Guest || !newRules()) {
 		n.move(s, slices.Delete(spent, from, to))
 	}
 	return n.window(s)

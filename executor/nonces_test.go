@@ -3,10 +3,10 @@ package executor
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewater/executor/internal/flat"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -49,9 +49,8 @@ func TestSpentNoncesAreBoundedAndNeverFreed(t *testing.T) {
 	}
 }
 
-func TestALaterKeyKeepsFewNoncesAndSpendsNoneTwice(t *testing.T) {
+func TestALaterKeySpendsNoNonceTwice(t *testing.T) {
 	x := withKeys(2*firstKeys, firstKeys)
-	n := &x.nonces
 	for seed := range 20 {
 		key, random, taken := keyOf(firstKeys+seed), rand.New(rand.NewPCG(uint64(seed), 1)), []uint64{}
 		for i := range 1500 {
@@ -68,16 +67,17 @@ func TestALaterKeyKeepsFewNoncesAndSpendsNoneTwice(t *testing.T) {
 				}
 			}
 		}
-		for range nonceWindow {
-			x.state.Time += freshTime
-			must(0, spendFor(x, key, nonceAt(x.state.Time)))
-		}
 	}
-	for seed := range 20 {
-		key := keyOf(firstKeys + seed)
-		if kept := n.signers.Value(n.signers.Find(&key)).Count; kept > fewNonces {
-			t.Errorf("seed %d: a key that makes a call a minute keeps %d default nonces", seed, kept)
-		}
+}
+
+func TestAGuestKeepsFewNonces(t *testing.T) {
+	x := withKeys(firstKeys, firstKeys)
+	for range 2 * nonceWindow {
+		x.state.Time += freshTime
+		must(0, spendFor(x, desk, nonceAt(x.state.Time)))
+	}
+	if kept := x.nonces.signers.Value(x.nonces.signers.Find(&desk)).Count; kept > fewNonces {
+		t.Errorf("a guest that makes a call a minute keeps %d nonces", kept)
 	}
 }
 
@@ -210,15 +210,36 @@ func TestANonceThatTheOldRulesForgotStaysSpent(t *testing.T) {
 	}
 }
 
-// To tell it from the spent ones on either side, a venue would have to keep them all.
-func TestALaterKeysOldNonceIsRefusedOnceItIsOvertaken(t *testing.T) {
-	x := withKeys(2*firstKeys, firstKeys)
-	for i := range uint64(2 * fewNonces) {
-		must(0, spendFor(x, desk, nonceAt(today)+2*i))
+// A key that the old rules have had gains this for the nonces that were not stale under them.
+func TestALaterKeysOldNonceIsTakenThoughOldOnesOvertakeIt(t *testing.T) {
+	for _, old := range []*oldRules{nil, {Until: 1}} {
+		x := withKeys(2*firstKeys, firstKeys)
+		x.oldRules = old
+		for seed := range 40 {
+			must(0, spendFor(x, keyOf(firstKeys+seed), nonceAt(today)))
+		}
+		x.state.Next, x.cause.position = 1, 1
+		x.NewRules()
+		for seed := range 40 {
+			key, random := keyOf(firstKeys+seed), rand.New(rand.NewPCG(uint64(seed), 3))
+			var spent, late []uint64
+			for i := range uint64(3 * nonceWindow) {
+				x.state.Time += protocol.Stamp(random.Int64N(int64(4*freshTime) >> (seed % 8)))
+				if late = append(late, nonceAt(x.state.Time)+i); random.IntN(10) > 0 {
+					spent, late = append(spent, late[len(late)-1]), late[:len(late)-1]
+					must(0, spendFor(x, key, spent[len(spent)-1]))
+				}
+				for len(late) > 0 && (random.IntN(20) == 0 || len(spent) >= nonceWindow-1 && spent[len(spent)-nonceWindow+1] > late[0]) {
+					if err := spendFor(x, key, late[0]); err != nil {
+						t.Fatalf("seed %d, call %d: %v", seed, i, err)
+					}
+					spent, late = append(spent, late[0]), late[1:]
+					slices.Sort(spent)
+				}
+				if len(spent) > 0 && spendFor(x, key, spent[random.IntN(len(spent))]) == nil {
+					t.Fatalf("seed %d, call %d: a nonce was spent twice", seed, i)
+				}
+			}
+		}
 	}
-	x.state.Time += 2 * freshTime
-	for i := range uint64(someNonces) {
-		must(0, spendFor(x, desk, nonceAt(x.state.Time)+i))
-	}
-	knownbug.Always(t, spendFor(x, desk, nonceAt(today)+5))
 }

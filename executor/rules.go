@@ -60,16 +60,16 @@ func (x *Executor) NewRules() bool {
 		return false
 	}
 	if x.state.NewRules = true; old != nil {
-		x.state.OldKeys = x.nonces.signers.Highest()
+		x.state.OldKeys, x.state.OldTime = x.nonces.signers.Highest(), x.state.Time
 	}
 	x.beginHistory()
 	return true
 }
 
-// isOldKey reports whether the old rules have had a key. They may have pushed its counters out, or forgotten its last stale nonce.
-func (x *Executor) isOldKey(key flat.Ref) bool {
-	return key <= x.state.OldKeys || x.oldRules != nil && !x.state.NewRules
-}
+// isOldKey reports whether the old rules have had a key. They may have pushed its counters out.
+func (x *Executor) isOldKey(key flat.Ref) bool { return key <= x.state.OldKeys || x.followsOldRules() }
+
+func (x *Executor) followsOldRules() bool { return x.oldRules != nil && !x.state.NewRules }
 
 // chooseOldRules applies Config.NewRulesFrom, which a folder remembers. A stored folder that is running may have told more than its snapshot has.
 func (x *Executor) chooseOldRules(stored, running bool) error {

@@ -26,7 +26,7 @@ func (x *Executor) spend(call *Call, nonce uint64) error {
 	switch guest, later := n.standing(call.signer); {
 	case guest && !n.isFresh(nonce):
 		return ErrStaleNonce
-	case later && n.isStaleDefault(nonce) && (timeOf(nonce) < x.state.Forgotten || !n.isSurelyUnspent(call.signer, nonce, x.isOldKey(call.signer)) || !x.NewRules()):
+	case later && n.isStaleDefault(nonce) && (x.mayHaveForgotten(call.signer, nonce) || !x.NewRules()):
 		return ErrStaleNonce
 	}
 	if call.signer == 0 {
@@ -40,6 +40,13 @@ func (x *Executor) spend(call *Call, nonce uint64) error {
 		window = x.windowOf(&call.Key, call.signer, nonce)
 	}
 	return n.add(window, nonce, x.NewRules)
+}
+
+// mayHaveForgotten reports whether a lasting key may have spent a stale nonce as a guest, or under the old rules, and have no trace of it.
+func (x *Executor) mayHaveForgotten(key flat.Ref, nonce uint64) bool {
+	s := &x.state
+	old := x.followsOldRules() || key <= s.OldKeys && timeOf(nonce) < s.OldTime-freshTime
+	return timeOf(nonce) < s.Forgotten || old && !x.nonces.isAboveForgotten(key, nonce, s.Split)
 }
 
 // checkSpent says why a key's nonce counts as spent, if it does.

@@ -1,0 +1,14 @@
+# A later key's old nonce was refused once another old one had passed it
+
+| | |
+|---|---|
+| Found by | What [the last fix](bug-fresh-calls-shut-out-an-old-nonce.md) left open. |
+| How it showed | After a venue's first 10,000 keys, the replacement of a call was rejected if it came over a minute after a later call of its key. |
+| Cause | Those keys forgot their stale nonces, to save memory. |
+| Fix | Every lasting key keeps its last 128. Only guests forget, and they may use no stale nonce. A key that the rules of 0.7.0 have had may still be refused a nonce that was stale when those rules ended, since its trace may be gone. |
+| Test | `TestALaterKeysOldNonceIsTakenThoughOldOnesOvertakeIt`. `TestALaterKeyKeepsFewNoncesAndSpendsNoneTwice` demanded the forgetting, and now demands it only of guests. |
+| Cost | A key that has made over 32 calls keeps 1 kB for good, where it kept that only while it made 32 a minute. Two million such keys add 2 GB to the memory and to each snapshot. |
+
+The earlier entries gave those 2 GB as the reason to leave it. But that is a price, and the limits already allowed for it: 2 million keys that share a million calls a second each make 30 a minute.
+
+The new rules gain a field in the snapshot, `old_time`. No release has had those rules.
