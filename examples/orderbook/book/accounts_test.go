@@ -88,6 +88,18 @@ func TestAFloodPushesOutNoOrderFromBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAFloodThatHasLeftEvictsNoOrderWhenItReturns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	quoteFrom(r, 0, maxResting, "sell 1 at 9999")
+	play(t, r, 0, step{maker, 1, "sell 1 at 999", "resting maker/1: sell 1 at 999"})
+	quoteFrom(r, 0, maxResting, "cancel all")
+	r.restart()
+	if strings.Contains(quoteFrom(r, maxResting, 2*maxResting, "sell 1 at 998"), "maker") {
+		t.Error("the maker's order was alone on its side, and was dropped")
+	}
+}
+
 func TestAFloodThatStaysEvictsLaterOrders(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)

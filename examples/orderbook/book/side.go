@@ -116,6 +116,7 @@ func (b *Book) isFull(count int) bool {
 // rest puts an order on its side. Orders cost nothing, so a flood must neither push out those that came before it, nor shut out better ones.
 func (b *Book) rest(o *order, kind uint8) {
 	s := b.side(o.Data.Market, o.Data.Sells)
+	b.promoteSpares(s)
 	var worst *order
 	full := b.isFull(s.count - len(s.spares))
 	if full && !b.NewRules() {
@@ -134,6 +135,14 @@ func (b *Book) rest(o *order, kind uint8) {
 	if b.tellOrder(o, &event{kind: resting}); worst != nil {
 		b.unrest(worst)
 		b.drop(worst, errSideFull)
+	}
+}
+
+// promoteSpares gives the safe places that have come free to the best spare orders, so that no new order takes them first.
+func (b *Book) promoteSpares(s *side) {
+	for last := len(s.spares) - 1; last >= 0 && !b.isFull(s.count-len(s.spares)); last-- {
+		b.orders.Get(s.spares[last]).Data.Queue &^= spare
+		s.spares = s.spares[:last]
 	}
 }
 
