@@ -233,6 +233,7 @@ Most of these led to [allowances](allowances.md), which replaced them.
 | [The figures of release 0.3.0](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
 | [Figures of release 0.5.0](figures-of-0-5-0.md) | Runs at full size that the manual used to give. |
+| [Figures of release 0.7.0](figures-of-0-7-0.md) | The same, with liars, restarts and one machine at 1,000,000 calls a second. |
 | [The baseline](baseline.md) | The first working version, beside the present one. |
 | [Timing what users call](interface-timings.md) | Submits, lookups, replay, audits, and a crowd of 10,000 clients. |
 | [Beside CometBFT](cometbft.md) | Rate and wait on one machine, with the same map. |

@@ -196,7 +196,7 @@ Just before, the operators' machines sent each other plain TCP as fast as it wen
 
 ## The final code
 
-108e5d12 ran on Zen 4 machines whose hosts took 11 to 20% of the median machine's time, and 35 to 58% of the worst one's. [The manual](../docs/performance.md#on-busy-hosts) has the rows. Three sets of machines were drawn for the last changes, and all had such hosts. So nothing here says whether those changes gain or lose on quiet ones.
+108e5d12 ran on Zen 4 machines whose hosts took 11 to 20% of the median machine's time, and 35 to 58% of the worst one's. [The manual](figures-of-0-7-0.md#on-busy-hosts) has the rows. Three sets of machines were drawn for the last changes, and all had such hosts. So nothing here says whether those changes gain or lose on quiet ones.
 
 | In the first, checked run | Healthy | Five dead |
 |---|---|---|
