@@ -28,11 +28,7 @@ To serve a block it also needs a proof:
 | A hole in its last checkpoint's window, from an earlier join | Fetches that window, restores its own checkpoint, and goes on as above. |
 
 It gives a block, or its own checkpoint, up only when all but f peers say that they lack it. That is what they say once they have pruned it. Silence is never a reason.
-[A peer that is only behind](bug-voters-gave-up-blocks-on-each-others-word.md) counts only if f+1 say that they have pruned it.
-
-So no voter can be the first to give a block up before an honest operator has pruned it. At least 2f+1 honest operators ordered it, and each proves it or is behind. That leaves 2f peers to deny it, and it takes 3f.
-
-**What is left.** After a power cut, an archive can have a hole until the replay refills it, and its word counts meanwhile. Operators of 0.7.0 jump over what they voted for, and then deny it.
+[A peer that is only behind](bug-voters-gave-up-blocks-on-each-others-word.md) is not enough either. [A later entry](bug-a-voter-gave-up-the-last-copy.md) has the whole rule, and the proof that it loses nothing.
 
 ## Options not taken
 

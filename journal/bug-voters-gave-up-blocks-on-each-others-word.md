@@ -13,7 +13,7 @@ The same rule guards a joiner's own checkpoint. No message changed, and 0.7.0 an
 
 **What would not do.** Never to count a peer that is behind: among nine, two that return after the others have pruned would wait for each other while two more are dead.
 
-**Tests.** `TestVotersDoNotGiveUpBlocksOnTheWordOfPeersThatAreBehind` and `TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceFPlusOneHavePrunedIt` fail without the fix.
+**Tests.** `TestVotersDoNotGiveUpBlocksOnTheWordOfPeersThatAreBehind` and `TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceAnHonestVoterHasLetItGo` fail without the fix.
 `TestAJoinBringsTheProofsThatPeersHaveAndGivesUpThoseThatTheyLack` had a joiner give up a position beyond every peer's feed, which was the bug. It now uses a pruned one.
 
 **Cost.** Such a joiner waits until another voter has archived the block.

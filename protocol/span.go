@@ -59,11 +59,12 @@ func newSpan(before Edge, leaves []Hash, size uint64, after []Hash) *Span {
 
 // ExtendSpans takes consecutive spans from NewSpan or Edge.Extend. It returns spans of the
 // same positions that all prove against the last one's root. They share the originals' memory.
+// The last may instead be any span of the whole tree that begins where the others end, or with their last position.
 func ExtendSpans(spans []*Span) []*Span {
 	extended := slices.Clone(spans)
 	for i, s := range spans {
 		if size := spans[len(spans)-1].size; s.size < size {
-			after := appendSubtrees(nil, spans[i+1:], 0, size)
+			after := appendSubtrees(nil, s.end, spans[i+1:], 0, size)
 			extended[i] = &Span{start: s.start, end: s.end, size: size, levels: s.levels}
 			extended[i].buildRim(0, size, &after)
 		}
@@ -71,17 +72,17 @@ func ExtendSpans(spans []*Span) []*Span {
 	return extended
 }
 
-// appendSubtrees appends the hashes of the largest subtrees within [low, high) that lie wholly in the tree's last spans.
-func appendSubtrees(hashes []Hash, last []*Span, low, high uint64) []Hash {
+// appendSubtrees appends the hashes of the largest subtrees within [low, high) that begin at or after a position, from which the tree's last spans go on.
+func appendSubtrees(hashes []Hash, from uint64, last []*Span, low, high uint64) []Hash {
 	switch {
-	case high <= last[0].start:
+	case high <= from:
 		return hashes
-	case low >= last[0].start:
-		holder := sort.Search(len(last), func(i int) bool { return last[i].end >= high })
+	case low >= from:
+		holder := sort.Search(len(last)-1, func(i int) bool { return last[i].end >= high })
 		return append(hashes, last[holder].subtree(low, high))
 	}
 	middle := split(low, high)
-	return appendSubtrees(appendSubtrees(hashes, last, low, middle), last, middle, high)
+	return appendSubtrees(appendSubtrees(hashes, from, last, low, middle), from, last, middle, high)
 }
 
 // appendJoins appends the parent of each pair.

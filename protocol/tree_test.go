@@ -144,6 +144,12 @@ func TestExtendedSpansProveAgainstTheLastRoot(t *testing.T) {
 			spans[i], _ = spanOf(entries, ends[i], ends[i+1])
 		}
 		whole, _ := spanOf(entries, ends[0], ends[len(spans)])
+		if end := ends[len(spans)]; random.IntN(2) == 0 && end > ends[0] && end < len(entries) {
+			size, at := end+1+random.IntN(len(entries)-end), uint64(end-random.IntN(2))
+			whole, _ = spanOf(entries, ends[0], size)
+			beyond, _ := spanOfRun(at, Leaves(entries[at:at+1]), uint64(size), whole.ProveRange(at, at+1))
+			spans = append(spans, beyond)
+		}
 		for i, s := range ExtendSpans(spans) {
 			if s.Root() != whole.Root() || s.Start() != spans[i].Start() || s.End() != spans[i].End() {
 				t.Fatalf("%v: span %d has another root or other positions", ends, i)

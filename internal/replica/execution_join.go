@@ -33,7 +33,7 @@ type joining struct {
 
 	// target is what the service last said of this search, which is fresh until the service has heard of it.
 	target catchup.Target
-	asked  []uint64 // the positions that it had been told to prove by then
+	asked  []protocol.Result // the blocks that it had been told to prove by then
 	fresh  bool
 
 	// hollow is the last stored checkpoint, if the ledger began from nothing because the archive lacks part of its window.
@@ -186,11 +186,11 @@ func (ex *execution) stepJoin() {
 }
 
 // toProve is catchup.Outlook.Unproven.
-func (ex *execution) toProve() (positions []uint64) {
+func (ex *execution) toProve() (blocks []protocol.Result) {
 	if certificate := ex.joining.target.Certificate; certificate != nil && !ex.chain.working {
 		for _, s := range ex.unproven(certificate.Result) {
-			positions = append(positions, s.sealed.Result.Size-1)
+			blocks = append(blocks, s.sealed.Result)
 		}
 	}
-	return positions
+	return blocks
 }

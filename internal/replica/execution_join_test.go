@@ -36,8 +36,7 @@ func TestAJoinArchivesWhatTheNodeHadSealedBeforeItStoresTheCheckpoint(t *testing
 	b.execution.pledged = sealed.Block.Height
 
 	certificate := &protocol.Certificate{Commit: protocol.Commit{Block: protocol.Hash{1}, Result: sealed.Result}}
-	proof := &protocol.Proven{Certificate: certificate, Entries: sealed.Entries, Proof: sealed.Span.ProveRange(0, 1)}
-	b.execution.restoreJoined(&catchup.Joined{Certificate: certificate, Checkpoint: ledger.GenesisCheckpoint(b.Genesis), Proofs: []*protocol.Proven{proof}})
+	b.execution.restoreJoined(&catchup.Joined{Certificate: certificate, Checkpoint: ledger.GenesisCheckpoint(b.Genesis), Proofs: []*catchup.Proof{{Certificate: certificate, Span: sealed.Span}}})
 	for _, release := range b.sent.unsynced {
 		release()
 	}

@@ -65,7 +65,10 @@ func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) 
 	ex.rebase(state.checkpoint, certificate, state.pending)
 	if certificate != nil {
 		// Only after rebase has moved the floor, or backfill would fetch down to the old one, whatever is to be retained.
-		ex.store(func() { ex.failOn(ex.Archive.Append(archive.Page{Certificate: certificate})) })
+		ex.store(func() {
+			ex.failOn(ex.Archive.Append(archive.Page{Certificate: certificate}))
+			ex.joining.service.Passed(certificate.Result.Size)
+		})
 	}
 	// Only now that rebase has pinned what is still pending: this may be the only copy of a body.
 	for _, old := range passed {

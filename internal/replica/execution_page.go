@@ -15,6 +15,8 @@ type finals struct {
 	certificate *protocol.Certificate
 	blocks      []*ledger.Sealed
 	locs        []wal.Loc // of each unit's body, which the pool's goroutine may log again
+	// beyond is nil unless the certificate is of a later feed. It then leads there from the last block's end.
+	beyond *protocol.Span
 }
 
 func finalsOf(steps []*step, certificate *protocol.Certificate) finals {
@@ -36,9 +38,12 @@ func (f finals) appendTo(feed *archive.Archive) error {
 	for i, block := range f.blocks {
 		spans[i] = block.Span
 	}
+	if f.beyond != nil {
+		spans = append(spans, f.beyond)
+	}
 	page := sparePages.Get().(*archive.Page)
 	defer sparePages.Put(page)
-	for i, span := range protocol.ExtendSpans(spans) {
+	for i, span := range protocol.ExtendSpans(spans)[:len(f.blocks)] {
 		if block := f.blocks[i]; len(block.Entries) > 0 || i == len(f.blocks)-1 {
 			fillPage(page, block, locs)
 			page.Certificate, page.Span, locs = f.certificate, span, locs[len(block.Txs):]

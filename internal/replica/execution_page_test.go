@@ -28,7 +28,7 @@ func TestBlocksUnderOneCertificateAreArchivedWithoutACopy(t *testing.T) {
 		for _, tx := range block.Txs {
 			sealed.Txs = append(sealed.Txs, &pool.Tx{Body: protocol.Unit(tx)})
 		}
-		final = finals{block.Certificate, append(final.blocks, sealed), append(final.locs, block.Log(log)...)}
+		final = finals{certificate: block.Certificate, blocks: append(final.blocks, sealed), locs: append(final.locs, block.Log(log)...)}
 		entries = append(entries, block.Entries...)
 	}
 	must(t, final.appendTo(feed))

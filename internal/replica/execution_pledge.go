@@ -5,7 +5,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/join"
-	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
 
@@ -59,23 +59,41 @@ func (ex *execution) unproven(checkpoint protocol.Result) (steps []*step) {
 	return steps
 }
 
-// archivePledged archives the steps that a jump would pass over, given peers' proofs of their last entries.
+// archivePledged archives the steps that a jump would pass over, each under the first proof that it or a later one is final.
 // Those whose certificates came with the proofs are published as usual, and so keep their reports too.
-func (ex *execution) archivePledged(checkpoint protocol.Result, proofs []*protocol.Proven) {
+func (ex *execution) archivePledged(checkpoint protocol.Result, proofs []*catchup.Proof) {
 	for _, p := range proofs {
 		ex.prove(p.Certificate)
 	}
 	ex.publishFinal()
+	var blocks []finals
 	for _, s := range ex.unproven(checkpoint) {
-		i := slices.IndexFunc(proofs, func(p *protocol.Proven) bool { return p.End() == s.sealed.Result.Size })
-		if i < 0 {
-			continue
-		}
-		block, locs := s.sealed, finalsOf([]*step{s}, nil).locs
-		ex.store(func() {
-			page := archive.Page{Span: block.Span}
-			fillPage(&page, block, locs)
-			ex.failOn(ex.Archive.AppendIfFinal(page, proofs[i]))
-		})
+		blocks = append(blocks, finalsOf([]*step{s}, nil))
 	}
+	ex.store(func() {
+		var run finals
+		for _, block := range blocks {
+			run.blocks, run.locs = append(run.blocks, block.blocks...), append(run.locs, block.locs...)
+			if proof := ex.proofOf(block.blocks[0].Result, proofs); proof != nil {
+				run.certificate, run.beyond = proof.Certificate, proof.Span
+				ex.failOn(run.appendTo(ex.Archive))
+				run = finals{}
+			}
+		}
+	})
+}
+
+// proofOf returns a proof that a block is final, or nil. If the peers gave none, the archive may have one.
+func (ex *execution) proofOf(block protocol.Result, proofs []*catchup.Proof) *catchup.Proof {
+	if i := slices.IndexFunc(proofs, func(p *catchup.Proof) bool { return p.Proves(block) }); i >= 0 {
+		return proofs[i]
+	}
+	for _, position := range []uint64{block.Size - 1, block.Size} {
+		if page, err := ex.Archive.At(position); err == nil {
+			if proof, err := catchup.ProofOf(page); err == nil && proof.Proves(block) {
+				return proof
+			}
+		}
+	}
+	return nil
 }

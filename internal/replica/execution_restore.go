@@ -21,6 +21,7 @@ func (ex *execution) restore(last *history.Checkpoint, state ledgerState) error 
 			return fmt.Errorf("cannot read the last checkpoint: %w", err)
 		}
 	}
+	ex.joining.service.Passed(checkpoint.Size)
 	var err error
 	if state.orderer == nil || state.checkpoint.Block.Height != checkpoint.Block.Height {
 		state, err = ex.rebuildHeld(checkpoint)

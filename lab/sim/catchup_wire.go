@@ -1,12 +1,18 @@
 package sim
 
-import "tidewater/protocol"
+import (
+	"math"
+
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
 
 // Catch-up's messages are read here from their bytes, so that the judge shares no code with their sender.
 const (
 	tagCatchup = 10
 
 	kindAsk, kindOffers, kindGetChunk, kindGetEntries = 1, 2, 3, 5
+	kindRefusal                                       = 7
 	offeredChunkBytes                                 = 256 << 10
 )
 
@@ -34,4 +40,14 @@ func offersIn(message []byte) (offered []protocol.Result) {
 		panic(err)
 	}
 	return offered
+}
+
+// deniedIn returns the positions that a message says its sender has gone past, and does not hold.
+func deniedIn(message []byte) (hole archive.Range, denies bool) {
+	if !isCatchup(message, kindRefusal) {
+		return hole, false
+	}
+	in := protocol.NewReader(message[3:])
+	_, hole = in.Uint64(), archive.Range{From: in.Uint64(), To: in.Uint64()}
+	return hole, protocol.Code(in.Uint8()) == protocol.CodeNotHeld && hole.To < math.MaxUint64
 }

@@ -98,6 +98,24 @@ func (j *judge) checkKept(p *process) {
 	}
 }
 
+// disowned demands that an operator owes none of the positions that it tells a peer it has gone past without.
+// A joiner gives blocks up on such words, so the rule holds even while a replay refills the archive.
+func (j *judge) disowned(p *process, hole archive.Range) {
+	j.see("holes named to a peer")
+	j.notePruning()
+	owed := slices.Clone(p.debts.owed)
+	for _, vote := range p.debts.votes {
+		if height := vote.Result.Height; height < uint64(len(j.chain)) && j.chain[height] == vote.Block {
+			owed = append(owed, j.positionsOf(vote))
+		}
+	}
+	for _, r := range owed {
+		if from, to := max(r.From, hole.From, j.prunedTo), min(r.To, hole.To); from < to {
+			j.violate(RuleDenied, "%v says that it has gone on without positions %d to %d", p.machine, from, to-1)
+		}
+	}
+}
+
 // notePruning looks at how far retention has got. All operators retain as much, so what one may prune, all may.
 func (j *judge) notePruning() {
 	for _, m := range j.machines {

@@ -18,12 +18,11 @@ func asksForProof(message []byte) bool {
 	return asksForEntries(message) && binary.BigEndian.Uint64(message[spanAt+8:])-binary.BigEndian.Uint64(message[spanAt:]) == 1
 }
 
-// claimOfPruning answers a request for entries as if the whole feed were pruned.
-func claimOfPruning(request []byte) []byte {
-	const kindRefusal = 7
+// refusalOf answers a request for entries.
+func refusalOf(request []byte, lacks archive.Range, code protocol.Code) []byte {
 	refusal := append([]byte{tagCatchup, request[1], kindRefusal}, request[requestAt:spanAt]...)
-	refusal = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(refusal, 0), math.MaxUint64)
-	return append(refusal, byte(protocol.CodePruned))
+	refusal = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(refusal, lacks.From), lacks.To)
+	return append(refusal, byte(code))
 }
 
 // certifiesUpTo reports whether a message is a commit, or the certificate of a block up to a height.
@@ -49,7 +48,7 @@ func TestVotersDoNotGiveUpBlocksOnTheWordOfPeersThatAreBehind(t *testing.T) {
 		w.network.loses = func(from, to int, message []byte) bool {
 			switch {
 			case to == liar && (asksForBodies(message) || asksForProof(message)):
-				refusal := claimOfPruning(message)
+				refusal := refusalOf(message, archive.Range{To: math.MaxUint64}, protocol.CodePruned)
 				w.after(50*ms, func() { w.deliver(to, from, refusal) })
 				return true
 			case to == liar || w.machines[to].process == nil || w.status(to).Counts.Joins > 0:

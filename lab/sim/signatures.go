@@ -72,6 +72,9 @@ func (j *judge) sent(m *machine, message []byte) {
 			j.segment(packed)
 		}
 	case tagCatchup:
+		if hole, denies := deniedIn(message); denies && m.sound() {
+			j.disowned(m.process, hole)
+		}
 		for _, checkpoint := range offersIn(message) {
 			if m.sound() {
 				j.offered(m.process, checkpoint)

@@ -36,19 +36,6 @@ func (a *Archive) Append(page Page) error {
 	return nil
 }
 
-// AppendIfFinal is Append for a page that has no certificate, and whose Span is of the tree that ends with it.
-// It takes a verified proof of the page's last position, and does nothing if the feed has other entries.
-func (a *Archive) AppendIfFinal(page Page, last *protocol.Proven) error {
-	from := page.Entries[0].Position
-	whole := protocol.Proven{Certificate: last.Certificate, Entries: page.Entries,
-		Proof: joinProofs(from, page.Span.ProveRange(from, page.Span.End()), last.Start(), last.Proof)}
-	if span, err := whole.Span(); err == nil {
-		page.Certificate, page.Span = last.Certificate, span
-		return a.Append(page)
-	}
-	return nil
-}
-
 func (p *Page) complete() error {
 	count := len(p.Entries)
 	if p.Certificate == nil || len(p.Txs) != count || len(p.Locs) != count || p.Calls != nil && len(p.Calls) != count {

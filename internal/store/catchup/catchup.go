@@ -119,6 +119,10 @@ func (s *Service) Offer(now time.Duration, certificate *protocol.Certificate, ch
 	s.server.offer(now, certificate, checkpoint)
 }
 
+// Passed says that the ledger goes on from a stored checkpoint of this size. Until then its log may
+// refill a hole below that, so no peer is told that the node has gone on without those positions.
+func (s *Service) Passed(size uint64) { s.server.passed.Store(size) }
+
 // Awaited reports whether a peer has long been asking for a checkpoint, and the newest here lacks some of its window.
 func (s *Service) Awaited(now time.Duration) bool { return s.server.awaited(now) }
 
@@ -131,7 +135,7 @@ func (s *Service) Join(now time.Duration, lowest uint64) {
 		s.join.lowest = max(s.join.lowest, lowest)
 		return
 	}
-	s.join = newJoin(s.config, now)
+	s.join = newJoin(s.config, s.scheduler, now)
 	s.join.lowest = lowest
 	s.advance(now)
 }
@@ -141,7 +145,7 @@ func (s *Service) Join(now time.Duration, lowest uint64) {
 func (s *Service) Recover(now time.Duration, own *ledger.Checkpoint) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.join = newJoin(s.config, now)
+	s.join = newJoin(s.config, s.scheduler, now)
 	s.join.own = own
 	s.join.window.fit(now, own)
 }
@@ -153,7 +157,7 @@ func (s *Service) Target(now time.Duration) Target {
 	if s.join == nil {
 		return Target{}
 	}
-	return s.join.target(now, s.scheduler)
+	return s.join.target(now)
 }
 
 // Outlook is what a joining node knows from agreement.
@@ -162,8 +166,8 @@ type Outlook struct {
 	Size uint64
 	// AwaitNext has a join that has its checkpoint wait for a newer one, if it has a round left.
 	AwaitNext bool
-	// Unproven has the positions to fetch proofs of, sorted: see proofs.
-	Unproven []uint64
+	// Unproven has the results of the blocks to fetch proofs of, in order: see proofs. Each block has entries.
+	Unproven []protocol.Result
 }
 
 // Expect gives a join the latest outlook.

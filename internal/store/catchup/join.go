@@ -38,8 +38,8 @@ type Joined struct {
 	// Certificate is of the checkpoint's own block. It is nil for the one that was given to Recover.
 	Certificate *protocol.Certificate
 	Checkpoint  *ledger.Checkpoint
-	// Proofs has an entry for each of Outlook.Unproven that a peer has proved, in order.
-	Proofs []*protocol.Proven
+	// Proofs has what the peers gave for Outlook.Unproven, in order, and last the checkpoint's.
+	Proofs []*Proof
 
 	runs    []run
 	archive *archive.Archive
@@ -97,10 +97,10 @@ type joinPeer struct {
 	failures int // Rounds given up in which it made the offer.
 }
 
-func newJoin(config Config, now time.Duration) *join {
+func newJoin(config Config, s *scheduler, now time.Duration) *join {
 	w := newWindow(config)
 	return &join{
-		config: config, peers: make([]joinPeer, config.Genesis.N()), asked: now - askEvery, window: w, proofs: newProofs(w), started: now,
+		config: config, peers: make([]joinPeer, config.Genesis.N()), asked: now - askEvery, window: w, proofs: newProofs(w, s), started: now,
 		verified: map[protocol.Result]*protocol.Certificate{},
 	}
 }
@@ -143,7 +143,7 @@ func (j *join) verifyOffers(m *offers) error {
 }
 
 // target describes the checkpoint that is being fetched.
-func (j *join) target(now time.Duration, s *scheduler) (t Target) {
+func (j *join) target(now time.Duration) (t Target) {
 	switch c := j.checkpoint; {
 	case j.own != nil:
 		t.Height, t.Time, t.Own = j.own.Block.Height, j.own.Time, true
@@ -153,7 +153,7 @@ func (j *join) target(now time.Duration, s *scheduler) (t Target) {
 	default:
 		return t
 	}
-	t.Progress, t.Whole, t.Proved = max(t.Progress, j.window.progress), j.done(), j.proofs.over(s)
+	t.Progress, t.Whole, t.Proved = max(t.Progress, j.window.progress), j.done(), j.proofs.over()
 	switch {
 	case t.Whole:
 		t.Joined, t.Progress = j.result(), max(t.Progress, j.proofs.progress)
@@ -171,9 +171,9 @@ func (j *join) done() bool {
 }
 
 func (j *join) result() *Joined {
-	joined := &Joined{Checkpoint: j.own, Proofs: j.proofs.list(), runs: slices.Clone(j.window.runs), archive: j.config.Archive}
+	joined := &Joined{Checkpoint: j.own, runs: slices.Clone(j.window.runs), archive: j.config.Archive}
 	if j.own == nil {
-		joined.Certificate, joined.Checkpoint = j.checkpoint.certificate, j.decoded
+		joined.Certificate, joined.Checkpoint, joined.Proofs = j.checkpoint.certificate, j.decoded, j.proofs.list()
 	}
 	return joined
 }
@@ -193,6 +193,7 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 	}
 	if j.checkpoint == nil && best != nil && (trusted || now-j.started >= awaitSupport) {
 		j.checkpoint, j.started = newCheckpoint(best, len(j.peers), now), now
+		j.proofs.checkpoint = best.certificate
 		// The window's start is not known yet, but it will take in what follows an earlier one's.
 		if j.rounds > 0 {
 			size := best.certificate.Result.Size

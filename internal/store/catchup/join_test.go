@@ -79,16 +79,19 @@ func refuse(n *node, position uint64, code protocol.Code, end uint64) {
 	}
 }
 
-func TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceFPlusOneHavePrunedIt(t *testing.T) {
-	const behind, hole, pruned = 'b', 'h', 'p' // any other is silent
-	for peers, want := range map[string]bool{"bbbb": false, "phbb": false, "pp--": false, "ppb-": true, "phh-": true, "hhh-": true} {
+func TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceAnHonestVoterHasLetItGo(t *testing.T) {
+	const behind, replaying, hole, pruned = 'b', 'r', 'h', 'p' // any other is silent
+	for peers, want := range map[string]bool{"bbbb": false, "phbb": false, "pp--": false, "ppb-": true, "phh-": true, "hhh-": true,
+		"hhrr": false, "hhhhbbrr": false, "hhhhhb--": true, "hhhhh---": false} {
 		s := small
-		s.n = 5
+		s.n = 1 + len(peers)
 		w := newNetwork(t, s, 1, archive.Options{})
 		for i, peer := range peers {
 			switch n := w.nodes[1+i]; peer {
 			case behind:
 				refuse(n, 7, protocol.CodeNotHeld, math.MaxUint64)
+			case replaying:
+				refuse(n, 7, protocol.CodeBehind, 8)
 			case hole:
 				refuse(n, 7, protocol.CodeNotHeld, 8)
 			case pruned:
@@ -100,7 +103,7 @@ func TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceFPlusOneHavePrunedIt(t *tes
 		w.pass(15 * time.Second)
 		joiner := w.nodes[0]
 		joiner.Join(w.now, 1)
-		joiner.Expect(w.now, Outlook{Unproven: []uint64{7}})
+		joiner.Expect(w.now, Outlook{Unproven: []protocol.Result{{Size: 8}}})
 		if w.pass(2 * stallAfter); !joiner.Target(w.now).Whole || joiner.Target(w.now).Proved != want {
 			t.Errorf("with the peers %q, its target is %+v", peers, joiner.Target(w.now).Offer)
 		}
@@ -119,11 +122,15 @@ func TestAJoinBringsTheProofsThatPeersHaveAndGivesUpThoseThatTheyLack(t *testing
 		w.pass(15 * time.Second)
 		joiner := w.nodes[0]
 		joiner.Join(w.now, 1)
-		joiner.Expect(w.now, Outlook{Unproven: []uint64{7, 8, 9, 300}})
+		joiner.Expect(w.now, Outlook{Unproven: []protocol.Result{{Size: 8}, {Size: 9}, {Size: 10}, {Size: 301}}})
 		w.run(3*patience, func() bool { return joiner.Target(w.now).Whole && joiner.Target(w.now).Proved })
 		proved := joiner.Joined().Proofs
-		if !slices.EqualFunc(proved, []uint64{7, 8, 300}, func(p *protocol.Proven, at uint64) bool { return p.Start() == at && p.Verify(w.feed.Genesis) == nil }) {
-			t.Errorf("%s: it has %d proofs", name, len(proved))
+		for _, at := range []uint64{7, 8, 10, 300} {
+			if !slices.ContainsFunc(proved, func(p *Proof) bool {
+				return p.Span != nil && p.Span.Start() == at && p.Span.Root() == p.Certificate.Result.Root && p.Certificate.Verify(w.feed.Genesis) == nil
+			}) {
+				t.Errorf("%s: it has no proof of position %d", name, at)
+			}
 		}
 	}
 }
@@ -139,10 +146,29 @@ func TestAProofIsNotGivenUpBecausePeersAreSilent(t *testing.T) {
 		return m, 0
 	}
 	joiner.Join(w.now, 1)
-	joiner.Expect(w.now, Outlook{Unproven: []uint64{7}})
+	joiner.Expect(w.now, Outlook{Unproven: []protocol.Result{{Size: 8}}})
 	if w.pass(2 * stallAfter); !joiner.Target(w.now).Whole || joiner.Target(w.now).Proved {
 		t.Errorf("its target is %+v", joiner.Target(w.now).Offer)
 	}
 	joiner.tamper = nil
 	w.run(lostAfter, func() bool { return joiner.Target(w.now).Proved })
+}
+
+func TestAHoleIsDeniedOnlyBelowTheCheckpointThatTheNodeGoesOnFrom(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	w.pass(time.Second)
+	n := w.nodes[0]
+	last, err := w.current.archive.At(100)
+	check(t, err)
+	check(t, n.archive.Import(last))
+	n.Passed(40)
+	for position, want := range map[uint64]refusal{
+		39:  {code: protocol.CodeNotHeld, lacks: span{To: 40}},
+		40:  {code: protocol.CodeBehind, lacks: span{To: 100}},
+		101: {code: protocol.CodeBehind, lacks: span{From: 101, To: math.MaxUint64}},
+	} {
+		if got := n.server.entries(&getEntries{span: span{From: position, To: position + 1}}).(*refusal); *got != want {
+			t.Errorf("position %d gets %+v", position, got)
+		}
+	}
 }

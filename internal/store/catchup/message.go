@@ -102,7 +102,8 @@ func weigh(pages ...*protocol.Proven) (bytes int) {
 }
 
 // refusal answers a request that was not served. Unless the peer is just busy,
-// it lacks the given positions or chunks.
+// it lacks the given positions or chunks. CodeNotHeld says that it has gone on without
+// them, unless they have no end, and CodeBehind that it may yet have them from its own disk.
 type refusal struct {
 	id    uint64
 	code  protocol.Code

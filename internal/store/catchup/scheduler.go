@@ -65,13 +65,12 @@ type lack struct {
 	span
 	until  time.Duration
 	pruned bool
+	passed bool // The peer has gone on without it.
 }
 
 func anyLack(lack) bool    { return true }
 func isPruned(l lack) bool { return l.pruned }
-
-// isPassed reports whether the peer's feed has gone past what it lacks.
-func isPassed(l lack) bool { return l.pruned || l.To < math.MaxUint64 }
+func isPassed(l lack) bool { return l.passed }
 
 // source is what is known of a peer.
 type source struct {
@@ -253,17 +252,21 @@ func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
 	} else if m.code == protocol.CodePruned {
 		l.until, l.pruned = now+prunedFor, true
 	}
+	l.passed = l.pruned || m.code == protocol.CodeNotHeld && l.To < math.MaxUint64
 	p.lacks = slices.DeleteFunc(p.lacks, func(old lack) bool { return old.job == l.job && l.From <= old.From && old.To <= l.To })
 	p.lacks = append(p.lacks[max(0, len(p.lacks)+1-maxLacks):], l)
 }
 
-// denied returns those of a job's units that all but f peers have lately said that they lack for good. A peer whose feed ends
-// before a unit may be a voter that has yet to archive it, so its word counts only if f+1 say that they have pruned the unit.
+// denied returns those of a job's units that are gone for good. All but f peers must lack them, but those may be voters that have
+// yet to archive them. So f+1 must also have pruned them, or 2f+1 gone on without them, which is more than liars and absentees can make.
 func (s *scheduler) denied(j job, units []span) []span {
-	allButF := len(s.order) - s.faulty
-	passed := s.lackedBy(allButF, j, units, isPassed)
-	pruned := s.lackedBy(s.faulty+1, j, units, isPruned)
-	return common([][]span{passed, s.lackedBy(allButF, j, pruned, anyLack)}, 1)
+	units = s.refusedByMost(j, units)
+	return common([][]span{s.lackedBy(s.faulty+1, j, units, isPruned), s.lackedBy(2*s.faulty+1, j, units, isPassed)}, 1)
+}
+
+// refusedByMost returns those of a job's units that all but f peers have lately refused.
+func (s *scheduler) refusedByMost(j job, units []span) []span {
+	return s.lackedBy(len(s.order)-s.faulty, j, units, anyLack)
 }
 
 // lackedBy returns those of a job's units that at least so many peers have lately refused, in a way that counts.

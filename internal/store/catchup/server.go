@@ -29,6 +29,7 @@ type server struct {
 	archive *archive.Archive
 	rate    int
 	served  atomic.Uint64
+	passed  atomic.Uint64 // See Service.Passed.
 	pace    *pace
 	current func(peer int) bool
 	decode  func([]byte) (*ledger.Checkpoint, error)
@@ -214,9 +215,13 @@ func (s *server) entries(m *getEntries) message {
 	if i := slices.IndexFunc(leftOut, asked); i >= 0 {
 		return &refusal{m.id, protocol.CodePruned, leftOut[i]}
 	}
-	lacks, holes := m.span, without(s.archive.Holes(span{To: math.MaxUint64}), leftOut)
-	if i := slices.IndexFunc(holes, asked); i >= 0 {
-		lacks = holes[i]
+	passed, holes := s.passed.Load(), without(s.archive.Holes(span{To: math.MaxUint64}), leftOut)
+	switch i := slices.IndexFunc(holes, asked); {
+	case i < 0: // the read failed, or the position has only just come
+		return &refusal{m.id, protocol.CodeBehind, m.span}
+	case m.From < passed:
+		return &refusal{m.id, protocol.CodeNotHeld, span{From: holes[i].From, To: min(holes[i].To, passed)}}
+	default:
+		return &refusal{m.id, protocol.CodeBehind, holes[i]}
 	}
-	return &refusal{m.id, protocol.CodeNotHeld, lacks}
 }

@@ -107,7 +107,7 @@ func (s *server) witness(now time.Duration, from int, m *getDigest) message {
 	for rest := m.span; rest.From < rest.To; {
 		p, err := s.archive.ReadUnits(rest)
 		if err != nil || read > maxWitnessedBytes {
-			return &refusal{m.id, protocol.CodeNotHeld, rest}
+			return &refusal{m.id, protocol.CodeBehind, rest}
 		}
 		held.add(p)
 		rest.From, read = p.End(), read+p.Bodies().Size()
