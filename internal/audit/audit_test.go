@@ -318,3 +318,19 @@ func TestExplainRefusesHalfAStory(t *testing.T) {
 		t.Errorf("a transaction that was pending at the start: %v", err)
 	}
 }
+
+// Each counts as load, which excuses a lane that is late.
+func TestADeadCallCountsOnceThoughEveryLaneListsIt(t *testing.T) {
+	const dead = 600
+	w, counted := newWorld(t), 0
+	w.run(3)
+	for nonce := range uint64(dead) {
+		body, err := protocol.SignTx(w.g.Network(), w.keys[0], nonce, w.now-protocol.Second, nil)
+		must(t, err)
+		w.list(w.judged(body, pool.Valid), 1)
+	}
+	w.rig = func(ordered *ledger.Ordered) { counted += countIgnored(ordered) }
+	if w.run(3); counted != dead {
+		t.Errorf("%d count as %d", dead, counted)
+	}
+}

@@ -35,7 +35,7 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 		return violation(breach)
 	}
 	a.narrator.note(b.Segments, a.orderer, ordered, sealed)
-	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+len(ordered.Ignored)-len(sealed.Txs)
+	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+countIgnored(ordered)-len(sealed.Txs)
 	for i, tx := range sealed.Txs {
 		origins[i] = originOf(tx)
 	}
@@ -57,6 +57,15 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	a.report.count(b, sealed)
 	a.progress(b.Block.Height, sealed.Result.Size)
 	return nil
+}
+
+// countIgnored counts each copy once, however many lanes list it.
+func countIgnored(ordered *ledger.Ordered) int {
+	refs := map[protocol.Ref]struct{}{}
+	for _, tx := range ordered.Ignored {
+		refs[tx.Ref] = struct{}{}
+	}
+	return len(refs)
 }
 
 // note queues an update to conduct. With an explainer it runs the update at
