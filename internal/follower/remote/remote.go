@@ -18,19 +18,20 @@ import (
 	"tidewater/protocol"
 )
 
-// copyTime bounds the download of one copy of reports.
-const copyTime = time.Minute
+// The download of one copy of reports may take from leastCopyTime to copyTime: see patience.
+const leastCopyTime, copyTime = copyTime / 32, time.Minute
 
 var errNoNode = errors.New("no other node has a door")
 
 // Nodes is safe for concurrent use.
 type Nodes struct {
-	genesis *protocol.Genesis
-	urls    func() []string
-	web     http.Client
-	brief   http.Client // keeps its connections, for frequent short answers
-	turn    atomic.Uint64
-	hung    sync.Map // by URL: whether its last download ran out of time
+	genesis  *protocol.Genesis
+	urls     func() []string
+	web      http.Client
+	brief    http.Client // keeps its connections, for frequent short answers
+	turn     atomic.Uint64
+	hung     sync.Map // by URL: whether its last download ran out of time
+	patience patience
 }
 
 // New connects to nobody. It calls urls for each fetch, since the committee may change.
@@ -64,14 +65,35 @@ func (n *Nodes) Follow(ctx context.Context, from uint64, take func(*protocol.Pro
 // Reports gives take one node's copy of the blocks in [from, to] after another, until it stores something.
 // It offers a copy that lacks checkpoints only if none has a better one: see history.Importer for strict.
 func (n *Nodes) Reports(ctx context.Context, from, to uint64, take func(source io.Reader, strict bool) (bool, error)) (stored bool, err error) {
-	urls, err := n.inTurn(), errNoNode
-	for try, tries := 0, len(urls); try < tries && !stored; try++ {
-		node := urls[try%len(urls)]
+	ask := func(node string, limit time.Duration, strict bool) (late bool) {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
 		url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(node, "/"), from, to)
-		stored, err = download(ctx, &n.web, url, func(source io.Reader) (bool, error) { return take(source, try < len(urls)) })
-		n.hung.Store(node, errors.Is(err, context.DeadlineExceeded))
-		if errors.Is(err, history.ErrSparse) {
+		stored, err = download(ctx, &n.web, url, func(source io.Reader) (bool, error) { return take(source, strict) })
+		late = err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+		n.hung.Store(node, late)
+		return late
+	}
+	urls, err := n.inTurn(), errNoNode
+	var slow []string
+	for try, tries := 0, len(urls); try < tries && !stored; try++ {
+		node, began := urls[try%len(urls)], time.Now()
+		switch late := ask(node, n.patience.limit(), try < len(urls)) && ctx.Err() == nil; {
+		case late && n.patience.noteLate(node, min(n.genesis.F()+1, len(urls))):
+			try, tries, slow = -1, len(urls), nil
+		case late:
+			slow = append(slow, node)
+		case errors.Is(err, history.ErrSparse):
 			tries = 2 * len(urls)
+		case stored && err == nil:
+			n.patience.noteWhole(time.Since(began))
+		}
+	}
+	for _, node := range slow { // it may be the only one that has them
+		if began := time.Now(); !stored && n.patience.mayInsist(node) {
+			if ask(node, copyTime, false); !stored {
+				n.patience.noteVain(node, time.Since(began))
+			}
 		}
 	}
 	return stored, err
