@@ -4,17 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/seam"
 	"tidewater/protocol"
 )
-
-// maxWaymarks bounds the waymarks, which take under 16 kB each.
-const maxWaymarks = 256
 
 const noPath = "retired keys signed its certificate, and it shows no path to their epoch's end"
 
@@ -31,46 +27,22 @@ func asPruned(err error) error {
 	return err
 }
 
-// waymarks are the receipts that have led old certificates to their seams. Near certificates share most.
-type waymarks struct {
-	mu       sync.Mutex
-	receipts map[uint64]*protocol.Receipt
-}
-
-func (w *waymarks) at(position uint64) *protocol.Receipt {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.receipts[position]
-}
-
-func (w *waymarks) keep(receipts []*protocol.Receipt) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.receipts == nil || len(w.receipts)+len(receipts) > maxWaymarks {
-		w.receipts = map[uint64]*protocol.Receipt{}
-	}
-	for _, receipt := range receipts {
-		w.receipts[receipt.Entry.Position] = receipt
-	}
-}
-
 // anchor has l's node show that a verified certificate is in the true history, if retired keys could have forged it.
 func (l *link) anchor(ctx context.Context, certificate *protocol.Certificate) error {
-	return l.anchorWithin(ctx, certificate, lookupTimeout)
+	if prefix, doubted := certificate.Doubted(l.client.genesis); doubted {
+		return l.anchorWithin(ctx, prefix, lookupTimeout)
+	}
+	return nil
 }
 
-func (l *link) anchorWithin(ctx context.Context, certificate *protocol.Certificate, limit time.Duration) error {
-	prefix, doubted := certificate.Doubted(l.client.genesis)
-	if !doubted {
-		return nil
-	}
+func (l *link) anchorWithin(ctx context.Context, prefix protocol.Prefix, limit time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, errLatePath)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	positions := prefix.Positions()
 	receipts := make([]*protocol.Receipt, len(positions))
 	for i, position := range positions {
-		if receipts[i] = l.client.waymarks.at(position); receipts[i] == nil {
+		if receipts[i] = l.client.waymarks.At(position); receipts[i] == nil {
 			group.Go(func() error {
 				var found protocol.Found
 				err := l.get(ctx, fmt.Sprint("/v1/positions/", position), &found)
@@ -91,27 +63,14 @@ func (l *link) anchorWithin(ctx context.Context, certificate *protocol.Certifica
 	if err := prefix.Verify(receipts); err != nil {
 		return forgeryError{err}
 	}
-	l.client.waymarks.keep(receipts)
+	l.client.waymarks.Keep(receipts...)
 	return nil
 }
 
-// anchorPages is anchor for verified pages in a row. Each vouches for the certificates that end in it, so that a replay asks
-// the node about only the last of them.
+// anchorPages is anchor for verified pages in a row.
 func (l *link) anchorPages(ctx context.Context, pages []*protocol.Proven, limit time.Duration) error {
-	spans := make([]*protocol.Span, len(pages))
-	var hashing sync.WaitGroup
-	for i := 1; i < len(pages); i++ {
-		hashing.Go(func() { spans[i], _ = pages[i].Span() }) // a page with no entries has none
-	}
-	hashing.Wait()
-	for i, page := range slices.Backward(pages) {
-		result := &page.Certificate.Result
-		if slices.ContainsFunc(spans[i+1:], func(later *protocol.Span) bool {
-			return later != nil && later.Start() <= result.Size && result.Size <= later.End() && later.EdgeAt(result.Size).Root() == result.Root
-		}) {
-			continue
-		}
-		if err := l.anchorWithin(ctx, page.Certificate, limit); err != nil {
+	for _, prefix := range seam.Doubts(l.client.genesis, pages) {
+		if err := l.anchorWithin(ctx, prefix, limit); err != nil {
 			return err
 		}
 	}

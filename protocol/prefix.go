@@ -14,21 +14,30 @@ var errPrefix = errors.New("retired keys signed it, and its tree does not begin 
 // Prefix is a certificate's claim that the tree of Result begins that of Seam.
 type Prefix struct{ Result, Seam *Result }
 
-// Doubted returns what a verified certificate has yet to prove, if so many of its votes are by retired keys that
-// they and f faulty operators could have forged it.
+// Doubted returns what a certificate has yet to prove besides its votes, if it is Forgeable.
 func (c *Certificate) Doubted(g *Genesis) (_ Prefix, doubted bool) {
 	next, err := g.At(TermOfView(c.View) + 1)
 	if err != nil {
 		return Prefix{}, false
 	}
+	seam := &next.Seam().Result
+	return Prefix{&c.Result, seam}, 0 < c.Result.Size && c.Result.Size < seam.Size && c.Forgeable(g)
+}
+
+// Forgeable reports whether so many of its votes are by retired keys that they and f faulty operators could have
+// forged it. A seam's result is proved by its handover.
+func (c *Certificate) Forgeable(g *Genesis) bool {
+	next, err := g.At(TermOfView(c.View) + 1)
+	if err != nil || c.Result == next.Seam().Result {
+		return false
+	}
 	faulty := g.F()
 	for _, vote := range c.Votes {
-		if g.retired(vote.Operator, next.Epoch-1) {
+		if vote.Operator < g.N() && g.retired(vote.Operator, next.Epoch-1) {
 			faulty++
 		}
 	}
-	seam := &next.Seam().Result
-	return Prefix{&c.Result, seam}, faulty >= 2*g.Quorum()-g.N() && 0 < c.Result.Size && c.Result.Size < seam.Size
+	return faulty >= 2*g.Quorum()-g.N()
 }
 
 // peakEnd returns where the peak that holds the last position of p.Result ends, in a tree of at least that size.
@@ -45,29 +54,41 @@ func (p Prefix) Positions() (positions []uint64) {
 	return positions
 }
 
+// Step takes the receipt of the first of Positions. If that leads to the root of p.Seam, it puts the smaller tree that this proves in its place.
+func (p *Prefix) Step(receipt *Receipt) error {
+	position := p.Seam.Size - 1
+	if receipt == nil || receipt.Entry.Position != position {
+		return fmt.Errorf("the receipt of position %d is missing", position)
+	}
+	proven, err := receipt.Proven()
+	if err != nil {
+		return err
+	}
+	before, err := proven.Before()
+	if err != nil {
+		return err
+	}
+	after := before
+	if after.Append(receipt.Entry.Leaf()); after.Root() != p.Seam.Root {
+		return fmt.Errorf("the receipt of position %d does not lead to the root with which its epoch ended", position)
+	}
+	end := p.peakEnd(position)
+	p.Seam = &Result{Size: end, Root: Edge{end, before.peaks[:bits.OnesCount64(end)]}.Root()}
+	return nil
+}
+
 // Verify takes a receipt for each of Positions. Their certificates need not be true.
 func (p Prefix) Verify(receipts []*Receipt) error {
-	positions, root := p.Positions(), p.Seam.Root
-	for i, position := range positions {
-		if i >= len(receipts) || receipts[i] == nil || receipts[i].Entry.Position != position {
-			return fmt.Errorf("the receipt of position %d is missing", position)
+	for i := range p.Positions() {
+		var receipt *Receipt
+		if i < len(receipts) {
+			receipt = receipts[i]
 		}
-		proven, err := receipts[i].Proven()
-		if err != nil {
+		if err := p.Step(receipt); err != nil {
 			return err
 		}
-		before, err := proven.Before()
-		if err != nil {
-			return err
-		}
-		after := before
-		if after.Append(receipts[i].Entry.Leaf()); after.Root() != root {
-			return fmt.Errorf("the receipt of position %d does not lead to the root with which its epoch ended", position)
-		}
-		end := p.peakEnd(position)
-		root = Edge{end, before.peaks[:bits.OnesCount64(end)]}.Root()
 	}
-	if root != p.Result.Root {
+	if p.Seam.Root != p.Result.Root {
 		return errPrefix
 	}
 	return nil

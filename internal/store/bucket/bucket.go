@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewater/internal/seam"
 	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
@@ -79,6 +80,8 @@ type Bucket struct {
 	writers    *writers
 	index      *index
 	chunks     *chunks
+	waymarks   seam.Waymarks
+	upstream   atomic.Pointer[Upstream] // Nil until Run.
 
 	uploading sync.Mutex // Lets one volume be written at a time.
 	saving    sync.Mutex // Orders the writers of entrusted's file, and guards loaded.
@@ -145,6 +148,7 @@ func (b *Bucket) Run(ctx context.Context, node Node) {
 	if b == nil {
 		return
 	}
+	b.upstream.Store(&node.Upstream)
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { wait.Every(ctx, chunksIdle, b.chunks.forgetIfIdle) })

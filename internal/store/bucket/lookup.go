@@ -30,8 +30,10 @@ func (b *Bucket) Lookup(ctx context.Context, id protocol.ID) (found *protocol.Pr
 			continue
 		}
 		err := b.try(ctx, []volume{v}, smallChunk, func(_ volume, opened *catchup.Volume) (err error) {
-			found, err = opened.Lookup(id)
-			return err
+			if found, err = opened.Lookup(id); err != nil {
+				return err
+			}
+			return b.anchor(ctx, found)
 		})
 		switch {
 		case err == nil:

@@ -98,9 +98,15 @@ func (b *Bucket) Read(ctx context.Context, r archive.Range, maxBytes int, asStor
 		} else {
 			page, err = opened.Read(below(r, v.positions.To), maxBytes, true)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return b.anchor(ctx, page)
 	})
-	return page, err
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
 }
 
 // Walk visits a first part of the blocks in [from, to], with no gap: at least one, unless it fails.

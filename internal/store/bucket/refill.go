@@ -27,7 +27,7 @@ func (b *Bucket) Refill(ctx context.Context, turns *spare.Turns) error {
 		fill := func(share archive.Range) error {
 			return turns.Do(ctx, 0, func() error {
 				for _, lacking := range b.feed.Holes(share) {
-					if err := readPages(opened, lacking, b.feed.ImportVerified); err != nil {
+					if err := b.readPages(ctx, opened, lacking, b.feed.ImportVerified); err != nil {
 						return err
 					}
 				}
@@ -113,7 +113,7 @@ func (b *Bucket) fillHoles(ctx context.Context, by axis, missing func() []archiv
 func (b *Bucket) Follow(ctx context.Context, from uint64, take func(*protocol.Proven) error) error {
 	return b.tryHolding(ctx, byPosition, from, largeChunk, func(v volume, opened *catchup.Volume) error {
 		read := func(share archive.Range) (pages result[[]*protocol.Proven]) {
-			pages.err = readPages(opened, share, func(page *protocol.Proven) error {
+			pages.err = b.readPages(ctx, opened, share, func(page *protocol.Proven) error {
 				pages.value = append(pages.value, page)
 				return nil
 			})
@@ -146,15 +146,28 @@ func (v volume) shares(r archive.Range) iter.Seq[archive.Range] {
 }
 
 // readPages verifies some positions of a volume, and gives them to take in order.
-func readPages(opened *catchup.Volume, r archive.Range, take func(*protocol.Proven) error) error {
+func (b *Bucket) readPages(ctx context.Context, opened *catchup.Volume, r archive.Range, take func(*protocol.Proven) error) error {
 	for !empty(r) {
-		page, err := opened.ReadAsStored(r, archive.FeedBytes)
-		if err != nil {
-			return err
-		} else if err := take(page); err != nil {
-			return refuse(err)
+		var pages []*protocol.Proven
+		var failure error
+		for bytes := 0; !empty(r) && bytes < shareBytes; {
+			var page *protocol.Proven
+			if page, failure = opened.ReadAsStored(r, archive.FeedBytes); failure != nil {
+				break
+			}
+			pages, bytes, r.From = append(pages, page), bytes+len(page.Entries)*protocol.EntrySize+page.Bodies().Size(), page.End()
 		}
-		r.From = page.End()
+		if err := b.anchor(ctx, pages...); err != nil {
+			return err
+		}
+		for _, page := range pages {
+			if err := take(page); err != nil {
+				return refuse(err)
+			}
+		}
+		if failure != nil {
+			return failure
+		}
 	}
 	return nil
 }

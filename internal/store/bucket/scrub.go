@@ -117,6 +117,6 @@ func (b *Bucket) verify(ctx context.Context, v volume) error {
 	}
 	b.chunks.forget(b.index.nameOf(v))
 	return b.try(ctx, []volume{v}, largeChunk, func(v volume, opened *catchup.Volume) error {
-		return errors.Join(checkBlocks(v, opened), readPages(opened, v.positions, func(*protocol.Proven) error { return nil }))
+		return errors.Join(checkBlocks(v, opened), b.readPages(ctx, opened, v.positions, func(*protocol.Proven) error { return nil }))
 	})
 }

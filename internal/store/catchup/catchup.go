@@ -95,6 +95,7 @@ type Service struct {
 	mu        sync.Mutex
 	scheduler *scheduler
 	backfill  *backfill
+	anchors   *anchors
 	join      *join // Nil unless joining.
 	status    Status
 }
@@ -110,7 +111,7 @@ func New(config Config) *Service {
 		config.Current = func(int) bool { return true }
 	}
 	p := new(pace)
-	return &Service{config: config, pace: p, server: newServer(config, p), scheduler: newScheduler(config), backfill: newBackfill(config, p)}
+	return &Service{config: config, pace: p, server: newServer(config, p), scheduler: newScheduler(config), backfill: newBackfill(config, p), anchors: newAnchors(config)}
 }
 
 // Offer makes a checkpoint available to peers, whenever the archive holds all of its window. The certificate
@@ -223,6 +224,7 @@ func (s *Service) Tick(now time.Duration) {
 	for _, h := range overdue {
 		s.conclude(h)
 	}
+	s.settleDoubts(now)
 }
 
 // Connected says that a peer's connection is new, so earlier requests are lost.
@@ -230,6 +232,7 @@ func (s *Service) Connected(peer int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.scheduler.reconnect(peer)
+	s.anchors.scheduler.reconnect(peer)
 }
 
 // Status reports progress.
@@ -271,6 +274,7 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 	case *refusal:
 		s.mu.Lock()
 		s.scheduler.refused(now, from, m)
+		s.anchors.scheduler.refused(now, from, m)
 		s.mu.Unlock()
 		s.testify(now, from, m.id, nil)
 	case *digest:
@@ -324,12 +328,18 @@ func (s *Service) handled(now time.Duration, from int, err error) error {
 	defer s.mu.Unlock()
 	// An honest answer may outrun the handover that it needs.
 	if err != nil && !errors.Is(err, protocol.ErrUnknownCommittee) {
-		s.status.BadAnswers++
-		s.scheduler.ban(now, from)
+		s.ban(now, from)
 		err = fmt.Errorf("catch-up message from operator %d: %w", from, err)
 	}
 	s.advance(now)
 	return err
+}
+
+// ban needs the lock.
+func (s *Service) ban(now time.Duration, peer int) {
+	s.status.BadAnswers++
+	s.scheduler.ban(now, peer)
+	s.anchors.scheduler.ban(now, peer)
 }
 
 func (s *Service) handleOffers(from int, m *offers) error {
@@ -356,28 +366,48 @@ var errWrongAnswer = errors.New("the answer does not match the request")
 // costs nothing: it may be for a request made before a restart.
 func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message, size int) error {
 	s.mu.Lock()
+	if r := s.anchors.scheduler.arrive(now, from, id); r != nil {
+		s.mu.Unlock()
+		return s.handleWaymark(now, from, r, m, size)
+	}
 	r := s.scheduler.arrive(now, from, id)
 	old := r != nil && r.job == job(s.backfill)
 	if old {
 		s.backfill.unchecked++
 	}
 	s.mu.Unlock()
-	take := func() error {
-		checked, end, err := s.check(from, r, m)
+	_, bundled := m.(*bundlePages)
+	finish := func(m message, err error) error {
+		var end uint64
+		switch {
+		case err != nil:
+		case bundled:
+			end, err = s.takeBundles(from, r.span, m.(*entries))
+		default:
+			end, err = r.job.check(r.span, m)
+		}
 		now := s.since(now)
 		s.mu.Lock()
 		if old {
 			s.backfill.unchecked--
 		}
-		if err == nil {
+		if r.arrived = err == nil; r.arrived { // Otherwise it is as good as lost.
 			s.status.FetchedBytes += uint64(size)
-			r.job.accept(now, checked)
+			r.job.accept(now, m)
 			s.scheduler.answered(now, from, r, end, size)
-		} else {
-			r.arrived = false // It is as good as lost.
+		} else if unproved, ok := errors.AsType[unproved](err); ok {
+			s.scheduler.refused(now, from, &refusal{r.id, protocol.Code(unproved), r.span})
+			err = nil
 		}
 		s.mu.Unlock()
 		return s.handled(now, from, err)
+	}
+	take := func() error {
+		m, err := s.unpack(r, m)
+		if pages, ok := m.(*entries); ok && err == nil && s.await(now, from, pages, func(verdict error) error { return finish(m, verdict) }) {
+			return nil
+		}
+		return finish(m, err)
 	}
 	switch {
 	case r == nil:
@@ -388,18 +418,16 @@ func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message
 	return take()
 }
 
-func (s *Service) check(from int, r *request, m message) (checked message, end uint64, err error) {
+// unpack turns the short forms of entries into the full one.
+func (s *Service) unpack(r *request, m message) (message, error) {
 	switch answer := m.(type) {
 	case *bundlePages:
 		if r.job != job(s.backfill) {
-			return nil, 0, errWrongAnswer
+			return nil, errWrongAnswer
 		}
-		return s.takeBundles(from, r.span, answer)
+		return answer.unpack(s.config.Genesis.Network())
 	case *abridged:
-		if m, err = answer.expand(r.span); err != nil {
-			return nil, 0, err
-		}
+		return answer.expand(r.span)
 	}
-	end, err = r.job.check(r.span, m)
-	return m, end, err
+	return m, nil
 }

@@ -261,7 +261,7 @@ func (j *join) best(now time.Duration, s *scheduler) (best *offer, support int) 
 		rank := []int64{0, -int64(j.peers[peer].failures), int64(o.height()), int64(makers[o.claim])}
 		if makers[o.claim] > j.config.Genesis.F() {
 			rank[0], rank[1] = 1, 0
-		} else if o.length > maxDoubtfulBytes {
+		} else if o.length > maxDoubtfulBytes || o.certificate.Forgeable(j.config.Genesis) {
 			return
 		}
 		if slices.Compare(rank, bestRank) > 0 {

@@ -149,20 +149,16 @@ type witness struct {
 }
 
 // takeBundles is backfill's check of an answer that has bundles. It may leave the pages to a hearing.
-func (s *Service) takeBundles(from int, asked span, packed *bundlePages) (checked message, end uint64, err error) {
-	m, err := packed.unpack(s.config.Genesis.Network())
-	if err == nil {
-		_, err = entriesOf(asked, m)
-	}
-	if err != nil {
-		return nil, 0, err
+func (s *Service) takeBundles(from int, asked span, m *entries) (end uint64, err error) {
+	if _, err := entriesOf(asked, m); err != nil {
+		return 0, err
 	}
 	h := &hearing{span: m.span(), source: from}
 	var offered signatures
 	for _, p := range m.pages {
 		proved, err := s.config.Archive.Prove(p)
 		if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
 		h.pages = append(h.pages, proved)
 		offered.add(p)
@@ -170,7 +166,7 @@ func (s *Service) takeBundles(from int, asked span, packed *bundlePages) (checke
 	if h.sum = offered.sum(); offered.count < leastWitnessed || !s.summon(h) {
 		err = h.keep(false)
 	}
-	return m, h.To, err
+	return h.To, err
 }
 
 // summon asks the f quickest peers to witness an answer, and reports whether there were so many.
