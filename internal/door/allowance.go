@@ -20,7 +20,11 @@ type allowance struct {
 	// lift the limit on a flood. The door then keeps it, and notes that it has outlived its grant.
 	exceeded atomic.Int64
 	outlived atomic.Bool
-	meter    *admit.Meter // belongs to the stream's loop, and is nil while there is no limit
+	// The rest belongs to the stream's loop.
+	meter *admit.Meter // nil while there is no limit
+	// applied is the rate that the last frame was held to. It outlasts its grant until keptUntil, unless that is zero.
+	applied   float32
+	keptUntil time.Duration
 }
 
 // granted has the streams in the desk's last list of grants.
@@ -79,7 +83,7 @@ func (s *Stream) withinAllowance(f *frame, submit protocol.PackedSubmit) bool {
 
 func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 	a := &s.allowance
-	rate := math.Float32frombits(a.rate.Load())
+	rate := s.rateAsSent(f.read)
 	switch {
 	case a.outlived.Load() && !s.exceeds(f.read):
 		s.tell(letter{grant: &deskapi.Grant{}})
@@ -98,6 +102,23 @@ func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 		return a.meter.TakeBundle(f.read, rate, submit.Bundle.Header(), f.name(submit))
 	}
 	return a.meter.Take(f.read, rate, weightOf(f, submit), func() float64 { return s.lot(f, submit) })
+}
+
+// rateAsSent returns the allowance to hold a frame to. What a late door has left in a socket was sent before the client could hear
+// of a cut, and prompt doors have admitted it. So the cut waits until that has been read.
+func (s *Stream) rateAsSent(read time.Duration) float32 {
+	a := &s.allowance
+	rate := math.Float32frombits(a.rate.Load())
+	switch cut := rate != 0 && (a.applied == 0 || rate < a.applied); {
+	case !cut || s.conn.Behind() == 0 || a.limit.Load() != 0 || !s.session.state.Load().trails:
+	case a.keptUntil == 0 && s.session.door.batches.wait(s, read) > deskapi.MaxTrail:
+		a.keptUntil = read + deskapi.MaxHold
+		return a.applied
+	case read < a.keptUntil:
+		return a.applied
+	}
+	a.applied, a.keptUntil = rate, 0
+	return rate
 }
 
 func weightOf(f *frame, submit protocol.PackedSubmit) float32 {

@@ -110,14 +110,17 @@ func (b *batches) wait(s *Stream, now time.Duration) time.Duration {
 // A wait counts only if the queued work explains it, because after a stall the
 // door soon catches up. It counts less for streams with little in hand, so
 // those are refused last. A trickle is never refused, however slow the machine:
-// that would save no work, and would let later calls pass.
+// that would save no work, and would let later calls pass. Nor would it save any to refuse what other operators admit.
 func (b *batches) keeps(s *Stream, now time.Duration) float64 {
 	q := &b.classes[b.classify(s)]
 	work := time.Duration(q.weight.Load() * q.cost.Load())
 	if b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
 		work = 0
 	}
-	if work > maxWork {
+	switch peersAdmit := s.session.state.Load().trails; {
+	case peersAdmit && work <= maxNeededWork:
+		return 1
+	case work > maxWork:
 		return 0
 	}
 	wait := min(b.wait(s, now), work)
@@ -374,5 +377,7 @@ func (q *queue) noteCost(took time.Duration, count int, limits Limits) {
 		cost = old + (min(cost, 2*old)-old)/4 // a stall says little of the next batch
 	}
 	q.cost.Store(cost)
-	q.inHand.Store(min(max(int64(inHandTime)/max(cost, 1), limits.InHand/16, 1), q.mostInHand))
+	// As the queue nears maxWork the heaviest streams are read less, so that none need be refused.
+	room := min(float64(maxWork-time.Duration(q.weight.Load()*cost))/float64(maxWork-lateAll), 1)
+	q.inHand.Store(min(max(int64(room*float64(inHandTime))/max(cost, 1), limits.InHand/16, 1), q.mostInHand))
 }

@@ -54,7 +54,8 @@ const (
 	maxWeight  = 1 << 19
 	inHandTime = 15 * time.Millisecond
 	// All frames are refused while checking what is in hand would take maxWork, so that the lane's patience covers it.
-	maxWork = deskapi.MaxHold / 2
+	// For those that the operator would have to fetch, that is maxNeededWork.
+	maxWork, maxNeededWork = deskapi.MaxHold / 2, deskapi.MaxHold * 3 / 4
 	// A heavy stream's frames are thinned out from a wait of lateFrom, and at lateAll only leastKept is left.
 	lateFrom  = maxWork * 2 / 5
 	lateAll   = maxWork * 3 / 5

@@ -19,7 +19,7 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 	switch {
 	case len(message) > 0 && class == peer.Lane && (message[0] == replica.TagIssuers || message[0] == replica.TagPass || message[0] == replica.TagWantPass):
 		err = n.passes.hear(from, message)
-	case len(message) > 0 && message[0] >= mutual.FirstOptional && message[0] != replica.TagLease && message[0] != replica.TagRelay && message[0] != replica.TagWish: // of a later release
+	case len(message) > 0 && message[0] >= mutual.FirstOptional && replica.ClassOf(message[0]) != peer.Urgent: // of a later release
 	case len(message) == 0 || replica.ClassOf(message[0]) != class:
 		err = fmt.Errorf("a message does not belong on the %v link", class)
 	case message[0] == replica.TagClock:

@@ -23,6 +23,7 @@ type exchange struct {
 	inbox    inbox
 	wants    wants
 	detour   detour
+	doors    doors
 	carriers [protocol.MaxOperators]carrier // by lane
 	served   [protocol.MaxOperators]budget.Meter
 	outlets  [protocol.MaxOperators]outlet

@@ -40,6 +40,9 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 			event = xc.checkSupply(from, drafts, bytes)
 		}
 		xc.confirm(from, bytes)
+	case TagDoors:
+		late := in.Uint8() == 1
+		event = func() { xc.doors.late[from] = late }
 	case tagConfirm:
 		event = func() { xc.confirmed(from) }
 	case tagUnclear:

@@ -37,6 +37,7 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 	}
 	if xc.lanes.Note(&p.Header); from == p.Lane {
 		xc.noteRead(from, p.Frontier)
+		xc.doors.units[from] += float64(p.Txs)
 	}
 	in := &xc.inbox.senders[from]
 	wanted := xc.lanes.Wanted(&p.Header, p.Hash)

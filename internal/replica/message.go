@@ -32,12 +32,13 @@ const (
 	TagIssuers   = 140 // these three are the node's own as well
 	TagPass      = 141
 	TagWantPass  = 142 // 0.7.0 ignores it
+	TagDoors     = 150 // whether they are late; 0.7.0 ignores it
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
 func ClassOf(tag byte) peer.Class {
 	switch tag {
-	case TagClock, TagConsensus, TagLease, TagRelay, TagLevel, TagWish, tagHandover, tagTerm:
+	case TagClock, TagConsensus, TagLease, TagRelay, TagLevel, TagWish, TagDoors, tagHandover, tagTerm:
 		return peer.Urgent
 	case tagCatchup, TagReports:
 		return peer.Bulk

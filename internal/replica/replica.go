@@ -133,6 +133,9 @@ type Moment struct {
 	lane.Time
 	// Trail is how far a slow door holds Clock behind the true time.
 	Trail protocol.Stamp
+	// DoorWait is how long frames have lately waited, in the doors' sockets too. Checked counts the units that they have handed over.
+	DoorWait time.Duration
+	Checked  uint64
 	// InStep says that Clock agrees with the peers', and will never fall again.
 	InStep bool
 	// OpenFor is how long the doors have taken cancels without a break.
@@ -214,6 +217,7 @@ func (r *Replica) Tick() {
 	r.exchange.chaseWaiting()
 	r.listing.chaseRelays()
 	r.exchange.ask()
+	r.exchange.compareDoors()
 	r.exchange.supplyAll()
 	if !r.noteClogged() {
 		r.exchange.chaseSegments()
@@ -242,6 +246,7 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 		case peer.Urgent:
 			r.sendHandover(operator, r.seat.committee.Term())
 			r.machine.Connected(operator)
+			r.exchange.reconnectDoors(operator)
 		case peer.Bulk:
 			r.Env.Go(Find, func() Event { r.Catchup().Connected(operator); return nil })
 		case peer.Lane:

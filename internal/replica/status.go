@@ -32,7 +32,11 @@ type Counts struct {
 }
 
 // Counts returns the counts of Status.
-func (r *Replica) Counts() Counts { return r.counts }
+func (r *Replica) Counts() Counts {
+	counts := r.counts
+	counts.Checked, counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
+	return counts
+}
 
 // Status is a snapshot for monitoring and for the door.
 type Status struct {
@@ -41,6 +45,8 @@ type Status struct {
 	Behind string
 	// NeedlessUntil is the time until which a join has no use for clients' frames, or zero.
 	NeedlessUntil protocol.Stamp
+	// PeersAdmit says that other operators are likely to admit whatever this one's doors would refuse for being late.
+	PeersAdmit bool
 	// Result is that of the last block published.
 	Result protocol.Result
 	Excuse Excuse
@@ -68,11 +74,11 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), State: r.state, NeedlessUntil: r.execution.needlessUntil(),
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(), Crossover: r.execution.storedCrossover(),
-		Counts: r.counts, Lags: r.legs.Lags, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+		Counts: r.Counts(), Lags: r.legs.Lags, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
 	s.Bundles, s.Horizon = own.bundles, r.execution.storedHorizon()
+	s.PeersAdmit = r.exchange.peersAdmit()
 	s.Notary, s.Window = r.notary(), own.window
-	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)
 	}

@@ -67,7 +67,7 @@ func (p *process) check() {
 			took = p.upTo(2 * deskapi.MaxTrail)
 		}
 		p.after(took, func() {
-			p.work(checker, costOfCheck*time.Duration(own.Len()), func() {
+			p.work(checker, p.processor.costOfChecks(own.Len()), func() {
 				p.door.Finish(own)
 				p.check()
 			})

@@ -132,7 +132,8 @@ func (p *process) pass() {
 	p.events, p.intake.Arrivals, p.passDue = nil, nil, false
 	p.passWait = p.now - p.passAsked
 	before := p.replica.Counts()
-	now := replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor(), CalmFor: p.desk.CalmFor()}
+	now := replica.Moment{DoorWait: p.desk.DoorWait(), Checked: p.desk.Checked(),
+		Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor(), CalmFor: p.desk.CalmFor()}
 	now.TimelyFor, now.RoomFor = p.desk.TimelyFor(), p.desk.RoomFor()
 	p.replica.Pass(now, arrivals, events)
 	p.setTimer(now)

@@ -51,6 +51,13 @@ type processor struct {
 	used    time.Duration
 	looked  struct{ at, used time.Duration } // by share
 	rivals  int                              // other programs, which each take as much of the core
+	// dearChecks is how many times more a signature costs here, as on a processor without vector units.
+	dearChecks int
+	checked    uint64 // the replica's count, as of the last pass
+}
+
+func (c *processor) costOfChecks(count int) time.Duration {
+	return costOfCheck * time.Duration(count*(1+c.dearChecks))
 }
 
 type job struct {
@@ -123,14 +130,22 @@ func (p *process) nextJob() {
 	})
 }
 
+// costOfFetched returns what the checks of peers' bodies have cost since the last pass, beyond the costOfRun of their wants.
+func (p *process) costOfFetched(checked uint64) time.Duration {
+	c := &p.processor
+	count := int(checked - c.checked)
+	c.checked = checked
+	return costOfCheck * time.Duration(count*c.dearChecks)
+}
+
 // costOfPass returns what the voter spent on some arrivals, and on getting from one count to the other.
-func (w *world) costOfPass(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
+func (p *process) costOfPass(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
 	relay := costOfRelay
-	if w.dearWork {
+	if p.dearWork {
 		relay *= 4
 	}
 	cost := costOfRun*time.Duration(after.Wanted-before.Wanted) + relay*time.Duration(after.Relayed-before.Relayed) +
-		costOfCheck*time.Duration(after.Checked-before.Checked)
+		p.costOfFetched(after.Checked)
 	for i := range arrivals {
 		cost += costOfRun + costOfListing*time.Duration(arrivals[i].Len())
 	}

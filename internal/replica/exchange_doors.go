@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/net/peer"
+	"tidewater/protocol"
+)
+
+// Whatever one honest door admits, every operator must check and list. So a door that is late alone saves nothing by refusing:
+// its operator then fetches the same calls, at several times the cost. To refuse helps only if the other doors are late too, or
+// if the load comes to this door alone. This file tells those cases apart. See journal/late-alone.md.
+
+const (
+	// Doors are late from a wait of doorsLate, until it is under half of that.
+	doorsLate = 100 * time.Millisecond
+	// Loads are compared over about loadSpan, which is long against the time by which a door can be late.
+	loadSpan = 2 * time.Second
+	// Doors have a load of their own if they check over ownLoad times what prompt lanes list. Retries and refusals explain less.
+	ownLoad = 2
+)
+
+// doors compares this operator's doors with its peers'.
+type doors struct {
+	late  [protocol.MaxOperators]bool    // as each last said. Release 0.7.0 never does.
+	units [protocol.MaxOperators]float64 // that each peer has listed of late, and that the own doors have checked
+	// checked is Moment.Checked, as of at.
+	checked uint64
+	at      time.Duration
+	// shared says that f+1 prompt peers have the same load.
+	shared bool
+	// needed says that too few other lanes are growing for a block to do without the own one.
+	needed bool
+}
+
+// compareDoors is called at each tick.
+func (xc *exchange) compareDoors() {
+	d := &xc.doors
+	limit := doorsLate
+	if d.late[xc.Self] {
+		limit /= 2
+	}
+	if late := max(xc.now.DoorWait, xc.now.Trail.Duration()) > limit; late != d.late[xc.Self] {
+		d.late[xc.Self] = late
+		xc.tellDoors(Everyone)
+	}
+	d.units[xc.Self] += float64(xc.now.Checked - d.checked)
+	left := math.Exp(-float64(xc.now.Since-d.at) / float64(loadSpan))
+	d.checked, d.at = xc.now.Checked, xc.now.Since
+
+	var room [protocol.MaxOperators]float64
+	prompt, speaking := room[:xc.Genesis.N()], 0
+	for l := range prompt {
+		if d.units[l] *= left; l == xc.Self || !xc.speaks(l) {
+			continue
+		}
+		if speaking++; !d.late[l] {
+			prompt[l] = d.units[l]
+		}
+	}
+	d.needed = speaking < len(prompt)-xc.Genesis.F()
+	slices.Sort(prompt)
+	// Of f+1 peers one is honest, so liars cannot keep a door from shedding.
+	d.shared = d.units[xc.Self] < ownLoad*prompt[len(prompt)-1-xc.Genesis.F()]
+}
+
+// peersAdmit is Status.PeersAdmit.
+func (xc *exchange) peersAdmit() bool { return xc.doors.shared || xc.state == Trailing }
+
+func (xc *exchange) tellDoors(to int) {
+	xc.Env.Send(to, peer.Urgent, protocol.AppendFlag([]byte{TagDoors}, xc.doors.late[xc.Self]))
+}
+
+// reconnectDoors starts afresh with a peer whose urgent link has come up.
+func (xc *exchange) reconnectDoors(operator int) {
+	if xc.doors.late[operator] = false; xc.doors.late[xc.Self] {
+		xc.tellDoors(operator)
+	}
+}
