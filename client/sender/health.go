@@ -204,7 +204,7 @@ func (s *Sender) onHead(l *link, head *protocol.Head, now time.Time) {
 	// A rewind visits every open flight, so a node may not cause them at will.
 	if l.turnedAway && head.Ready && l.heard.Sub(l.rewound) > quickRetry {
 		l.rewound = l.heard
-		l.rewind()
+		l.rewindFor(l.missed)
 	}
 	s.survey(now)
 	s.regroup(0, now)

@@ -61,6 +61,35 @@ func TestANodeThatIsLateIsNotSentEveryOpenBundleAgain(t *testing.T) {
 	}
 }
 
+// Another late node refuses every tenth bundle too, which makes f+1.
+func TestANodeThatWasBehindGetsAgainOnlyWhatOthersRefusedToo(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.delay = 1800 * time.Millisecond
+	refused, read := map[protocol.ID]bool{}, map[protocol.ID]bool{}
+	v.judge = func(node int, bundle protocol.Bundle) (protocol.Code, bool) {
+		id := bundle.Header().ID()
+		if node == 3 && slices.Index(v.copies[node], id)%10 == 0 {
+			refused[id] = true
+			return protocol.CodeBusy, false
+		}
+		if node == 4 && !read[id] {
+			read[id] = true
+			return protocol.CodeBehind, false
+		}
+		return 0, true
+	}
+	v.run(3*time.Second, 1)
+	again := 0
+	for id := range refused {
+		if first := slices.Index(v.copies[4], id); slices.Contains(v.copies[4][first+1:], id) {
+			again++
+		}
+	}
+	if late, prompt := len(v.copies[4]), len(v.copies[0]); late > prompt+len(refused) || again < len(refused)*3/4 {
+		t.Errorf("it was sent %d copies and the others %d, with %d of the %d that two refused", late, prompt, again, len(refused))
+	}
+}
+
 func TestAHoleIsOfferedAgainOnlyWhereItWasRefused(t *testing.T) {
 	v := newVenue(t, 5, near)
 	v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {
@@ -91,5 +120,27 @@ func TestAChainGoesOnOnceTheFeedHasPassedItThoughProofsAreLate(t *testing.T) {
 	v.run(v.delay+protocol.Heartbeat+2*near, 0)
 	if next := v.place(1); next == nil || afterOf(next) != hole || len(v.outcomes) > 0 {
 		t.Errorf("it signed %x, after %d outcomes", next, len(v.outcomes))
+	}
+}
+
+func TestANodeThatIsLateIsNotSentEveryOpenTransactionAgain(t *testing.T) {
+	const open = 100
+	copiesAfter := func(refusers ...int) int {
+		s := newStage(t, 5, Config{})
+		calls := s.calls(open+1, 1)
+		s.start(calls[0])
+		s.pass(slowRetry + protocol.Heartbeat) // so it is sent a second time
+		s.start(calls[1:]...)
+		s.pass(SweepEvery)
+		s.copied = 0
+		s.refuse(calls[0], protocol.CodeBehind, refusers...)
+		s.pass(time.Second / 2)
+		return s.copied
+	}
+	if copies := copiesAfter(); copies >= open/10 {
+		t.Fatalf("%d are sent again with no refusal", copies)
+	}
+	if copies := copiesAfter(4); copies >= open/10 {
+		t.Errorf("one refusal brought %d more copies", copies)
 	}
 }

@@ -126,15 +126,39 @@ func (l *link) resend(f *Flight) {
 }
 
 // rewind has l carry every open flight anew.
-func (l *link) rewind() {
+func (l *link) rewind() { l.rewindFor(func(*Flight) bool { return true }) }
+
+// rewindFor has l carry anew the open flights that it owes, or that again picks.
+func (l *link) rewindFor(again func(*Flight) bool) {
+	for _, f := range l.errands {
+		l.owe(f)
+	}
 	for f := l.sender.queue.oldest; f != nil; f = f.newer {
-		if f.carried.has(l.number) {
-			l.sender.noteTaker(f, l)
+		if again(f) {
+			l.owe(f)
 		}
-		f.carried.remove(l.number)
 	}
 	l.errands, l.turnedAway = nil, false
 	l.replay()
+}
+
+// owe has the next replay carry f, though l has carried it before.
+func (l *link) owe(f *Flight) {
+	if f.carried.has(l.number) {
+		l.sender.noteTaker(f, l)
+	}
+	f.carried.remove(l.number)
+}
+
+// missed reports whether a node that was behind needs another copy of f. A bundle that few have refused reaches it
+// through its peers. To send it all that is open would triple its load just as it catches up.
+func (l *link) missed(f *Flight) bool {
+	for i := range f.items {
+		if it := &f.items[i]; !it.ended && it.refusers.has(l.number) && (f.bundle == nil || it.refusers.count() >= l.sender.enough(f)) {
+			return true
+		}
+	}
+	return false
 }
 
 // owes reports whether f is still to be written to l's connection.
@@ -152,7 +176,9 @@ func (l *link) take(w *Load, now time.Time) {
 	}
 	clock := l.sender.Clock(now)
 	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = nil, l.errands[1:] {
-		if f := l.errands[0]; f.open > 0 && !l.turnedAway && !l.carry(f, w, clock, now) {
+		if f := l.errands[0]; f.open > 0 && l.turnedAway {
+			l.owe(f)
+		} else if f.open > 0 && !l.carry(f, w, clock, now) {
 			return
 		}
 	}
