@@ -42,7 +42,7 @@ func (s seams) termOf(position uint64) (term int, start uint64) {
 	return term, start
 }
 
-// editions proves under which edition a position was ordered. The feed does not say, but each block of its term does.
+// editions proves under which edition a position was ordered. Each block of its term says, and from edition 8 on its certificates do.
 type editions struct {
 	genesis *protocol.Genesis
 	// certificate returns a verified one of at least that size.
@@ -77,6 +77,9 @@ func (e editions) rations(ctx context.Context, position uint64) (bool, error) {
 
 func (e editions) prove(ctx context.Context, position uint64, patience time.Duration) (rations bool, err error) {
 	ofBlock := func(certificate *protocol.Certificate) (protocol.Edition, error) {
+		if certificate.Result.HoldsTakers() {
+			return rationEdition, nil // or a later one
+		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		return e.ofBlock(ctx, certificate)

@@ -59,6 +59,24 @@ func TestAPositionHasTheEditionOfItsTermOrNoAnswer(t *testing.T) {
 	}
 }
 
+func TestFromEditionEightAReplayNeedsNoReports(t *testing.T) {
+	f, end := feedtest.New(5, 1), protocol.Result{Size: 10}
+	copy(end.Checkpoint[len(end.Checkpoint)-len(protocol.HoldMark):], protocol.HoldMark)
+	committeetest.HandOver(t, f.Genesis, f.Keys, f.Genesis.Latest().Successor(), end)
+	latest := &protocol.Certificate{Commit: protocol.Commit{View: f.Genesis.Latest().FirstView(), Result: protocol.Result{Height: 1, Size: 20}}}
+	latest.Result.SetHeldSettled(protocol.Second)
+	e := editions{f.Genesis, func(context.Context, uint64) (*protocol.Certificate, error) { return latest, nil },
+		func(context.Context, *protocol.Certificate) (protocol.Edition, error) {
+			return 0, protocol.CodePruned.Err()
+		}, noCheck}
+	for _, position := range []uint64{9, 19} {
+		if rations, err := e.prove(t.Context(), position, firstPatience); !rations || err != nil {
+			t.Errorf("position %d gives %v, %v", position, rations, err)
+		}
+	}
+}
+
+// Only its blocks tell edition 7 from 6.
 func TestAReplayGetsPastJunkInAnEpochWhoseReportsArePruned(t *testing.T) {
 	f := feedtest.New(5, 1)
 	committeetest.HandOver(t, f.Genesis, f.Keys, f.Genesis.Latest().Successor(), protocol.Result{Size: 10})
