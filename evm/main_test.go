@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math/big"
 	"os"
 	"os/exec"
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/evm/rollup"
+	"tidewater/protocol"
 )
 
 var firstPort = flag.Int("first-port", 0, "the first of the operators' ports, or 0 for any free ones")
@@ -149,12 +151,12 @@ func TestAnExecutorIsNotReadyUntilTheFeedReachesItsFirstPosition(t *testing.T) {
 	dir := t.TempDir()
 	first := startLocalnet(t, dir)
 	config := must(rollup.ParseConfig(localRollup))
-	config.From = 1
+	config.From = protocol.MaxBundleCalls - 1 // just past the copies of a gateway's first transaction
 	if err := os.WriteFile(dir+"/later.json", must(json.Marshal(config)), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	command, nextLine := launch(t, "run", "--genesis", dir+"/genesis.json", "--rollup", dir+"/later.json", "--data-dir", t.TempDir())
-	if line := nextLine(); !strings.HasPrefix(line, "Waiting for the feed to reach position 1") {
+	if line := nextLine(); !strings.HasPrefix(line, fmt.Sprint("Waiting for the feed to reach position ", config.From)) {
 		t.Fatalf("on an empty feed it said: %s", line)
 	}
 

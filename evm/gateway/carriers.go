@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +21,6 @@ const (
 	ampleCredit = rollup.MaxCredit * 3 / 4
 	// sponsorRate is a quarter of an account's limit, in calls of up to sponsorUnit bytes. So operators never refuse the sponsor for its rate.
 	sponsorRate, sponsorUnit = 5000, 256
-	// junkMemory is how long a flood is taken to go on after it was last seen.
-	junkMemory = MaxLag
 )
 
 // carriers chooses the Tidewater accounts that carry a transaction. Each user has a key of its own. While that
@@ -32,19 +29,19 @@ type carriers struct {
 	secret     string
 	maxPayload int
 	credit     func(protocol.PublicKey) uint64
+	covers     func(calls, bytes int) bool // or nil
 	sponsor    *protocol.PrivateKey
 	allowance  *rate.Limiter // the sponsor's
 
 	mu       sync.Mutex
-	junkSeen time.Time
 	lastDraw time.Time // when the sponsor last sent many copies
 	// fitting is the most copies that a bundle may have. A pass or the free part may cover fewer than the format does.
 	fitting int
 }
 
-func newCarriers(secret string, maxPayload int, credit func(protocol.PublicKey) uint64) *carriers {
+func newCarriers(secret string, maxPayload int, credit func(protocol.PublicKey) uint64, covers func(calls, bytes int) bool) *carriers {
 	return &carriers{
-		secret: secret, maxPayload: maxPayload, credit: credit,
+		secret: secret, maxPayload: maxPayload, credit: credit, covers: covers,
 		sponsor:   protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(secret), []byte("sponsor"))),
 		allowance: rate.NewLimiter(sponsorRate, sponsorRate), fitting: protocol.MaxBundleCalls,
 	}
@@ -79,6 +76,9 @@ func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, copie
 	own, sponsored := 1, 0
 	if isNext && c.credit(c.keyOf(s).Public()) == 0 {
 		most := max(1, min(c.mostCopies(), maxCopiesBytes/len(raw), (protocol.MaxBundleCalls-1)/len(payloads))) // one is the payer's
+		for most > 2 && c.covers != nil && !c.covers(bundleOf(slices.Repeat(payloads, most))) {
+			most /= 2
+		}
 		own, sponsored = c.share(s, len(raw)/sponsorUnit+len(payloads)+1, most)
 	}
 	for i, payload := range slices.Repeat(payloads, own+sponsored) {
@@ -93,9 +93,13 @@ func (c *carriers) calls(s *submission, isNext bool) (calls []client.Call, copie
 
 // leastBundle returns the size of a bundle that has one copy of a transaction, and the payer's call.
 func (c *carriers) leastBundle(tx *types.Transaction) (calls, bytes int) {
-	const accountBytes = len(protocol.PublicKey{}) + len(protocol.Signature{})
 	raw, _ := tx.MarshalBinary() // both have succeeded for the copy that was sent
 	payloads, _ := rollup.Payloads(raw, c.maxPayload)
+	return bundleOf(payloads)
+}
+
+func bundleOf(payloads [][]byte) (calls, bytes int) {
+	const accountBytes = len(protocol.PublicKey{}) + len(protocol.Signature{})
 	calls, bytes = len(payloads)+1, protocol.BundleHeaderSize+2*accountBytes+protocol.CallOverhead
 	for _, payload := range payloads {
 		bytes += protocol.CallOverhead + len(payload)
@@ -142,21 +146,14 @@ func (c *carriers) noteBundle(copies int, ordered bool) (tooMany bool) {
 	return tooMany
 }
 
-// mayDraw reports whether junk is about, and no other transaction is on its way to earn the sponsor's first credit.
+// mayDraw reports whether no other transaction is on its way to earn the sponsor's first credit. It does
+// not ask whether there is junk, since a flood can begin in the block of its victim.
 func (c *carriers) mayDraw() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.junkSeen) > junkMemory || time.Since(c.lastDraw) < resendEvery {
+	if time.Since(c.lastDraw) < resendEvery {
 		return false
 	}
 	c.lastDraw = time.Now()
 	return true
-}
-
-func (c *carriers) noteJunk(outcomes []rollup.Outcome) {
-	if slices.ContainsFunc(outcomes, func(o rollup.Outcome) bool { return errors.Is(o.Skipped, rollup.ErrUnchecked) }) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.junkSeen = time.Now()
-	}
 }

@@ -106,9 +106,9 @@ type submission struct {
 	err  error // set before done closes
 
 	// These are under the user's lock.
-	adopted bool      // it is sent again if it is lost
-	queued  bool      // also after a restart
-	gapFrom time.Time // since when a lower nonce is missing, or zero
+	adopted   bool      // it is sent again if it is lost
+	queued    bool      // also after a restart
+	stuckFrom time.Time // since when it lacks a lower nonce or a pass, or zero
 }
 
 // failure is why a transaction was not executed.
@@ -138,7 +138,7 @@ func (f *failure) durable() (*failure, error) {
 func New(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
 		view: newView(config.Chain, config.Clock, config.Checked), running: ctx, queue: config.Queue, newStream: config.NewStream, payer: config.Payer, covers: config.Covers,
-		carriers:   newCarriers(config.Secret, config.MaxPayload, config.Chain.Credit),
+		carriers:   newCarriers(config.Secret, config.MaxPayload, config.Chain.Credit, config.Covers),
 		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
@@ -483,7 +483,6 @@ func (g *Gateway) Known(hash common.Hash) *types.Transaction {
 // Saved ends the submissions that were executed, or whose own copy was skipped.
 func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
 	g.announce()
-	g.carriers.noteJunk(outcomes)
 	for _, outcome := range outcomes {
 		var why *failure
 		if outcome.Skipped != nil {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,27 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/client"
 	"tidewater/internal/knownbug"
 )
-
-// A wallet that has the hash can be told of no failure, so only a new pass ends its wait.
-func TestATransactionThatHasItsHashEndsThoughThePassStaysLapsed(t *testing.T) {
-	withFakeTime(t, func(t *testing.T, r *rig) {
-		const lapse = time.Hour
-		r.covers = func(_, _ int) bool { return true }
-		s := r.hashGiven(0)
-		r.covers, r.refusal = func(_, _ int) bool { return false }, errors.New("not sent: the pass has lapsed")
-		s.done([]client.Outcome{{Err: client.ErrNever}})
-		r.wantStatus(s.tx, "pending")
-		time.Sleep(lapse)
-		var seen error
-		if status := r.ask(fmt.Sprintf("tidewater_getTransactionStatus %q", s.tx.Hash())); strings.Contains(status, "pending") {
-			seen = fmt.Errorf("after %v its status is %s", lapse, status)
-		}
-		knownbug.Always(t, seen)
-	})
-}
 
 // net/http cannot tell such a caller from one that has shut only its sending side, and still waits for the answer.
 func TestAPostEndsOnceItsCallerHasHungUp(t *testing.T) {

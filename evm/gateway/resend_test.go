@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,11 +118,47 @@ func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
 	})
 }
 
+func TestATransactionThatHasItsHashOutlastsOnlyAShortLapseOfThePass(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		var lapsed atomic.Bool
+		r.covers = func(_, _ int) bool { return !lapsed.Load() }
+		s := r.hashGiven(0)
+		for _, lapse := range []time.Duration{longestGap - time.Minute, longestGap - time.Minute, longestGap + time.Minute} {
+			lapsed.Store(true)
+			for began := time.Now(); time.Since(began) < lapse && r.Pending() > 0; {
+				s.done([]client.Outcome{{Err: client.ErrNever}})
+				if time.Sleep(2 * resendEvery); len(r.sent) > 0 {
+					s = <-r.sent
+				}
+			}
+			if lapsed.Store(false); lapse < longestGap {
+				s.done([]client.Outcome{{Err: client.ErrNever}})
+				s = <-r.sent
+				r.wantStatus(s.tx, "pending")
+			}
+		}
+		r.wantStatus(s.tx, "no valid pass")
+		if r.hashGiven(0); r.Pending() != 1 {
+			t.Errorf("once it is sent again, %d are pending", r.Pending())
+		}
+	})
+}
+
+func TestTheFirstCopiesAreNoMoreThanAPassCovers(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		const burst = 100
+		r.carriers.credit = func(protocol.PublicKey) uint64 { return 0 }
+		r.carriers.covers = func(calls, _ int) bool { return calls <= burst }
+		if s := r.hashGiven(0); s.calls > burst || s.calls < burst/2 {
+			t.Errorf("it sent %d calls", s.calls)
+		}
+	})
+}
+
 func TestCopiesShrinkUntilAPassCoversThem(t *testing.T) {
 	withFakeTime(t, func(t *testing.T, r *rig) {
 		const burst = 100
 		r.carriers.credit = func(protocol.PublicKey) uint64 { return 0 }
-		r.Saved(1, []rollup.Outcome{{Skipped: rollup.ErrUnchecked}})
 		answer, refused := r.call(r.transfer(alice, 0)), 0
 		for {
 			select {

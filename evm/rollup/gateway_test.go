@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"errors"
-	"fmt"
 	"math/big"
 	"net/http/httptest"
 	"slices"
@@ -126,6 +125,7 @@ func TestJunkGetsNoFirstTransactionSkipped(t *testing.T) {
 	for name, before := range map[string]func(*venue){
 		"after one transfer":         func(v *venue) { v.welcome(0, 1, 0) },
 		"after many, and a restart":  func(v *venue) { v.welcome(0, wallets-10, 0); v.start() },
+		"at a new gateway":           func(*venue) {},
 		"at a new gateway amid junk": func(v *venue) { v.block(rollup.Junk(flood)) },
 	} {
 		v := newVenue(t)
@@ -143,7 +143,7 @@ func TestJunkGetsNoFirstTransactionSkipped(t *testing.T) {
 // Only a check tells a gateway that has carried nothing from junk, so this and a bound on checks exclude each other.
 func TestSuddenJunkGetsNoNewGatewaysFirstTransactionSkipped(t *testing.T) {
 	var seen error
-	if newVenue(t).welcome(0, 1, flood) > 0 {
+	if newVenue(t).welcome(0, 1, 25*flood) > 0 { // a million a second
 		seen = errors.New("it must be sent again, behind later ones")
 	}
 	knownbug.Always(t, seen)
@@ -191,12 +191,10 @@ func TestPayingForAThousandTransactionsGetsNoNewcomerSkipped(t *testing.T) {
 		}
 		paid += payers
 	}
-	v.start() // so that it has forgotten the junk, as it does in some seconds
-	var seen error
+	v.start() // so that a second has passed since it last sent many copies
 	if v.welcome(newcomer, wallets, flood) > 0 {
-		seen = fmt.Errorf("junk got one skipped after %d payments", paid)
+		t.Errorf("junk got one skipped after %d payments", paid)
 	}
-	knownbug.Always(t, seen)
 }
 
 func TestAWalletEarnsCreditOfItsOwnOnceTheSponsorHasEnough(t *testing.T) {
