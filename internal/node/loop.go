@@ -80,7 +80,7 @@ func (n *node) runReplica(ctx context.Context) {
 		n.door.Pulse()
 		now.Clock = n.desk.Take(n.clock.Now)
 		now.Trail, now.OpenFor, now.CalmFor = n.clock.Now()-now.Clock, n.desk.OpenFor(), n.desk.CalmFor()
-		now.TimelyFor, now.RoomFor = n.desk.TimelyFor(), n.desk.RoomFor()
+		now.RoomFor = n.desk.RoomFor()
 		arrivals := n.intake.Arrivals
 		now.DoorWait, now.Checked = n.desk.DoorWait(), n.desk.Checked()
 		n.replica.Pass(now, arrivals, events)

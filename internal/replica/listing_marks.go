@@ -75,38 +75,24 @@ func (sg *signer) heard() protocol.Stamp {
 }
 
 // noteRefusing is called in each pass, before the lane is sealed. A stall is a spell, since a maker's connections can
-// die in it unseen. If it has cost some client its cancel or its connection, it also sets back the makers of earlier ones,
-// and counts even if the rest between two ticks made it up. Anyone can send a late cancel, so that counts at no other time.
+// die in it unseen. If it has cost some client its cancel or its connection, it counts even if the rest between two
+// ticks made it up. Anyone can send a late cancel, so that counts at no other time.
 // A door that hangs holds the frontier back, and shows only later. So all drop the marks that the frontier has yet to reach.
 func (sg *signer) noteRefusing() {
 	now, openFor, r, stall := sg.now.Since, sg.now.OpenFor, &sg.reopening, &sg.stillness
 	if !sg.own.reporting() {
 		openFor = 0
 	}
-	listens, full := stall.note(now, sg.heard()), r.fullness.note(now, now-sg.now.RoomFor)
-	harmed, late, from := now-sg.now.CalmFor, now-sg.now.TimelyFor, stall.began+advice.Hiccup
+	listens, full := stall.note(now, sg.heard()), sg.fullness.note(now, now-sg.now.RoomFor)
+	harmed, from := now-sg.now.CalmFor, stall.began+advice.Hiccup
 	if sure := stall.ended-from >= advice.Hiccup+sg.period().Duration(); listens && (sure || harmed >= stall.began) {
-		if r.extend(max(stall.ended, harmed)); harmed >= stall.began {
-			r.suspend(from, now)
-			r.catch(stall.ended)
-		}
-		if late >= stall.began {
-			r.lose(late)
-		}
+		r.keptOut(max(stall.ended, harmed), advice.ResendWithin)
 	}
-	if f := &r.fullness; full {
-		r.extend(f.last)
-		r.catch(f.last)
-		if r.suspend(f.began, now); f.last-f.began >= advice.Hiccup {
-			r.lose(f.last)
-		}
+	if full {
+		r.keptOut(sg.fullness.last, sg.fullness.pause())
 	}
 	if broke := r.open(now, openFor); broke || listens || full {
 		sg.own.writer.Unmark()
-		r.sighted.Withdraw()
-	}
-	if !listens && !full {
-		r.rest(sg.now.Clock)
 	}
 }
 
@@ -121,10 +107,9 @@ func (sg *signer) notePublished(o *ledger.Ordered) {
 	if sg.execution.result().Size == 0 {
 		sg.reopening.empty, sg.stillness.shown = sg.now.Since, 0
 	}
-	seen, from := sg.reopening.markable(sg.now, o.Horizon, o.Watermark), sg.bunching.date(sg.now.trueClock(), o.Watermark)
-	if !sg.stillness.listens(sg.now.Since) {
-		marks.Seen = seen
-		sg.reopening.sighted.Add(from, o.Watermark)
+	from := sg.bunching.date(sg.now.trueClock(), o.Watermark)
+	if sg.reopening.over(sg.now, o.Horizon) && !sg.stillness.listens(sg.now.Since) {
+		marks.Seen = o.Watermark
 	}
 	if o.Rules.Marks {
 		sg.own.writer.Mark(marks, from)

@@ -23,6 +23,7 @@ type signer struct {
 	sealed      protocol.Stamp // the sealTime of the last segment
 	lost        protocol.Stamp // its lane.Marks.Lost
 	reopening   reopening
+	fullness    fullness
 	stillness   stillness
 	bunching    bunching
 	rival       rival

@@ -12,12 +12,12 @@ import (
 // A liar and a dead lane can hold the horizon, and so keep a maker from learning that its cancel has expired.
 func TestTrapMarksWaitUntilAnExpiredCancelCanBePlacedAgain(t *testing.T) {
 	const step, start = 100 * time.Millisecond, 1000 * protocol.Second
-	var r comeback
+	var r reopening
 	for _, heldFor := range []time.Duration{0, time.Minute, time.Second} {
-		r.refused += time.Hour
+		r.keptOut(r.spell+time.Hour, advice.ResendWithin)
 		waited := time.Duration(0)
 		for ; ; waited += step {
-			now := Moment{Time: lane.Time{Since: r.refused + waited, Clock: start + protocol.SpanOf(r.refused+waited)}}
+			now := Moment{Time: lane.Time{Since: r.spell + waited, Clock: start + protocol.SpanOf(r.spell+waited)}}
 			horizon := now.Clock
 			if waited < heldFor {
 				horizon -= protocol.SpanOf(waited)
@@ -52,9 +52,9 @@ func TestAMarkThatWaitedForAHungDoorIsDropped(t *testing.T) {
 	}
 }
 
-func TestAStallHoldsMarksForAsLongAgainAndSetsEarlierMakersBackOnlyIfItDidHarm(t *testing.T) {
+func TestAStallHoldsMarksForAsLongAgainAndMakersGetTheirTimeFromItsLastHarm(t *testing.T) {
 	const began, stall = time.Hour, 800 * time.Millisecond
-	for harmed, counts := range map[time.Duration]bool{began - time.Second: false, began: true, began + stall*3/2: true, began + stall*5/2: false} {
+	for harmed, want := range map[time.Duration]time.Duration{began - time.Second: began + stall, began: began + stall, began + stall*3/2: began + stall*3/2, began + stall*5/2: began + stall} {
 		b := newBench(t).ready()
 		sg := &b.listing.signer
 		sg.stillness.moved = began
@@ -68,70 +68,42 @@ func TestAStallHoldsMarksForAsLongAgainAndSetsEarlierMakersBackOnlyIfItDidHarm(t
 				t.Fatalf("%v after the stall, it listens: %v", since-began-stall, sg.stillness.listens(since))
 			}
 		}
-		if r := &sg.reopening; r.last.refused < began+stall || r.counted >= began != counts {
-			t.Errorf("with harm %v after the stall began, the makers' time counts from %v, and earlier ones' stood still until %v", harmed-began, r.last.refused, r.counted)
+		if from := sg.reopening.resent - advice.ResendWithin; from != want {
+			t.Errorf("with harm %v after the stall began, the makers' time counts from %v after that", harmed-began, from-began)
 		}
 	}
 }
 
-// Each spell lasts 400 ms, and they begin 3 s apart unless the case says otherwise.
-func TestALaterSpellSetsMakersBackByNoMoreThanItCouldHaveCost(t *testing.T) {
-	const pass, length, start, never = 50 * time.Millisecond, 400 * time.Millisecond, time.Hour, time.Minute
-	hinders := func(r *reopening, now, began time.Duration) { r.extend(now); r.suspend(began, now) }
-	catches := func(r *reopening, now, began time.Duration) { hinders(r, now, began); r.catch(now) }
-	kills := func(r *reopening, now, began time.Duration) { hinders(r, now, began); r.lose(now) }
-	for name, c := range map[string]struct {
-		spell       func(r *reopening, now, began time.Duration)
-		every, want time.Duration
-	}{
-		"it comes once":                         {hinders, time.Hour, 5 * time.Second},
-		"it does no harm":                       {func(r *reopening, now, _ time.Duration) { r.extend(now) }, time.Second, 5 * time.Second},
-		"it hinders":                            {hinders, 3 * time.Second, 5*time.Second + length},
-		"it hinders often":                      {hinders, time.Second, 5*time.Second + 8*length},
-		"more wait than are kept":               {hinders, length + pass + pass, 5*time.Second + 49*length},
-		"it catches makers":                     {catches, 4 * time.Second, 4*time.Second + quiet},
-		"it catches them before they are back":  {catches, quiet, never},
-		"a cancel dies":                         {kills, 4500 * time.Millisecond, 4500*time.Millisecond + advice.ReplaceWithin},
-		"cancels die before they are replaced":  {kills, 2 * time.Second, never},
-		"all are refused before they come back": {func(r *reopening, now, _ time.Duration) { r.open(now, 0) }, 4 * time.Second, never},
-	} {
+// A maker that each spell catches on its way back cannot be seen, so no spell may count for less than the first.
+func TestEachSpellGivesMakersTheirWholeTimeAgain(t *testing.T) {
+	const pass, start, whole = 50 * time.Millisecond, time.Hour, advice.ResendWithin + advice.ReplaceWithin
+	for every := time.Second; every < 2*whole; every += 250 * time.Millisecond {
 		var r reopening
-		clock := protocol.SpanOf
-		waited := never
-		for now := start + pass; now < start+never && waited == never; now += pass {
-			if into := (now - start) % c.every; into > 0 && into <= length {
-				c.spell(&r, now, now-into)
-				continue
+		for now := start; now < start+time.Minute; now += pass {
+			calm := (now - start) % every
+			if calm == 0 {
+				r.keptOut(now, advice.ResendWithin)
 			}
-			r.sighted.Add(clock(now), clock(now))
-			r.rest(clock(now))
-			switch seen := r.markable(Moment{Time: lane.Time{Since: now, Clock: clock(now)}}, clock(now), clock(now)); {
-			case seen > clock(start+c.every):
-				t.Errorf("%s: it marks a block of the second spell along with the first's", name)
-			case seen >= clock(start):
-				waited = now - start - length
+			clock := protocol.SpanOf(now)
+			if over := r.over(Moment{Time: lane.Time{Since: now, Clock: clock}}, clock); over != (calm >= whole) {
+				t.Fatalf("with spells %v apart, it marks %v after one: %v", every, calm, over)
 			}
-		}
-		if waited < c.want || waited > c.want+length+2*pass {
-			t.Errorf("%s: the first spell's blocks wait %v after it, not %v", name, waited, c.want)
 		}
 	}
 }
 
-func TestAFullDoorHoldsMarksAndKillsCancelsOnlyIfItStaysFull(t *testing.T) {
+func TestAFullDoorHoldsMarksForAsLongAsClientsMayPause(t *testing.T) {
 	const pass, start = 50 * time.Millisecond, time.Hour
-	for length, kills := range map[time.Duration]bool{0: false, advice.Hiccup - pass: false, advice.Hiccup: true} {
+	for length, pause := range map[time.Duration]time.Duration{0: advice.ReofferWithin, time.Second: time.Second, 5 * time.Second: advice.ResendWithin} {
 		b := newBench(t).ready()
 		sg := &b.listing.signer
-		for into := time.Duration(0); into < time.Second; into += pass {
+		for into := time.Duration(0); into < length+time.Second; into += pass {
 			b.now.Since, b.now.OpenFor, b.now.CalmFor, b.now.RoomFor = start+into, start+into, start, max(into-length, 0)
 			sg.stillness.moved = b.now.Since
-			if sg.noteRefusing(); sg.reopening.inSpell != (into < length+advice.ReofferWithin) {
-				t.Fatalf("%v after a door was full for %v, the spell lasts: %v", into-length, length, sg.reopening.inSpell)
-			}
+			sg.noteRefusing()
 		}
-		if r := &sg.reopening; r.last.refused != start+length || r.caught != start+length || r.replacing != nil != kills {
-			t.Errorf("after a door was full for %v, the makers' time counts from %v, and a cancel may have died: %v", length, r.last.refused-start, r.replacing != nil)
+		if got := sg.reopening.resent - start - length; got != pause {
+			t.Errorf("after a door was full for %v, cancels get %v to come again, not %v", length, got, pause)
 		}
 	}
 }

@@ -142,8 +142,8 @@ type Moment struct {
 	OpenFor time.Duration
 	// CalmFor is how long no cancel has come too late, and no client has lost its connection.
 	CalmFor time.Duration
-	// TimelyFor is how long no cancel has come too late, and RoomFor how long no door has been too full for one.
-	TimelyFor, RoomFor time.Duration
+	// RoomFor is how long no cancel has been turned away for want of room.
+	RoomFor time.Duration
 }
 
 func (m Moment) trueClock() protocol.Stamp { return m.Clock + m.Trail }

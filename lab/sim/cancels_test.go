@@ -53,6 +53,7 @@ type race struct {
 	lifetime, delay, away time.Duration
 	every                 time.Duration // how often the stall and its mishap come again, or zero
 	during                time.Duration // for how long they do, or zero for no end
+	lonely                bool          // no client comes and goes meanwhile
 }
 
 func drawRace(seed uint64) race {
@@ -141,7 +142,9 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 		end := w.now + r.length
 		r.strike(w)
 		if r.every > 0 {
-			w.comeAndGo()
+			if !r.lonely {
+				w.comeAndGo()
+			}
 			w.repeat(r.every, func() {
 				if r.during == 0 || w.now < end+r.during {
 					r.strike(w)
@@ -209,7 +212,11 @@ func TestACancelThatIsKeptGoingPassesEveryTakerWhateverItsLifetimeAndTheStall(t 
 	}
 }
 
-// Each stall can catch the maker on its way back from the last. They never end if they leave it 3.6 s, and else takers wait until they do.
+// makersTime is the calm that takers wait for after a short stall: the time of listening, and the makers' way back.
+const makersTime = 6500 * ms
+
+// Each stall can catch the maker on its way back from the last. So takers wait until one leaves it its time: those that
+// come sooner end after 11 s, and those that leave it never end.
 func TestTakersGoOnAndPassNoCancelThoughShortStallsRecur(t *testing.T) {
 	t.Parallel()
 	seeds := uint64(12)
@@ -223,14 +230,15 @@ func TestTakersGoOnAndPassNoCancelThoughShortStallsRecur(t *testing.T) {
 			r.stall, r.mishap = pick(d, "all pause", "two pause", "cut off"), pick(d, "nothing", "its bytes wait", "its dials hang")
 			r.length, r.delay = time.Duration(400+d.IntN(350))*ms, min(r.delay, second)
 			r.into, r.every = pick(d, 0, r.length-20*ms, r.length/2), 5*r.length+time.Duration(d.IntN(2000))*ms
-			if r.every-r.length < 3600*ms {
-				r.during = 11 * second
+			endless := r
+			r.during, endless.every = 11*second, r.length+makersTime+r.every%second
+			for _, r := range []race{r, endless} {
+				ordered, resumed, beaten := r.run(t)
+				if beaten != nil {
+					t.Error(beaten)
+				}
+				t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
 			}
-			ordered, resumed, beaten := r.run(t)
-			if beaten != nil {
-				t.Error(beaten)
-			}
-			t.Logf("%v: the cancel took until %v after the stall, and takers %v", r, ordered.Round(10*ms), resumed.Round(10*ms))
 		})
 	}
 }
@@ -278,12 +286,30 @@ func TestACancelGoesFirstThoughEachStallComesBeforeItsMakerIsBack(t *testing.T) 
 	}
 }
 
-// Each of its cancels dies in the next stall, unseen. It is so far away that it needs longer than pauses 4 s apart leave.
+// Each of its cancels dies in the next stall, and the operators see nothing of it.
 func TestACancelGoesFirstThoughItsMakerIsCutOffInStallAfterStall(t *testing.T) {
 	t.Parallel()
-	r := race{seed: 11, stall: "all pause", mishap: "its connections and dials hang", length: 481 * ms, every: 4143 * ms, during: 11 * second, lifetime: ms, delay: 251 * ms, away: 191 * ms}
-	_, _, beaten := r.run(t)
-	knownbug.Sometimes(t, beaten) // it rests on the stalls' keeping time with the maker
+	races := []race{{seed: 11, stall: "all pause", length: 481 * ms, every: 4143 * ms, lifetime: ms, away: 191 * ms}}
+	seeds := uint64(12)
+	if *study {
+		seeds = 300
+	}
+	for seed := range seeds {
+		d := dice{rand.New(rand.NewPCG(seed, 2))}
+		r := race{seed: seed + 1, stall: pick(d, "all pause", "two pause", "cut off"), length: time.Duration(450+d.IntN(400)) * ms}
+		r.away, r.lifetime, r.lonely = time.Duration(20+d.IntN(330))*ms, pick(d, ms, 2*second), d.IntN(2) == 0
+		r.every = r.length + 9*r.away + time.Duration(500+d.IntN(1500))*ms // about its way back
+		races = append(races, r)
+	}
+	for _, r := range races {
+		t.Run(fmt.Sprint(r.seed), func(t *testing.T) {
+			t.Parallel()
+			r.mishap, r.delay, r.during = "its connections and dials hang", r.away+60*ms, 11*second
+			if _, _, beaten := r.run(t); beaten != nil {
+				t.Error(beaten)
+			}
+		})
+	}
 }
 
 // A late cancel or a lost connection holds takers only beside a stall, which no client can bring about.
@@ -312,18 +338,18 @@ func TestAStrangersLateCancelsAndHangUpsHoldNoTaker(t *testing.T) {
 	}
 }
 
-// Each pause is beside some lost connection, and so holds its takers for longer than the time until the next.
+// Each pause is beside some lost connection, and leaves makers just their time.
 func TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds(t *testing.T) {
 	t.Parallel()
-	if err := pauseTwoEvery(t, 20); err != nil {
+	if err := pauseTwoEvery(t, 35); err != nil {
 		t.Error(err)
 	}
 }
 
-// No maker that a pause has cut off can be back before the next.
-func TestTakersGoOnThoughTwoOperatorsPauseForAThirdOfTheTime(t *testing.T) {
+// A far maker that a pause has cut off is not back before the next, and operators cannot tell that there is none.
+func TestTakersGoOnThoughTwoOperatorsPauseEveryFourSeconds(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, pauseTwoEvery(t, 6))
+	knownbug.Always(t, pauseTwoEvery(t, 20))
 }
 
 // pauseTwoEvery pauses two operators for 400 ms once in so many steps of 200 ms, and says if takers are held for long.

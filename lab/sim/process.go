@@ -134,7 +134,7 @@ func (p *process) pass() {
 	before := p.replica.Counts()
 	now := replica.Moment{DoorWait: p.desk.DoorWait(), Checked: p.desk.Checked(),
 		Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor(), CalmFor: p.desk.CalmFor()}
-	now.TimelyFor, now.RoomFor = p.desk.TimelyFor(), p.desk.RoomFor()
+	now.RoomFor = p.desk.RoomFor()
 	p.replica.Pass(now, arrivals, events)
 	p.setTimer(now)
 	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {

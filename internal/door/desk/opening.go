@@ -15,7 +15,7 @@ type opening struct {
 	since, checked time.Duration
 	doors          int
 
-	harmed, late, full atomic.Int64 // see CalmFor, TimelyFor and RoomFor
+	harmed, full atomic.Int64 // see CalmFor and RoomFor
 }
 
 // note takes one look at the node. A lost door is a break, since its clients must find another,
@@ -52,12 +52,9 @@ func (d *Desk) OpenFor() time.Duration {
 	return d.opening.length(now, d.merge.leased(now))
 }
 
-// CalmFor returns how long no cancel has come too late or found no room, and no stream has ended.
+// CalmFor returns how long no cancel has come too late or found no room, and no stream has ended. While the node
+// sheds load its doors drop late bundles unchecked, so one may have at any time.
 func (d *Desk) CalmFor() time.Duration { return d.since(&d.opening.harmed) }
-
-// TimelyFor returns how long no cancel has come too late. While the node sheds load
-// its doors drop late bundles unchecked, so one may have at any time.
-func (d *Desk) TimelyFor() time.Duration { return d.since(&d.opening.late) }
 
 // RoomFor returns how long no door has been too full for a cancel. Call it after Take.
 func (d *Desk) RoomFor() time.Duration { return d.since(&d.opening.full) }
@@ -73,15 +70,10 @@ func (o *opening) noteFull(now time.Duration) {
 	o.noteHarm(now) // in case the core stalls before it looks
 }
 
-func (o *opening) noteLate(now time.Duration) {
-	o.late.Store(int64(now))
-	o.noteHarm(now)
-}
-
 func (d *Desk) noteOpening() {
 	now := d.config.Now()
 	if d.admission.Status().Sheds() {
-		d.opening.noteLate(now)
+		d.opening.noteHarm(now)
 	}
 	d.opening.note(now, d.Unready() == "", d.merge.leased(now))
 }
