@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"sync"
 	"time"
 
 	"tidewater/protocol/advice"
@@ -19,41 +18,27 @@ func (s *Sender) noteCancel(f *Flight, now time.Time) {
 }
 
 // WantedDials returns the nodes to which a cancel needs another way. Call it after each Sweep. Dial each of them beside
-// the dial or connection that it has, which may be only slow. If the new one opens while the node is Unheard, use that.
+// the dial or connection that it has, which may be only slow. If the node is still down once the new one opens, use
+// that in place of its dial. If it is up, give it to OpenSide.
 func (s *Sender) WantedDials(now time.Time) (nodes []int) {
 	if !s.pressing {
 		return nil
 	}
 	s.pressing = false
 	s.Refresh(now)
-	largest := sync.OnceValue(s.largestFrame)
 	for _, l := range s.links {
-		if now.Sub(l.redialled) >= advice.RedialWithin && l.unheard(now, largest) {
+		if now.Sub(l.redialled) >= advice.RedialWithin && l.unheard(now) {
 			l.redialled, nodes = now, append(nodes, l.number)
 		}
 	}
 	return nodes
 }
 
-// Unheard reports whether a node is down, or has long owed an answer.
-func (s *Sender) Unheard(node int, now time.Time) bool {
-	l := s.links[node]
-	return !l.up || l.unheard(now, s.largestFrame)
-}
-
-func (s *Sender) largestFrame() (largest int) {
-	for f := s.queue.oldest; f != nil; f = f.newer {
-		largest = max(largest, f.bytes)
-	}
-	return largest
-}
-
-// unheard takes the line to be half as fast after each connection that never spoke, since a probe waits behind large frames.
-// That costs nothing while all are small. It asks for the largest last, since that walks the queue.
-func (l *link) unheard(now time.Time, largest func() int) bool {
+// unheard reports whether no connection to the node has answered in time.
+func (l *link) unheard(now time.Time) bool {
+	overdue := func(since time.Time) bool { return !since.IsZero() && now.Sub(since) >= advice.RedialWithin }
 	if !l.up {
 		return now.Sub(l.lost) >= advice.RedialWithin
 	}
-	owed := now.Sub(l.probed)
-	return !l.probed.IsZero() && owed >= advice.RedialWithin && owed >= advice.AnswerWithin(largest()<<min(l.mutes, maxDoublings), len(l.sender.links))
+	return overdue(l.probed) && (l.side == nil || overdue(l.side.probed))
 }

@@ -1,44 +1,50 @@
 package sender
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"tidewater/protocol/advice"
 )
 
-func TestACancelLeavesAConnectionTimeToCarryALargeFrame(t *testing.T) {
-	for calls, want := range map[int]time.Duration{1: advice.RedialWithin, 1000: advice.AnswerWithin(14_000, 5)} {
-		v := newVenue(t, 5, 20*time.Millisecond)
-		v.dead.add(0)
-		v.delay = time.Minute
-		v.place(calls)
-		v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
-		for end := v.now.Add(5 * time.Second); len(v.WantedDials(v.now)) == 0 && v.now.Before(end); {
-			v.run(step, 0)
-		}
-		if owed := v.now.Sub(v.links[0].probed); owed < want || owed > want+advice.Hiccup || !v.Unheard(0, v.now) {
-			t.Errorf("behind %d calls, it dials again %v after its probe, and not %v", calls, owed, want)
-		}
+// silent returns a venue whose node 0 has long owed an answer, behind a large bundle and a cancel.
+func silent(t *testing.T) (v *venue, cancel *Flight) {
+	v = newVenue(t, 5, 20*time.Millisecond)
+	v.dead.add(0)
+	v.delay = time.Minute
+	v.place(1000)
+	v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
+	for end := v.now.Add(5 * time.Second); len(v.WantedDials(v.now)) == 0 && v.now.Before(end); {
+		v.run(step, 0)
+	}
+	return v, v.queue.newest
+}
+
+func TestACancelWaitsNoLongerBehindALargeFrameAndLeavesItsConnectionAlone(t *testing.T) {
+	v, cancel := silent(t)
+	if owed := v.now.Sub(v.links[0].probed); owed > advice.RedialWithin+advice.Hiccup {
+		t.Errorf("it dials again %v after its probe", owed)
+	}
+	var w Load
+	if side := v.OpenSide(0, v.now); !side.Take(&w, v.now) || len(w.Frames) != 2 || !bytes.Equal(w.Frames[0], cancel.frame.asking) || !v.links[0].up {
+		t.Errorf("the side carries %d frames, and the first connection is up: %v", len(w.Frames), v.links[0].up)
 	}
 }
 
-// Connections that die in stall after stall may never speak. That says nothing of the line while all frames are small.
-func TestConnectionsThatNeverSpokeDelayADialOnlyBehindALargeFrame(t *testing.T) {
-	for calls, dials := range map[int]bool{0: true, 200: false} {
-		v := newVenue(t, 5, 20*time.Millisecond)
-		v.dead.add(0)
-		v.delay, v.links[0].mutes = time.Minute, 3
-		if calls > 0 {
-			v.place(calls)
-		}
-		v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
-		for end := v.now.Add(5 * time.Second); v.links[0].probed.IsZero() && v.now.Before(end); v.WantedDials(v.now) {
-			v.run(step, 0)
-		}
-		if v.run(advice.RedialWithin+step, 0); v.Unheard(0, v.now) != dials {
-			t.Errorf("behind %d calls, it dials again a second after its probe: %v", calls, !dials)
-		}
+func TestASideIsReplacedOnceItHangsAndEndsOnceTheNodeSpeaks(t *testing.T) {
+	v, _ := silent(t)
+	var w Load
+	side, later := v.OpenSide(0, v.now), v.now.Add(advice.RedialWithin)
+	if side.Take(&w, v.now); v.OpenSide(0, later.Add(-step)) != nil {
+		t.Error("a side is replaced before its answer is due")
+	}
+	next := v.OpenSide(0, later)
+	if next == nil || side.Take(&w, later) || !next.Take(&w, later) {
+		t.Fatal("a hung side is not replaced")
+	}
+	if v.Spoke(0, later); next.Take(&w, later) {
+		t.Error("a side outlasts the silence")
 	}
 }
 

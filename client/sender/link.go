@@ -19,7 +19,7 @@ type link struct {
 	tallies   tallies
 	patience  time.Duration // of the last probe
 	misses    int           // connections in a row that a probe ended
-	mutes     int           // those in a row that said nothing after their greeting
+	side      *Side         // nil unless cancels need one
 	redialled time.Time     // when WantedDials last named it
 	replaying bool          // the cursor has not reached the end since it was put back
 	weighed   bool          // modest is known for this replay
@@ -90,9 +90,6 @@ func (s *Sender) Down(node int, cause Cause, now time.Time) {
 	}
 	if !l.up {
 		return
-	}
-	if !l.probed.IsZero() && !l.spoke.After(l.intact) {
-		l.mutes++
 	}
 	l.misses++
 	if cause != Silent || now.Sub(l.intact) > 4*l.patience {

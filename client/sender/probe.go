@@ -82,9 +82,9 @@ func (l *link) hurry(now time.Time) {
 	}
 }
 
-// mayConnect reports whether some node has another door to try, or a failure too old to refuse a call on. An idle client dials seldom.
+// mayConnect reports whether some node has another door to try, a Side, or a failure too old to refuse a call on. An idle client dials seldom.
 func (s *Sender) mayConnect(now time.Time) bool {
-	return slices.ContainsFunc(s.links, func(l *link) bool { return l.moving || now.Sub(l.lost) > 2*busyBackoff })
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.moving || l.side != nil || now.Sub(l.lost) > 2*busyBackoff })
 }
 
 // Refresh asks for the Heads that are old, and hurries the dials of the nodes that are down.
@@ -134,5 +134,5 @@ func (s *Sender) Spoke(node int, now time.Time) {
 	if !l.probed.IsZero() {
 		s.transport.Expect(node, time.Time{})
 	}
-	l.spoke, l.probed, l.unanswered, l.mutes = now, time.Time{}, 0, 0
+	l.spoke, l.probed, l.unanswered = now, time.Time{}, 0
 }

@@ -52,9 +52,7 @@ func (s *Sender) noteCopy(f *Flight, l *link) {
 	if f.wrote == nil {
 		f.wrote = make([]uint64, len(s.links))
 		if f.bundle != nil {
-			for it := s.pending[f.items[0].id]; it != nil; it = it.twin {
-				it.flight.bundle.left = true
-			}
+			s.noteLeft(f)
 		}
 	}
 	if f.wrote[l.number] != 0 {
@@ -67,6 +65,13 @@ func (s *Sender) noteCopy(f *Flight, l *link) {
 	}
 	l.tallies.written++
 	f.wrote[l.number] = l.tallies.written
+}
+
+// noteLeft records that a copy of a bundle is being written.
+func (s *Sender) noteLeft(f *Flight) {
+	for it := s.pending[f.items[0].id]; it != nil; it = it.twin {
+		it.flight.bundle.left = true
+	}
 }
 
 // hasRead reports whether l's node has read the last copy of f, which its connection must have carried.

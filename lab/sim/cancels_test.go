@@ -35,6 +35,9 @@ var mishaps = map[string]func(maker *streamer, length time.Duration){
 func (s *streamer) holdFor(length time.Duration) {
 	for operator := range s.legs {
 		s.legs[operator].heldUntil = s.now + length
+		for _, side := range s.sides[operator] {
+			side.heldUntil = s.now + length
+		}
 	}
 }
 
@@ -53,6 +56,7 @@ type race struct {
 	lifetime, delay, away time.Duration
 	every                 time.Duration // how often the stall and its mishap come again, or zero
 	during                time.Duration // for how long they do, or zero for no end
+	large                 int           // calls in a bundle that the maker sends just before its cancel
 	lonely                bool          // no client comes and goes meanwhile
 }
 
@@ -158,6 +162,9 @@ func (r race) run(t *testing.T) (ordered, resumed time.Duration, beaten error) {
 		sent, final := w.trueTime(), w.judge.head.Result.Size
 		var finalOnArrival uint64
 		w.after(r.away, func() { finalOnArrival = w.judge.head.Result.Size })
+		if maker.chain.Lifetime = 20 * second; r.large > 0 {
+			maker.send(r.large, nil)
+		}
 		maker.chain.Lifetime = r.lifetime
 		maker.keepCancelling(quote, func(e protocol.Entry) { cancel, ordered = &e, w.now-end })
 		for due := sent + protocol.SpanOf(r.length-r.into); cancel == nil || w.judge.head.Result.Settled() < due; resumed = w.now - end {
@@ -266,6 +273,22 @@ func TestACancelGoesFirstThoughItsConnectionsDieUnseenInAShortStall(t *testing.T
 	r := race{seed: 1, stall: "all pause", mishap: "its connections and dials hang", length: 600 * ms, lifetime: 2 * second, delay: 200 * ms, away: 10 * ms}
 	if _, _, beaten := r.run(t); beaten != nil {
 		t.Error(beaten)
+	}
+}
+
+// Nothing tells the maker whether its connections have died, or are still carrying its large bundle.
+func TestACancelGoesFirstThoughItsConnectionsHangBehindALargeBundle(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		d := dice{rand.New(rand.NewPCG(seed, 3))}
+		r := race{seed: seed + 1, stall: "all pause", mishap: "its connections and dials hang", length: time.Duration(450+d.IntN(400)) * ms, large: 400}
+		r.away, r.lifetime = time.Duration(150+d.IntN(200))*ms, pick(d, ms, 2*second)
+		if r.delay = r.away + 60*ms; seed%2 == 1 { // its next connections die too
+			r.every, r.during = 3*second+9*r.away, 6*second
+		}
+		if _, _, beaten := r.run(t); beaten != nil {
+			t.Error(beaten)
+		}
 	}
 }
 

@@ -19,7 +19,8 @@ type streamer struct {
 	sender   *sender.Sender
 	chain    sender.Chain
 	accounts []*protocol.PrivateKey
-	legs     []leg // by operator
+	legs     []leg    // by operator
+	sides    [][]*leg // likewise
 	tickets  []*ticket
 	written  map[protocol.ID]bool
 	sweeping bool
@@ -55,7 +56,7 @@ func (w *world) newStreamer(accounts ...*protocol.PrivateKey) *streamer {
 
 func (w *world) newStreamerWith(config sender.Config, accounts ...*protocol.PrivateKey) *streamer {
 	config.Genesis, config.Nodes = w.genesis, w.Operators
-	s := &streamer{world: w, accounts: accounts, legs: make([]leg, w.Operators), written: map[protocol.ID]bool{}}
+	s := &streamer{world: w, accounts: accounts, legs: make([]leg, w.Operators), sides: make([][]*leg, w.Operators), written: map[protocol.ID]bool{}}
 	s.sender = sender.New(config, s, s.clock())
 	for operator := range s.legs {
 		s.legs[operator].lag = w.upTo(w.Delay)
@@ -110,11 +111,48 @@ func (s *streamer) dialAside(operator int) {
 		return
 	}
 	s.after(dialLags*s.legs[operator].lag, func() {
-		if p := s.machines[operator].process; p != nil && !p.paused && s.sender.Unheard(operator, s.clock()) {
+		switch p := s.machines[operator].process; {
+		case p == nil || p.paused:
+		case s.legs[operator].up:
+			s.openSide(operator, p)
+		default:
 			s.hangUp(operator, sender.Broken)
 			s.dial(operator)
 		}
 	})
+}
+
+// openSide runs a connection that carries only cancels.
+func (s *streamer) openSide(operator int, p *process) {
+	l := &leg{lag: s.legs[operator].lag}
+	s.sides[operator] = append(s.sides[operator], l)
+	var side *sender.Side
+	var write func()
+	write = func() {
+		var load sender.Load
+		if side != nil && !l.wire.dead && !l.wire.closed && side.Take(&load, s.clock()) {
+			s.carry(operator, *l, &load)
+			s.after(sender.SweepEvery, write)
+			return
+		}
+		if side != nil {
+			side.Close()
+		}
+		l.wire.after(l.way(s.now), func() { l.wire.Close(socket.Normal, "") })
+		s.sides[operator], side = slices.DeleteFunc(s.sides[operator], func(other *leg) bool { return other == l }), nil
+	}
+	l.wire = p.dialHearing(0, func(frame protocol.Frame) {
+		s.after(l.way(s.now), func() {
+			if _, head := frame.(*protocol.Head); head && !l.up {
+				l.up, side = true, s.sender.OpenSide(operator, s.clock())
+				write()
+			} else if side != nil {
+				side.Hear(frame, s.clock())
+				s.deliver()
+			}
+		})
+	})
+	l.wire.stream.SetOptions(deskapi.Never)
 }
 
 func (s *streamer) hear(operator int, frame protocol.Frame) {
@@ -165,6 +203,13 @@ func (s *streamer) write(operator int) {
 	var load sender.Load
 	s.sender.Take(operator, &load, s.clock())
 	s.deliver()
+	s.carry(operator, l, &load)
+	if load.More {
+		s.after(load.Pause, func() { s.write(operator) })
+	}
+}
+
+func (s *streamer) carry(operator int, l leg, load *sender.Load) {
 	for i, data := range load.Frames {
 		if written := load.Written[i]; written != nil {
 			written(operator)
@@ -177,9 +222,6 @@ func (s *streamer) write(operator int) {
 			s.written[submit.Bundle.Header().ID()], s.clients.exposed = true, append(s.clients.exposed, submit.Bundle)
 		}
 		l.wire.after(l.way(s.now), func() { s.put(l.wire, frame) })
-	}
-	if load.More {
-		s.after(load.Pause, func() { s.write(operator) })
 	}
 }
 

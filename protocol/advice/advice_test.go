@@ -18,18 +18,9 @@ type scenarios struct {
 	ResendWithin    time.Duration    `json:"resend_within_ms"`
 	RedialWithin    time.Duration    `json:"redial_within_ms"`
 	LeastCancelLife time.Duration    `json:"least_cancel_life_ms"`
-	Answers         []answerScenario `json:"answers"`
 	Expiries        []expiryScenario `json:"expiries"`
 	Buckets         []bucketScenario `json:"buckets"`
 	Budgets         []budgetScenario `json:"budgets"`
-}
-
-// answerScenario has the arguments of AnswerWithin and its result.
-type answerScenario struct {
-	Name         string        `json:"name"`
-	LargestBytes int           `json:"largest_bytes"`
-	Nodes        int           `json:"nodes"`
-	Within       time.Duration `json:"within_ms"`
 }
 
 // expiryScenario has the arguments of ExpiryAfter and its result, in milliseconds.
@@ -78,14 +69,6 @@ func readScenarios(t *testing.T) (s scenarios) {
 func TestAllClientsAreHeldToTheSameTimes(t *testing.T) {
 	if s := readScenarios(t); s.ResendWithin*ms != ResendWithin || s.RedialWithin*ms != RedialWithin || s.LeastCancelLife*ms != LeastCancelLife {
 		t.Errorf("the scenarios give %d, %d and %d ms", s.ResendWithin, s.RedialWithin, s.LeastCancelLife)
-	}
-}
-
-func TestAnswerWithin(t *testing.T) {
-	for _, s := range readScenarios(t).Answers {
-		if got := AnswerWithin(s.LargestBytes, s.Nodes); got != s.Within*ms {
-			t.Errorf("with %s a client waits %v", s.Name, got)
-		}
 	}
 }
 

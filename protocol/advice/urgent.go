@@ -26,16 +26,6 @@ const (
 // connection's share goes to such bundles first. The expiry is signed, so the mark passes through any relay and any release.
 const urgentBits = 15
 
-// thinLine is the bytes a second, to all nodes together, that a client expects of its line.
-const thinLine = 32_000
-
-// AnswerWithin is how long a client with a cancel waits for a probe's answer, before it dials beside that connection.
-// A node says nothing while it reads a frame, and another connection would only begin that frame again. So the largest
-// open frame gets time to reach all nodes over a thin line. The probe's own deadline may come first.
-func AnswerWithin(largestBytes, nodes int) time.Duration {
-	return max(time.Duration(largestBytes*nodes)*time.Second/thinLine, RedialWithin)
-}
-
 // Urgent reports whether a bundle's expiry has that mark.
 func Urgent(expiry protocol.Stamp) bool { return expiry/protocol.Millisecond&urgentBits == urgentBits }
 

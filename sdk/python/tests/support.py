@@ -95,6 +95,7 @@ class Proxy:
         self.cookies: set[str] = set()
         self.received: list[bytes] = []
         self._hung: web.BaseRequest | None = None
+        self.dark: set[web.WebSocketResponse] = set()  # the connections that carry nothing
         self.heal()
 
     def heal(self) -> None:
@@ -107,6 +108,9 @@ class Proxy:
         self.down = True
         for client in list(self._clients):
             await client.close()
+
+    def darken(self) -> None:
+        self.dark.update(self._clients)
 
     async def ping_and_hang_up(self) -> None:
         self.down = True
@@ -142,6 +146,8 @@ class Proxy:
 
     async def _pass_on(self, client: web.WebSocketResponse, node: aiohttp.ClientWebSocketResponse) -> None:
         async for message in client:
+            if client in self.dark:
+                continue
             if message.data == b"\2\0\0\0\0":
                 await node.send_bytes(message.data)
             elif isinstance(message.data, bytes):
@@ -154,5 +160,5 @@ class Proxy:
     async def _answer(self, client: web.WebSocketResponse, node: aiohttp.ClientWebSocketResponse) -> None:
         with suppress(ConnectionError):
             async for message in node:
-                for frame in self.to_client(message.data):
+                for frame in [] if client in self.dark else self.to_client(message.data):
                     await client.send_bytes(frame)

@@ -5,7 +5,7 @@ from unittest import TestCase
 from tidewater._bucket import CALL_BURST_MS, RESEND_BURST_MS, Bucket
 from tidewater._budget import Budget
 from tidewater._sweep import RESEND_MS
-from tidewater._urgent import LEAST_CANCEL_LIFE_MS, REDIAL_MS, answer_within_ms, expiry_after
+from tidewater._urgent import LEAST_CANCEL_LIFE_MS, REDIAL_MS, expiry_after
 
 from .support import shared
 
@@ -15,19 +15,13 @@ STEP_MS = 10
 
 class AdviceTest(TestCase):
     def test_every_section_is_known(self) -> None:
-        self.assertEqual(
-            list(SCENARIOS), ["resend_within_ms", "redial_within_ms", "least_cancel_life_ms", "answers", "expiries", "buckets", "budgets"]
-        )
+        self.assertEqual(list(SCENARIOS), ["resend_within_ms", "redial_within_ms", "least_cancel_life_ms", "expiries", "buckets", "budgets"])
 
     def test_a_cancel_keeps_to_the_times_that_operators_expect(self) -> None:
         self.assertEqual(
             [RESEND_MS, REDIAL_MS, LEAST_CANCEL_LIFE_MS],
             [SCENARIOS[f"{name}_ms"] for name in ("resend_within", "redial_within", "least_cancel_life")],
         )
-
-    def test_answers(self) -> None:
-        for it in SCENARIOS["answers"]:
-            self.assertEqual(answer_within_ms(it["largest_bytes"], it["nodes"]), it["within_ms"], it["name"])
 
     def test_expiries(self) -> None:
         for it in SCENARIOS["expiries"]:

@@ -35,14 +35,6 @@ class NodesTest(IsolatedAsyncioTestCase):
             link._hear(Allowance(1))
             self.assertEqual((nodes.shedding(), nodes.allowance()), wanted)
 
-    async def test_connections_that_never_spoke_delay_a_dial_only_behind_a_large_frame(self) -> None:
-        link = Nodes(self.genesis, Mock(), ["http://a"]).links[0]
-        link._hear(Head(0, 0, 0, 0, True))
-        link._mutes, link._overdue_ms = 3, 1000
-        for largest_bytes, unheard in ((300, True), (3000, False)):
-            link.dial_aside(largest_bytes, 5)
-            self.assertEqual(link._unheard, unheard)
-
     async def test_one_named_nodes_clock_sets_neither_the_skew_nor_the_final_time(self) -> None:
         nodes = Nodes(self.genesis, Mock(), ["http://a", "http://b"])
         now_ms = nodes.clock_ms()

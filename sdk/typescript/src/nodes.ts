@@ -8,7 +8,7 @@ import type { Copy } from "./reach.js";
 import { Passes } from "./passes.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
-import { answerWithinMs, REDIAL_MS } from "./urgent.js";
+import { REDIAL_MS } from "./urgent.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -78,14 +78,11 @@ export class Link {
   #moving = false;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
-  /** Those in a row that said nothing after their greeting. */
-  #mutes = 0;
   #downAt = performance.now();
   #dialledAsideAt = -Infinity;
-  /** How long a cancel waits for an answer. */
-  #answerMs = REDIAL_MS;
-  /** What `dialAside` has opened. */
+  /** What `dialAside` has opened: in place of the link's dial, or beside its silent connection. */
   #aside: Connection | undefined;
+  #side: Connection | undefined;
   /** Ends the dial, connection or pause that the link has. */
   interrupt: (() => void) | undefined;
   #pause: { since: number; over: AbortController } | undefined;
@@ -110,7 +107,7 @@ export class Link {
 
   /** It is connected, or its last failure is too old to refuse a call on. An idle client dials seldom. */
   get reachable(): boolean {
-    return this.connection !== undefined || performance.now() - this.#lostAt > 2 * BUSY_REDIAL_MS;
+    return (this.connection ?? this.#side) !== undefined || performance.now() - this.#lostAt > 2 * BUSY_REDIAL_MS;
   }
 
   /** It answers when it should. */
@@ -155,23 +152,32 @@ export class Link {
   }
 
   /**
-   * Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow. If that opens
-   * first, the link takes it. The twin of client/sender/cancel.go.
+   * Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow. If the link is
+   * down it takes the new connection, and otherwise that goes to `serve`. The twin of client/sender/cancel.go.
    */
-  dialAside(largestBytes: number, nodes: number, signal: AbortSignal): void {
+  dialAside(signal: AbortSignal, serve: (side: Connection) => void): void {
     const now = performance.now();
-    // A probe waits behind large frames, so each connection that never spoke halves the guess at the line.
-    this.#answerMs = answerWithinMs(largestBytes * 2 ** Math.min(this.#mutes, 6), nodes);
     this.refresh();
     if (!this.#unheard || now - Math.max(this.#dialledAsideAt, this.#downAt) < REDIAL_MS) return;
     this.#dialledAsideAt = now;
     this.doors.connect(signal).then((opened) => {
       if (this.#aside || !this.#unheard) opened.close();
+      else if (this.connection) serve((this.#side = opened));
       else {
         this.#aside = opened;
         this.interrupt?.();
       }
     }, () => undefined);
+  }
+
+  /** Reports whether cancels still need a side connection. */
+  needs(side: Connection): boolean {
+    return side === this.#side && this.connection?.overdueMs !== 0;
+  }
+
+  endSide(side: Connection): void {
+    if (side === this.#side) this.#side = undefined;
+    side.close();
   }
 
   takeAside(): Connection | undefined {
@@ -180,13 +186,9 @@ export class Link {
     return aside;
   }
 
+  /** No connection to the node has answered in time. */
   get #unheard(): boolean {
-    return !this.connection || this.connection.overdueMs >= this.#answerMs;
-  }
-
-  /** Notes a frame that came after a connection's greeting. */
-  spoke(): void {
-    this.#mutes = 0;
+    return !this.connection || Math.min(this.connection.overdueMs, this.#side?.overdueMs ?? Infinity) >= REDIAL_MS;
   }
 
   /** Ends a pause between two dials, if it has lasted so long. */
@@ -227,7 +229,6 @@ export class Link {
   /** Notes the end of a connection. */
   lose(connection: Connection, livedMs: number): void {
     this.#misses = connection.overdueMs >= this.patienceMs && livedMs < 4 * this.patienceMs ? this.#misses + 1 : 0;
-    if (connection.overdueMs > 0 && connection.silenceMs + LATE_MS >= livedMs) this.#mutes++;
     this.#moving = this.doors.several;
     this.doors.fail(connection.route);
     this.avoid();
@@ -343,9 +344,9 @@ export class Nodes {
     for (const link of this.links) link.refresh();
   }
 
-  /** A cancel is held up. `largestBytes` is the size of the largest open frame. */
-  dialAside(largestBytes: number): void {
-    for (const link of this.links) link.dialAside(largestBytes, this.links.length, this.#closing.signal);
+  /** A cancel is held up. */
+  dialAside(serve: (link: Link, side: Connection) => void): void {
+    for (const link of this.links) link.dialAside(this.#closing.signal, (side) => { serve(link, side); });
   }
 
   /** Renews whatever old word of a node's stands in a transaction's way. */
@@ -481,7 +482,6 @@ export class Nodes {
         // A node says why before it closes.
         throw last?.kind === "error" ? new TidewaterError(last.code, last.message, { hearsay: true }) : error;
       }));
-      if (link.connection === connection) link.spoke();
       if (frame.kind === "head") {
         // The first Head may have waited out a pause.
         if (link.connection !== connection && connection.ageMs > BREAK_MS) connection.probe(link.patienceMs);

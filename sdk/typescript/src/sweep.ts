@@ -1,11 +1,12 @@
 // Looks after open flights: asks other nodes for missing receipts and proofs, sends again what may be lost, and gives up on the rest.
 import { notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import type { Flight, Pending, SignedBundle } from "./flight.js";
-import type { Link, Nodes } from "./nodes.js";
+import type { Link, Listener, Nodes } from "./nodes.js";
 import { type Outbox, WATCHERS } from "./outbox.js";
 import { LANE_PATIENCE_MS, Quest } from "./quest.js";
 import { SWEEP_MS } from "./replay.js";
 import type { Restraint } from "./restraint.js";
+import { serveSide } from "./side.js";
 import { widelyRefused } from "./verdict.js";
 
 /** After this long without a receipt, the client asks f more nodes, so that at least one is honest. */
@@ -29,7 +30,7 @@ const UNANSWERED_MS = 5000;
 const REST_PARTS = 16, MAX_REST = 4;
 
 /** What a sweep needs of the sender. */
-export interface Swept {
+export interface Swept extends Pick<Listener, "frame"> {
   readonly outbox: Outbox;
   readonly restraint: Restraint;
   readonly open: number;
@@ -65,9 +66,7 @@ export class Sweep {
 
   run(): void {
     const { outbox, restraint } = this.sender, due: Flight[] = [];
-    let largestBytes = 0;
     for (const flight of outbox.flights) {
-      largestBytes = Math.max(largestBytes, flight.bytes);
       const age = this.#now - flight.attemptAt;
       if (flight.rest-- <= 0) this.#visit(flight, age);
       this.#pressing ||= flight.urgent && (flight.wrote.size === 0 || this.#now - flight.madeAt > DOUBT_MS);
@@ -80,7 +79,7 @@ export class Sweep {
     }
     // Only Heads show that the network has passed an expiry.
     if (this.#seeking && !this.#shedding) this.nodes.refresh();
-    if (this.#pressing) this.nodes.dialAside(largestBytes);
+    if (this.#pressing) this.nodes.dialAside((link, side) => void serveSide(this.nodes, link, side, outbox.flights, this.sender));
     if (due.length > 0) outbox.retry(due, (flight) => restraint.payResend(flight));
     outbox.flush(true);
   }

@@ -4,15 +4,8 @@
 export const LEAST_CANCEL_LIFE_MS = 500;
 /** How long a client with a cancel waits for a dial or an answer, before it dials again beside that. */
 export const REDIAL_MS = 1000;
-/** The bytes a millisecond that it expects of its line. */
-const THIN_LINE = 32;
 /** A bundle is urgent if the last four bits of its expiry are set. */
 const URGENT_BITS = 15;
-
-/** A node says nothing while it reads a frame, so the largest open one gets time to reach all nodes over a thin line. */
-export function answerWithinMs(largestBytes: number, nodes: number): number {
-  return Math.max(largestBytes * nodes / THIN_LINE, REDIAL_MS);
-}
 
 /** The last expiry, up to `latestMs`, that has the mark or lacks it. */
 function markedExpiry(latestMs: number, urgent: boolean): number {

@@ -5,9 +5,9 @@ import { test } from "node:test";
 import { Bucket, CALL_BURST_MS, RESEND_BURST_MS } from "../dist/allowance.js";
 import { Budget } from "../dist/budget.js";
 import { RESEND_MS } from "../dist/sweep.js";
-import { answerWithinMs, expiryAfter, LEAST_CANCEL_LIFE_MS, REDIAL_MS } from "../dist/urgent.js";
+import { expiryAfter, LEAST_CANCEL_LIFE_MS, REDIAL_MS } from "../dist/urgent.js";
 
-const { resend_within_ms, redial_within_ms, least_cancel_life_ms, answers, expiries, buckets, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/scenarios.json", import.meta.url), "utf8"));
+const { resend_within_ms, redial_within_ms, least_cancel_life_ms, expiries, buckets, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/scenarios.json", import.meta.url), "utf8"));
 const STEP_MS = 10;
 
 test("every section of the scenarios is known here", () => assert.deepEqual(unknown, {}));
@@ -15,10 +15,6 @@ test("every section of the scenarios is known here", () => assert.deepEqual(unkn
 test("a cancel keeps to the times that operators expect", () => {
   assert.deepEqual([RESEND_MS, REDIAL_MS, LEAST_CANCEL_LIFE_MS], [resend_within_ms, redial_within_ms, least_cancel_life_ms]);
 });
-
-for (const { name, largest_bytes, nodes, within_ms } of answers) {
-  test(`the wait for an answer behind ${name}`, () => assert.equal(answerWithinMs(largest_bytes, nodes), within_ms));
-}
 
 for (const { name, after, wanted, furthest, urgent, expiry } of expiries) {
   test(`the expiry of ${name}`, () => assert.equal(expiryAfter(after, wanted, furthest, urgent), expiry));

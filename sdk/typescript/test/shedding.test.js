@@ -77,18 +77,6 @@ test("a stream signs nothing behind a hole, until an honest node has confirmed a
   stream.send(call);
 });
 
-test("connections that never spoke delay a dial only behind a large frame", (t) => {
-  const { clock } = stage(t);
-  for (const [largestBytes, wanted] of [[300, 1], [3000, 0]]) {
-    const connect = t.mock.fn(() => new Promise(() => undefined)), connection = { overdueMs: 1000, silenceMs: 1000, probe() {} };
-    const link = Object.assign(new Link({ connectMs: 0, connect, fail() {} }), { connection });
-    for (let mutes = 0; mutes < 3; mutes++) link.lose(connection, 1000);
-    clock.now += 1000;
-    link.dialAside(largestBytes, 5, new AbortController().signal);
-    assert.equal(connect.mock.callCount(), wanted);
-  }
-});
-
 test("a refused cancel is offered again within half a second, however long it lives", async (t) => {
   const { clock, nodes, sender, written, hear } = stage(t), cancel = new Stream(nodes.genesis, new Chain(nodes, sender, 20_000), 0).send(call, { urgent: true }).seal();
   await cancel.linked.then(() => cancel.left);

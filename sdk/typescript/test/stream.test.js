@@ -408,6 +408,18 @@ test("a ticket shows its nonces, and urgent calls follow no other", async (t) =>
   assert.deepEqual([header.after, header.expiry % 16], [undefined, 15]);
 });
 
+test("a cancel passes a hung connection that has a large bundle, and leaves it alone", async (t) => {
+  const { client, proxies } = await connect(t), first = new Set(proxies.flatMap(({ sockets }) => [...sockets.clients]));
+  for (const proxy of proxies) proxy.toNode = proxy.toClient = (frame, { socket }) => (first.has(socket) ? [] : [frame]);
+  client.stream(LONG).send(Array.from({ length: 100 }, () => call("x".repeat(1000))));
+  await eventually("it is written", () => bundlesOf(proxies[0]).length > 0);
+  const stream = client.stream({ lifetimeMs: 1 }), hungUp = () => [...first].some(({ readyState, OPEN }) => readyState !== OPEN);
+  let early;
+  for (const proxy of proxies) proxy.sockets.once("connection", () => (early ??= !hungUp()));
+  while (await stream.submit(call("cancel"), { urgent: true }).then(() => false, (error) => assert.ok(error.notSent || error instanceof NeverError) ?? true)) await sleep(50);
+  assert.ok(early, "it dialled only once a connection had ended");
+});
+
 test("a cancel waits for no hung dial", async (t) => {
   const { client, proxies } = await connect(t), stream = client.stream(LONG);
   for (const proxy of proxies) Object.assign(proxy, { hangs: true }).cut();

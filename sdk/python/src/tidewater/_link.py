@@ -1,6 +1,7 @@
 """What the client knows of one node, and what it has yet to write to it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
@@ -13,7 +14,7 @@ from ._doors import Connection, Doors
 from ._errors import SHEDDING, TidewaterError
 from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, Refusals, watch_frame
 from ._passes import Passes
-from ._urgent import REDIAL_MS, answer_within_ms
+from ._urgent import REDIAL_MS
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -106,11 +107,11 @@ class Link:
         self._beat: asyncio.TimerHandle | None = None
         self._cut: asyncio.Timeout | None = None
         self._hurry = asyncio.Event()
-        self._mutes = 0  # the connections in a row that said nothing after their greeting
-        self._answer_ms: float = REDIAL_MS  # how long a cancel waits for an answer
         self._dialled_at = stopwatch()
         self._dials: set[asyncio.Task[None]] = set()  # those of `dial_aside`
-        self._aside: Connection | None = None  # what one of them has opened
+        self._aside: Connection | None = None  # what one of them has opened in place of the link's dial
+        self._side: asyncio.Task[object] | None = None  # the one that serves a side connection
+        self.side_probed_at: float | None = None  # when that was sent a probe which it has not answered
 
     @property
     def ready(self) -> bool:
@@ -119,7 +120,7 @@ class Link:
     @property
     def reachable(self) -> bool:
         """It is connected or moving, or its last failure is too old to refuse a call on. An idle client dials seldom."""
-        return self.head is not None or self._moving or stopwatch() - self._paused_at > 2 * _BUSY_REDIAL_MS
+        return bool(self.head or self._side) or self._moving or stopwatch() - self._paused_at > 2 * _BUSY_REDIAL_MS
 
     @property
     def gone(self) -> bool:
@@ -185,29 +186,43 @@ class Link:
         if self._cut and not self._cut.expired():
             self._cut.reschedule(0)
 
-    def dial_aside(self, largest_bytes: int, nodes: int) -> None:
-        """Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow.
-        If that opens first, the link takes it. The twin of client/sender/cancel.go."""
-        # A probe waits behind large frames, so each connection that never spoke halves the guess at the line.
-        self._answer_ms = answer_within_ms(largest_bytes << min(self._mutes, 6), nodes)
+    def dial_aside(self, serve: Callable[["Link", Connection], Awaitable[None]]) -> None:
+        """Seeks another way to a node that keeps a cancel waiting, beside a dial or connection that may be only slow. If the
+        link is down it takes the new connection, and otherwise that goes to `serve`. The twin of client/sender/cancel.go."""
         self.refresh()
         if self._unheard and stopwatch() - self._dialled_at >= REDIAL_MS:
-            self._dialled_at, dial = stopwatch(), asyncio.create_task(self._open_aside())
+            self._dialled_at, dial = stopwatch(), asyncio.create_task(self._open_aside(serve))
             self._dials.add(dial)
             dial.add_done_callback(self._dials.discard)
 
-    async def _open_aside(self) -> None:
+    async def _open_aside(self, serve: Callable[["Link", Connection], Awaitable[None]]) -> None:
         with suppress(TidewaterError):
-            connection = await self.doors.connect()
-            if self._aside or not self._unheard:
-                await connection.close()
-            else:
+            connection, task = await self.doors.connect(), asyncio.current_task()
+            if self.head is None and not self._aside:
                 self._aside = connection
                 self.redial()
+                return
+            try:
+                if self.head and self._unheard:
+                    if self._side:
+                        self._side.cancel()
+                    self._side, self.side_probed_at = task, None
+                    await serve(self, connection)
+            finally:
+                if self._side is task:
+                    self._side = None
+                await connection.close()
+
+    @property
+    def owes(self) -> bool:
+        """It is down, or has yet to answer a probe."""
+        return self.head is None or self._beat is not None
 
     @property
     def _unheard(self) -> bool:
-        return self.head is None or self._overdue_ms >= self._answer_ms
+        """No connection to the node has answered in time."""
+        side_ms = stopwatch() - (self.side_probed_at or inf) if self._side else inf
+        return self.head is None or min(self._overdue_ms, side_ms) >= REDIAL_MS
 
     async def keep(self, listener: Listener) -> None:
         """Keeps a connection up."""
@@ -279,13 +294,12 @@ class Link:
                     if frame is connection.head and self.doors.connect_ms > BREAK_MS:
                         self.probe()  # the first Head may have waited out a pause
                     await listener.take(self, frame)
-                    frame, self._mutes = await connection.next(), 0
+                    frame = await connection.next()
         except (TidewaterError, TimeoutError) as error:
             self.problem = str(error) or "it left a probe unanswered, or has moved"
         finally:
             lived_ms, patience_ms = stopwatch() - began, self._patience_ms
             self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
-            self._mutes += frame is connection.head and self._overdue_ms > 0
             self.head, self._cut, self._advice, self.allowance = None, None, inf, 0
             self.tally = Tally()
             self.asks.clear()

@@ -1,6 +1,7 @@
 """Sees bundles and awaited IDs through to their outcomes. A resend always carries the same bytes, so it can never take a second position."""
 
 import asyncio
+from functools import partial
 from math import inf
 
 from ._bytes import STAMPS_PER_MS
@@ -16,6 +17,7 @@ from ._page import open_receipts
 from ._reach import Marks, Reach
 from ._receipt import Receipt
 from ._restraint import Restraint
+from ._side import serve_side
 from ._sweep import Sweep
 
 _LOOKUP_CODES = ("limit", "pruned", "not_held", "timeout")  # these refuse a Watch, and not a copy
@@ -178,7 +180,7 @@ class Sender:
                 self.end(flight, error)
         for link in self.nodes.links:
             if sweep.pressing:
-                link.dial_aside(sweep.largest_bytes, len(self.nodes.links))
+                link.dial_aside(partial(serve_side, self.nodes, self.outbox.flights.values(), self.take))
             elif not link.head or ((sweep.wants_heads or not link.ready) and not link.strained):
                 link.refresh()
         self.outbox.flush()

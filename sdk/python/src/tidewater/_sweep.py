@@ -32,12 +32,10 @@ class Sweep:
         self._oldest = next(iter(outbox.flights.values()), None)
         self.wants_heads = False
         self.pressing = False  # a cancel is held up
-        self.largest_bytes = 0  # of the open frames
 
     def visit(self, flight: Flight) -> TidewaterError | None:
         """Returns the error with which a flight ends now, if it does."""
         age = self._now - flight.tried_at
-        self.largest_bytes = max(self.largest_bytes, len(flight.data))
         self.pressing |= flight.urgent and (not flight.wrote or self._now - flight.made_at > _DOUBT_MS)
         if flight.expiry < self._clock:
             if flight.chain and not flight.wrote:

@@ -2,13 +2,7 @@
 
 LEAST_CANCEL_LIFE_MS = 500  # it outlasts any stall that operators do not heed
 REDIAL_MS = 1000  # how long a client with a cancel waits for a dial or an answer, before it dials again beside that
-_THIN_LINE = 32  # the bytes a millisecond that it expects of its line
 _URGENT_BITS = 15  # a bundle is urgent if the last four bits of its expiry are set
-
-
-def answer_within_ms(largest_bytes: int, nodes: int) -> float:
-    """A node says nothing while it reads a frame, so the largest open one gets time to reach all nodes over a thin line."""
-    return max(largest_bytes * nodes / _THIN_LINE, REDIAL_MS)
 
 
 def _marked_expiry(latest_ms: float, urgent: bool) -> int:
