@@ -188,21 +188,97 @@ func TestTakersWaitOnlyIfAFullDoorTurnsACancelAway(t *testing.T) {
 	}
 }
 
-// In an overload a replacement earns room for its cancel, and for no other replacement, or a flood could live on its own reprieves.
+// A replacement carries a cancel, so no number of them may be refused while takers go on.
 func TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom(t *testing.T) {
 	s := newShedder(t, admit.Level{Usual: 1e-6, Share: 1e-6})
 	s.rest(s.sign(1000, 1, nil))
-	first := s.urgent(1000, 2, nil)
-	if !s.admits(s.dial(1), first) {
-		t.Fatal("the first replacement is refused")
+	for i := range 50 {
+		replacement := s.urgent(1000, 2, nil)
+		if !s.admits(s.dial(1), replacement) {
+			t.Fatalf("replacement %d is refused", i)
+		}
+		if i%5 == 0 { // the others are still on their way when the next comes
+			s.rest(replacement)
+		}
 	}
-	s.rest(first)
-	if s.admits(s.dial(1), s.urgent(1000, 2, nil)) {
-		t.Error("a reprieve has paid for the next")
+	if !s.admits(s.dial(1), s.urgent(1000, 1, nil)) || s.holdsTakers() {
+		t.Errorf("the cancel of the last quote is refused, or takers wait: %v", s.holdsTakers())
 	}
-	if !s.admits(s.dial(1), s.urgent(1000, 1, nil)) {
-		t.Error("the cancel of the new quote is refused")
+}
+
+func TestTakersWaitOnceReplacementsPassTheirPartOfTheBudget(t *testing.T) {
+	s := newShedder(t, admit.Level{Usual: 1e-6, Share: 1e-6})
+	for account := range uint64(40) {
+		s.rest(s.sign(1000+account, 1, nil))
 	}
+	admitted := 0
+	for account := range uint64(40) {
+		if s.admits(s.dial(1), s.urgent(0, 1000, nil)) || s.holdsTakers() != (admitted < int(account)) {
+			t.Fatalf("a stranger is admitted, or takers wait after %d of %d replacements: %v", admitted, account, s.holdsTakers())
+		}
+		if s.admits(s.dial(1), s.urgent(1000+account, 1000, nil)) {
+			admitted++
+		}
+	}
+	if admitted < 10 || admitted > 30 {
+		t.Errorf("%d of 40 replacements are admitted", admitted)
+	}
+}
+
+// Its orders came by another connection, so only the desk knows of them.
+func TestAMakerCancelsAllItsOrdersFarBeyondItsAllowance(t *testing.T) {
+	s := newShedder(t, calm)
+	s.rest(s.sign(1000, 1000, nil))
+	s.level = flooded
+	s.expectCancels(s.granted(1), 1000)
+	if s.holdsTakers() {
+		t.Error("takers wait")
+	}
+}
+
+func TestADoorSoonChecksNoMoreOfAStrangersUrgentFloodThanTwiceItsAllowance(t *testing.T) {
+	s := newShedder(t, sharing)
+	w, checked := s.granted(1), 0
+	for range 100 {
+		for range 100 {
+			w.send(s.urgent(0, 1, nil))
+			admitted, held := s.taken()
+			checked += len(admitted) + len(held)
+		}
+		s.pass(admit.Interval)
+	}
+	if checked > 2*6*220+300 || s.holdsTakers() {
+		t.Errorf("%d calls are checked in 5 s, at 200 a second, and takers wait: %v", checked, s.holdsTakers())
+	}
+}
+
+func TestAFloodOfFreshKeysShutsOutNoCancelThatLacksAPass(t *testing.T) {
+	s, _ := newGuarded(t)
+	for account := range uint64(20) {
+		s.rest(s.sign(1000+account, 1, nil))
+	}
+	for account := range uint64(20) {
+		for range 100 {
+			s.admits(s.dial(1), s.urgent(0, 1, nil))
+		}
+		if !s.admits(s.dial(1), s.urgent(1000+account, 1, nil)) || s.holdsTakers() {
+			t.Fatalf("cancel %d is refused, or takers wait: %v", account, s.holdsTakers())
+		}
+		s.pass(admit.Interval)
+	}
+}
+
+func TestTakersWaitForCancelsThatTheFreePartCannotHold(t *testing.T) {
+	s, _ := newGuarded(t)
+	s.rest(s.sign(1000, 1000, nil))
+	for i := range 1000 {
+		if admitted := s.admits(s.dial(1), s.urgent(1000, 1, nil)); admitted == s.holdsTakers() {
+			t.Fatalf("cancel %d is admitted, and takers wait: %v", i, admitted)
+		} else if !admitted {
+			return
+		}
+	}
+	t.Error("ten seconds of the free part are admitted at once")
 }
 
 func TestTheDeskLearnsThatAConnectionHasEndedThoughItSentNothing(t *testing.T) {

@@ -285,7 +285,7 @@ func (o *outlet) find(id deskapi.Stream) *Stream {
 
 func (o *outlet) carryOut(s *Stream, l *letter) {
 	if l.wasted > 0 {
-		o.door.meters.charge(s, o.door.config.Now(), int(l.wasted/wastedBytes), 0)
+		s.noteWasted(o.door.config.Now(), l.wasted)
 	}
 	if o.door.chargeUncovered(s, l); l.grant != nil {
 		o.queueGrant(s, l.grant)

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,10 +34,10 @@ func TestAnUrgentFloodThroughAFollowerCostsItsMakersNoCancel(t *testing.T) {
 		})
 		makers = append(makers, key)
 	}
-	// post sends one urgent call over a connection of its own, so that nothing tells a maker from the flood but its account.
-	post := func(key *protocol.PrivateKey) protocol.Code {
+	// post sends an urgent bundle over a connection of its own, so that nothing tells a maker from the flood but its account.
+	post := func(key *protocol.PrivateKey, calls int) protocol.Code {
 		expiry := advice.Expiry(protocol.StampOf(time.Now().Add(20*time.Second)), true)
-		bundle, _ := protocol.SignBundle(network.Genesis.Network(), expiry, protocol.ID{}, []client.Call{{Key: key, Nonce: client.NextNonce()}})
+		bundle, _ := protocol.SignBundle(network.Genesis.Network(), expiry, protocol.ID{}, slices.Repeat([]client.Call{{Key: key, Nonce: client.NextNonce()}}, calls))
 		return f.settled(t, "POST", "/v1/bundles", fmt.Sprintf(`{"bundle":"%x"}`, []byte(bundle)))
 	}
 	for _, key := range makers {
@@ -45,7 +46,7 @@ func TestAnUrgentFloodThroughAFollowerCostsItsMakersNoCancel(t *testing.T) {
 			var refused atomic.Int32
 			for range 60 {
 				flood.Go(func() {
-					if post(protocol.GenerateKey()) == protocol.CodeBusy {
+					if post(protocol.GenerateKey(), 1) == protocol.CodeBusy {
 						refused.Add(1)
 					}
 				})
@@ -53,8 +54,10 @@ func TestAnUrgentFloodThroughAFollowerCostsItsMakersNoCancel(t *testing.T) {
 			flood.Wait()
 			return refused.Load() > 30
 		})
-		if code := post(key); code != 0 {
-			t.Errorf("a cancel gets %v", code)
+		for _, calls := range []int{2, 2, 2, 1} { // three replacements, and a cancel
+			if code := post(key, calls); code != 0 {
+				t.Errorf("%d urgent calls get %v", calls, code)
+			}
 		}
 	}
 }

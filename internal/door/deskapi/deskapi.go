@@ -188,7 +188,8 @@ type Send struct {
 	// Certificate is the index of the Certificate frame that Frame rests on, or
 	// NoFrame. The door writes it first, unless it is the stream's certificate already.
 	Certificate int32
-	// Wasted is the Bulk of what Frame refuses as over an account's limit. No account pays for that, so the stream does.
+	// Wasted is the Bulk of what Frame refuses as over an account's limit, or all the bytes that an urgent bundle weighs if
+	// it has nothing to cancel. No account pays for that, so the stream does.
 	Wasted uint32
 	// Mark asks for a Drained event once the client has taken all up to here.
 	Mark bool

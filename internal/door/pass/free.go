@@ -66,6 +66,7 @@ type free struct {
 	operators int
 	salt      uint64
 	meter     meter
+	paid      load // see takePaid
 	spurned   load // see Book.Spurned
 	spurnedAt time.Duration
 	// A unit adds its part of its source's load to a count, which so comes to the number of sources.
@@ -100,7 +101,7 @@ func (b *Book) SetSalt(salt uint64) {
 
 // take reports whether a unit has won and been paid for. It adds to the verdict.
 func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) {
-	cost := time.Duration(f.operators) * f.quota.Cost(float64(o.Body.Calls()), float64(len(o.Body)))
+	cost := f.costOf(o.Body)
 	if o.From.loads == nil {
 		o.From.loads = new([classes]struct{ offered, won load })
 	}
@@ -133,6 +134,21 @@ func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) 
 	return won
 }
 
+// takePaid is take for an Offer that is Paid. It draws no lot and may run furthest ahead, so only its like can keep it out.
+func (f *free) takePaid(now time.Duration, body protocol.Unit) bool {
+	cost := f.costOf(body)
+	if !f.meter.affords(now, cost, urgentBurst) {
+		return false
+	}
+	f.meter.taken += cost
+	f.paid.add(now, cost.Seconds())
+	return true
+}
+
+func (f *free) costOf(body protocol.Unit) time.Duration {
+	return time.Duration(f.operators) * f.quota.Cost(float64(body.Calls()), float64(len(body)))
+}
+
 // classShare returns the most that one class may have. What one leaves goes to the others.
 func (f *free) classShare(now time.Duration) float64 {
 	var offered [classes]float64
@@ -140,7 +156,7 @@ func (f *free) classShare(now time.Duration) float64 {
 		offered[c] = f.offered[c].add(now, 0)
 	}
 	slices.Sort(offered[:])
-	left := drawnPart / (1 + f.spurned.add(now/spurnedFades, 0))
+	left := max(drawnPart-f.paid.add(now, 0), drawnPart/float64(classes)) / (1 + f.spurned.add(now/spurnedFades, 0))
 	for i, wanted := range offered[:classes-1] {
 		if each := left / float64(len(offered)-i); wanted > each {
 			return each

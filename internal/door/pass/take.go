@@ -17,6 +17,8 @@ type Offer struct {
 	Forwarded bool
 	// Repeat says that it has been offered before, perhaps by a stranger.
 	Repeat bool
+	// Paid says that it is a cancel for which its account's orders have earned room.
+	Paid bool
 }
 
 func (o *Offer) expiry() protocol.Stamp { return protocol.ID(o.Ref).UnitExpiry() }
@@ -66,7 +68,11 @@ func (b *Book) take(o Offer, relayed bool) (v Verdict) {
 		v.Code, v.Cover = b.pay(o, ahead)
 	}
 	if v.Code != 0 {
-		if !b.free.take(b.now, o, classOf(relayed, known, urgent && o.Body.Calls() <= urgentCalls), &v) {
+		if o.Paid && v.Code != protocol.CodeOverPass {
+			if !b.free.takePaid(b.now, o.Body) {
+				return v
+			}
+		} else if !b.free.take(b.now, o, classOf(relayed, known, urgent && o.Body.Calls() <= urgentCalls), &v) {
 			return v
 		}
 		if known {

@@ -128,26 +128,60 @@ func (t *Table) evict(bucket *[ways]entry) int {
 	return first
 }
 
-// Spend reports whether a bundle is a cancel of short calls, and one of its accounts has a place for each. If so it takes
-// them. A copy gets no second reprieve, or anyone who saw a cancel could use up its account's places. The header must be valid.
-func (t *Table) Spend(scope uint64, bundle protocol.Bundle, id *protocol.ID) bool {
-	if bundle == nil || !advice.Urgent(id.UnitExpiry()) {
-		return false
-	}
-	calls, name := bundle.Header().CallCount(), binary.LittleEndian.Uint64(id[24:])^scope
+// Claim is what its accounts' places say of a bundle.
+type Claim int
+
+const (
+	// None is for a bundle that is not urgent, or whose accounts have nothing left to cancel.
+	None Claim = iota
+	// Owed is for one that may hold a cancel, but is too much for the places that are left.
+	Owed
+	// Paid is for one that has its places, or a copy of one that has spent them.
+	Paid
+)
+
+// Claim judges a bundle, and changes nothing. The header must be valid.
+func (t *Table) Claim(scope uint64, bundle protocol.Bundle, id *protocol.ID) Claim {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.buckets == nil || t.spent[name%spentIDs] == name || advice.WeighBundle(bundle.Header()) > float32(calls) {
-		return false
+	claim, _ := t.claim(scope, bundle, id)
+	return claim
+}
+
+// Spend takes the places of a bundle that is Paid, and reports whether it has. A copy takes none, or anyone who saw a
+// cancel could use up its account's places.
+func (t *Table) Spend(scope uint64, bundle protocol.Bundle, id *protocol.ID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, payer := t.claim(scope, bundle, id)
+	if payer != nil {
+		name := nameOf(scope, id)
+		payer.places, t.spent[name%spentIDs] = payer.places-uint16(bundle.Header().CallCount()), name
 	}
+	return payer != nil
+}
+
+func nameOf(scope uint64, id *protocol.ID) uint64 { return binary.LittleEndian.Uint64(id[24:]) ^ scope }
+
+// claim also returns the entry that is to pay, if one is. That needs a place for each call, and all must be short. Several
+// calls may place a new order, so they leave a place: its cancel may come before the feed shows it.
+func (t *Table) claim(scope uint64, bundle protocol.Bundle, id *protocol.ID) (claim Claim, payer *entry) {
+	if bundle == nil || !advice.Urgent(id.UnitExpiry()) || t.buckets == nil {
+		return None, nil
+	}
+	if name := nameOf(scope, id); t.spent[name%spentIDs] == name {
+		return Paid, nil
+	}
+	calls := bundle.Header().CallCount()
+	short, needed := advice.WeighBundle(bundle.Header()) <= float32(calls), calls+min(calls-1, 1)
 	for account := range bundle.Accounts() {
 		place, tag := t.locate(holder{scope, account})
 		bucket := &t.buckets[place]
-		if at := indexOf(bucket, tag); at >= 0 && int(bucket[at].places) >= calls {
-			bucket[at].places -= uint16(calls)
-			t.spent[name%spentIDs] = name
-			return true
+		if at := indexOf(bucket, tag); at >= 0 && short && int(bucket[at].places) >= needed {
+			return Paid, &bucket[at]
+		} else if at >= 0 {
+			claim = Owed
 		}
 	}
-	return false
+	return claim, nil
 }
