@@ -322,6 +322,19 @@ func TestACopyThatIsSentAfterThePositionLiftsNoMark(t *testing.T) {
 	}
 }
 
+func TestALateCopyLiftsNoMarkOfACallThatRefusalsHadEnded(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	call := s.calls(1, 1)[0]
+	receipts := s.sendAgainOncePlaced(call, func() { s.refuse(call, protocol.CodeBusy, 0, 1, 2, 3, 4) })
+	for node := range 5 {
+		s.confirm(node)
+	}
+	s.Hear(0, receipts, s.now)
+	if got := s.Ended().outcomes; !slices.Contains(marksOf(got), true) {
+		t.Errorf("a call that all nodes had refused when it was placed ended with the marks %v", marksOf(got))
+	}
+}
+
 func TestARepeatHearsARefusalAfterTheFirstCopyHasEnded(t *testing.T) {
 	s := newStage(t, 5, Config{})
 	call := s.calls(1, 1)[0]

@@ -67,12 +67,13 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 	}
 }
 
-// endAwaited gives a receipt to those who only await its ID. resent, if not nil, is a later copy, whose reach counts for them too.
+// endAwaited gives a receipt to those who only await its ID. resent, if not nil, is a later copy, whose reach counts for them
+// too, unless it was sent after the entry.
 func (s *Sender) endAwaited(resent *item, outcome Outcome, now time.Time) {
 	for it := s.awaited[outcome.Entry.ID]; it != nil; it = it.twin {
 		delete(s.awaited, it.id)
 		outcome.OutOfOrder = s.notePosition(it, &outcome.Entry)
-		if resent != nil && resent.flight.forAll() {
+		if resent != nil && resent.flight.forAll() && !s.orderedBefore(resent.flight, &outcome.Entry) {
 			s.endWithReceipt(it, resent, outcome, s.audience(resent.flight, false), now)
 		} else {
 			s.endWithReceipt(it, it, outcome, audience{}, now)

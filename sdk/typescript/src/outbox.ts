@@ -189,6 +189,7 @@ export class Outbox {
     if (!frames) return;
     made.set(flight, frames);
     const copy = link.submit(asks ? frames.asking : frames.plain, !this.nodes.relayed);
+    if (copy) copy.madeAt = flight.madeAt;
     if (copy && flight.bundle?.chain.isHole(flight.bundle.parcel)) {
       flight.bundle.parcel.awaitedAt = performance.now();
       this.#unconfirmed.set(link, copy.number);

@@ -11,6 +11,8 @@ export interface Copy {
   readonly link: Link;
   readonly tally: Tally;
   readonly number: number;
+  /** When the call that it belongs to was made. */
+  madeAt?: number;
 }
 
 const counted = ({ tally, number }: Copy) => tally.counted >= number;
@@ -59,11 +61,11 @@ export class Reach {
     }
   }
 
-  /** Returns the operators that were reached, and for each that may yet say so, a copy to ask about. */
-  audience(): { sure: Set<Link>; unsure: Map<Link, Copy> } {
+  /** Returns the operators that were reached, and for each that may yet say so, a copy to ask about. Calls made after `until` do not count. */
+  audience(until = Infinity): { sure: Set<Link>; unsure: Map<Link, Copy> } {
     const sure = new Set<Link>(), unsure = new Map<Link, Copy>();
     for (const copy of this.#copies) {
-      if (this.#gates?.has(copy.link)) continue;
+      if (this.#gates?.has(copy.link) || (copy.madeAt ?? 0) > until) continue;
       if (counted(copy)) sure.add(copy.link);
       else if (stands(copy) && !sure.has(copy.link)) unsure.set(copy.link, copy);
     }
@@ -93,6 +95,7 @@ interface Unmarked {
   readonly beat: number;
   /** How many operators it must have reached. */
   readonly needed: number;
+  readonly until: number;
   readonly deliver: (tooFew: boolean) => void;
 }
 
@@ -112,13 +115,13 @@ export class Marks {
     return this.#fresh.size + this.#repeats.size;
   }
 
-  /** The receipt of a `repeat` is of an earlier sending, and may come before all the copies are written. */
-  add(id: string, reach: Reach, repeat: boolean, deliver: Unmarked["deliver"]): void {
-    const { relayed, links, faulty } = this.nodes, { sure, unsure } = reach.audience();
+  /** The receipt of a `repeat` is of an earlier sending, and may come before all the copies are written. One that was made after `until` had no part in it. */
+  add(id: string, reach: Reach, repeat: boolean, deliver: Unmarked["deliver"], until = Infinity): void {
+    const { relayed, links, faulty } = this.nodes, { sure, unsure } = reach.audience(until);
     const needed = relayed ? 0 : links.length - faulty - (repeat ? reach.unwritten(links) : 0);
     if (sure.size < needed) for (const [link, { number }] of unsure) link.askForTally(number);
     const queue = repeat ? this.#repeats : this.#fresh;
-    queue.add({ id, reach, beat: this.#beat, needed, deliver });
+    queue.add({ id, reach, beat: this.#beat, needed, until, deliver });
     this.#byId.set(id, [...this.reachesOf(id), reach]);
     if (queue.size === 1) this.settle();
   }
@@ -149,9 +152,9 @@ export class Marks {
   }
 
   /** Returns the mark, or nothing while Tallies that could change it may still come. */
-  #judge({ reach, beat, needed }: Unmarked): boolean | undefined {
+  #judge({ reach, beat, needed, until }: Unmarked): boolean | undefined {
     reach.inherit(this.nodes.links);
-    const { sure, unsure } = reach.audience();
+    const { sure, unsure } = reach.audience(until);
     if (sure.size >= needed) return false;
     let awaited = 0;
     for (const [link, { number }] of unsure) {

@@ -366,8 +366,9 @@ export class Sender implements Listener, Swept {
       for (const caller of callers) caller.resolve(receipts);
     };
     for (const caller of callers) caller.placed?.();
+    const until = repeat ? Infinity : Math.max(lastCallAt(receipts[0].entry, this.#leadMs()), pending.flight.madeAt);
     // No operator admits what has expired, so such a copy says nothing of the one that was ordered.
-    if (reach && !(repeat && question)) this.#marks.add(id, reach, repeat, deliver);
+    if (reach && !(repeat && question)) this.#marks.add(id, reach, repeat, deliver, until);
     else deliver(false);
   }
 
@@ -454,5 +455,10 @@ export class Sender implements Listener, Swept {
 
 /** An earlier call sent the same transaction, and got it this entry. */
 function repeats({ flight }: Pending, entry: Entry, leadMs: number): boolean {
-  return Number(entry.time) / STAMPS_PER_MS < flight.madeAt + leadMs - REPEAT_SLACK_MS;
+  return flight.madeAt > lastCallAt(entry, leadMs);
+}
+
+/** The last time by the stopwatch at which a call may have been made, and have had a part in an entry. */
+function lastCallAt(entry: Entry, leadMs: number): number {
+  return Number(entry.time) / STAMPS_PER_MS - leadMs + REPEAT_SLACK_MS;
 }
