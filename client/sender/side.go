@@ -74,7 +74,7 @@ func (d *Side) due() (cancels []*Flight) {
 	for f := l.sender.queue.newest; f != nil && f.call > d.upTo; f = f.older {
 		first = f
 	}
-	for f := first; f != nil && !(f.urgent() && f.unsigned()); f = f.newer {
+	for f := first; f != nil && (!f.urgent() || !f.unsigned()); f = f.newer {
 		if d.upTo = f.call; f.urgent() && f.addressed.has(l.number) && (!f.roaming || f.carrier == l) {
 			cancels = append(cancels, f)
 		}

@@ -268,6 +268,26 @@ func TestAFloodOfFreshKeysShutsOutNoCancelThatLacksAPass(t *testing.T) {
 	}
 }
 
+// Its orders earn it room, which it uses at once.
+func TestAFloodOfOrdersAndCancelsWithNoPassHoldsTakersOnlyAsItBegins(t *testing.T) {
+	s, _ := newGuarded(t)
+	for step := range 200 {
+		for range 20 {
+			account, w := 1<<20+s.nonce, s.dial(1)
+			if order := s.sign(account, 1, nil); s.admits(w, order) {
+				s.SealUnits(protocol.Unit(order))
+				s.desk.Tick()
+				s.admits(w, s.urgent(account, 1, nil))
+				s.admits(w, s.urgent(account, 1, nil))
+			}
+			w.Closed(nil)
+		}
+		if s.pass(admit.Interval); step > 60 && s.holdsTakers() {
+			t.Fatalf("takers wait after %v", time.Duration(step)*admit.Interval)
+		}
+	}
+}
+
 func TestTakersWaitForCancelsThatTheFreePartCannotHold(t *testing.T) {
 	s, _ := newGuarded(t)
 	s.rest(s.sign(1000, 1000, nil))

@@ -34,7 +34,7 @@ const (
 	// The lots give out only so much, which leaves room for chance.
 	drawnPart = 0.85
 	// Each class may run further ahead than the one before, so a flood's first moments leave room for cancels.
-	freeBurst, classBurst = time.Second, time.Second / 4
+	freeBurst, classBurst = time.Second, time.Second / 5
 	addressSlots          = 1 << 12
 	// What wins by lot may pass a share by so much. All shares together then still leave the meter time to recover.
 	luck = 1.1
@@ -137,7 +137,7 @@ func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) 
 // takePaid is take for an Offer that is Paid. It draws no lot and may run furthest ahead, so only its like can keep it out.
 func (f *free) takePaid(now time.Duration, body protocol.Unit) bool {
 	cost := f.costOf(body)
-	if !f.meter.affords(now, cost, urgentBurst) {
+	if !f.meter.affords(now, cost, freeBurst+time.Duration(classes)*classBurst) {
 		return false
 	}
 	f.meter.taken += cost

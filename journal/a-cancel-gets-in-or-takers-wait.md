@@ -1,0 +1,37 @@
+# Cancels were refused in a flood while takers went on, so now one gets in or takers wait
+
+This settles most of what [room for cancels](room-for-cancels.md#what-is-left) and [replacements](bug-replaced-quote-had-no-room.md) left. Model testers and reading found the cases.
+
+## The rule
+
+An account with a place left may have something to cancel. **Its urgent bundle is admitted, or the operator counts itself full, so that takers wait.** An account with no place has no ordered call, or has had two lone cancels for each. It is a stranger, which can take no place and holds no taker.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A maker cancels more at once than its allowance | The door refused them unchecked, and knew only of orders that the same stream had forwarded. | It checks them, and the desk decides by the feed. The desk reports those that had nothing to cancel, and the door stops once that waste passes the stream's allowance. | `TestAMakerCancelsAllItsOrdersFarBeyondItsAllowance` |
+| A maker only replaces, or its cancel is long | Its places ran out, or did not apply. | Such bundles are **owed** room, and share a quarter of the budget. Past that, takers wait. Several calls never take the last place. | `TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom`, `TestTakersWaitOnceReplacementsPassTheirPartOfTheBudget` |
+| The same through a flooded follower | It refused them, and can hold no taker. | It forwards all that is owed. A copy of a paid cancel passes too. | `TestAnUrgentFloodThroughAFollowerCostsItsMakersNoCancel` |
+| An account with no pass | Its cancel shared a class with fresh keys. | A cancel with places goes before all classes. If the free part cannot hold even that, takers wait. | `TestAFloodOfFreshKeysShutsOutNoCancelThatLacksAPass`, `TestTakersWaitForCancelsThatTheFreePartCannotHold` |
+
+`TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom` used to demand that the second replacement be refused. It now demands the opposite.
+
+## Cost
+
+- A flood from accounts with ordered calls can hold takers: in an overload, by replacements past a quarter of the budget; with passes, by spending hoarded places faster than the free part. Either is just what makers in a panic would send, so no rule tells them apart, and the cancel wins.
+- Through a follower, such a flood of replacements is all forwarded, and uses the allowance of its other clients.
+- A door checks up to twice the allowance of an urgent flood.
+- The free part's classes run 200 ms further ahead each, where it was 250 ms, so that its bound of 2 s stands.
+
+## What no rule can mend
+
+**A cancel with no mark,** as in format 1. Operators do not read payloads, so it is the same to them as an order. Take an overload of accounts that each have an ordered call, which keys that cost nothing can bring about. Some calls must be refused. If takers go on, let one of those be a cancel: nothing that operators see changes, and it is passed. So takers would wait through every overload, and any stranger's flood would hold them. Here the maker has a cure, which is to mark its cancel.
+
+**A lone urgent call that places an order.** It looks like a cancel, and earns nothing. If it earned, one key could flood for ever on its own reprieves, or hold takers.
+
+**A follower that is short of processors,** or behind. It turns cancels away unchecked, and operators never hear of them. That is a maker which is cut off while they are well.
+
+## What is left
+
+- A node that starts knows only the last 262,144 positions, and the table holds about a million accounts. An account that it does not know is a stranger.
+- With no pass, a replacement beyond its account's places can be refused while takers go on. To hold them for it would let any account do so at the rate of the free part. Its cancel alone has room.
+- A forwarded cancel that one operator refuses goes to the next, and only those that have refused it hold takers.
