@@ -99,7 +99,10 @@ func (p *pace) reach(size uint64) *claim {
 			u.reached, u.open = new(u.open[0]), u.open[1:]
 		}
 		if u.reached != nil {
-			met = append(met, *u.reached)
+			// If the stopwatch has stood still since, later Heads show by how much.
+			c := *u.reached
+			c.asOf = min(c.asOf, (c.time - u.offset).Duration())
+			met = append(met, c)
 		}
 	}
 	// The clock is a median, of which the honest must be the greater part.

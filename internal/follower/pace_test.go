@@ -206,3 +206,25 @@ func TestItsFinalTimeNeverFalls(t *testing.T) {
 		last = m.head(now).Time
 	}
 }
+
+func TestAFollowerWhoseStopwatchStoodStillIsBehindFromItsNextHeads(t *testing.T) {
+	const frozenAt = 10 * time.Second
+	thawed := func(now time.Duration) protocol.Head {
+		if now < frozenAt {
+			return operator(time.Hour)(now)
+		}
+		head := operator(2 * time.Hour)(now + time.Hour)
+		head.Size = 1
+		return head
+	}
+	for _, m := range []*model{newModel(1, thawed), newModel(2, thawed, thawed, thawed, thawed, thawed)} {
+		for now := probeEvery; now <= frozenAt; now += probeEvery {
+			if m.probe(now); m.head(now).Ready != (now < frozenAt) {
+				t.Fatalf("at %v it says %+v", now, m.head(now))
+			}
+		}
+		if m.reach(1, frozenAt); !m.head(frozenAt).Ready {
+			t.Error("it is not ready once it has caught up")
+		}
+	}
+}

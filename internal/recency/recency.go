@@ -27,6 +27,8 @@ const (
 	// checksPerLimit is how many checks Run begins within the limit, so that a few can be slow or lost.
 	checksPerLimit = 6
 	warnEvery      = 10 * time.Second
+	// spread is more than honest operators' clocks differ by.
+	spread = 250 * protocol.Millisecond
 )
 
 // Config describes a reader. Its functions must be safe for concurrent use.
@@ -46,6 +48,11 @@ type Config struct {
 type check struct {
 	asked, answered time.Duration
 	signed          protocol.Stamp
+}
+
+// isOutrunBy reports whether a later check shows that the stopwatch has stood still since, as in a paused virtual machine.
+func (c check) isOutrunBy(later check) bool {
+	return later.asked >= c.asked && later.signed-c.signed > protocol.SpanOf(later.answered-c.asked)+spread
 }
 
 // Clock is safe for concurrent use.
@@ -139,7 +146,8 @@ func (c *Clock) Check(ctx context.Context) (signed protocol.Stamp, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	answered, signed := c.config.Stopwatch(), median(clocks)
-	c.checks = append(c.unlapsed(answered), check{asked, answered, signed})
+	all := append(c.unlapsed(answered), check{asked, answered, signed})
+	c.checks = slices.DeleteFunc(slices.Clone(all), func(held check) bool { return slices.ContainsFunc(all, held.isOutrunBy) })
 	return signed, true
 }
 

@@ -250,3 +250,15 @@ func TestTrapALiarCannotLengthenItsClockToSpoilARelaysAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderWhoseStopwatchStoodStillIsBehindFromItsNextCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVenue(t)
+		v.lost, v.trails = from(-time.Hour), from(time.Hour)
+		current := v.read(t)
+		time.Sleep(time.Second)
+		expect(t, current, true, 88*time.Second)
+		time.Sleep(time.Second + limit/checksPerLimit + time.Millisecond)
+		expect(t, current, false, 2*limit)
+	})
+}
