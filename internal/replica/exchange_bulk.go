@@ -42,10 +42,10 @@ func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
 }
 
 // doorsNeed returns how long a segment gives the doors to bring its runs. They will check what has reached them
-// in any case, and the own lane waits for that too. A leader would lose its seat by then, unless blocks wait for its lane too.
+// in any case, and the own lane waits for that too.
 func (xc *exchange) doorsNeed(w *waiting) time.Duration {
 	patience := doorsPatience
-	if xc.detour.leader == xc.Self && !xc.state.leftBehind() && !xc.doors.needed {
+	if xc.hurriesAsLeader() {
 		patience = nearHead / 2
 	}
 	return max(min(xc.now.Trail.Duration(), patience), w.doors)

@@ -20,6 +20,9 @@ const (
 	loadSpan = 2 * time.Second
 	// Doors have a load of their own if they check over ownLoad times what prompt lanes list. Retries and refusals explain less.
 	ownLoad = 2
+	// Busy doors get up to backlogPatience to bring all but one in strayShare of a segment's runs. The rest may never come to them.
+	backlogPatience = 2 * doorsPatience
+	strayShare      = 8
 )
 
 // doors compares this operator's doors with its peers'.
@@ -68,6 +71,22 @@ func (xc *exchange) compareDoors() {
 
 // peersAdmit is Status.PeersAdmit.
 func (xc *exchange) peersAdmit() bool { return xc.doors.shared || xc.state == Trailing }
+
+// atTheDoors reports whether much of what a segment lacks is likely to lie in the doors' sockets, or to have waited for longer than the lane
+// does. The doors will check it in any case, and to fetch it too would slow them further. No client's own socket can make them look so busy.
+func (xc *exchange) atTheDoors(w *waiting) bool {
+	busy := xc.now.DoorWait > doorsLate || xc.now.Trail.Duration() > 2*doorsLate
+	if !busy || !xc.doors.shared || xc.hurriesAsLeader() || xc.now.Since-w.since > backlogPatience {
+		return false
+	}
+	lacking := w.Lacks() * len(w.Sample(xc.pool, sampled)) / max(min(w.Lacks(), sampled), 1)
+	return lacking*strayShare > w.Len()
+}
+
+// hurriesAsLeader reports whether this operator would lose its seat by waiting for its doors. If blocks need its lane, they wait in any case.
+func (xc *exchange) hurriesAsLeader() bool {
+	return xc.detour.leader == xc.Self && !xc.state.leftBehind() && !xc.doors.needed
+}
 
 func (xc *exchange) tellDoors(to int) {
 	xc.Env.Send(to, peer.Urgent, protocol.AppendFlag([]byte{TagDoors}, xc.doors.late[xc.Self]))

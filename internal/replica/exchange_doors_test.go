@@ -57,6 +57,33 @@ func TestALeaderWhoseLaneIsNeededWaitsForItsDoors(t *testing.T) {
 	}
 }
 
+// The lane is prompt, since the doors have stopped reading the heavy streams.
+func TestNothingIsFetchedThatLiesInTheSocketsOfBusyDoors(t *testing.T) {
+	for name, c := range map[string]struct {
+		doorWait time.Duration
+		flooded  bool
+		read     int
+		waits    bool
+	}{
+		"busy doors have read half":   {2 * doorsLate, false, 500, true},
+		"they have read all but some": {2 * doorsLate, false, 950, false},
+		"they alone are flooded":      {2 * doorsLate, true, 500, false},
+		"they are prompt":             {0, false, 500, false},
+	} {
+		b, runs := newBench(t), singles(1000)
+		b.now.DoorWait, b.exchange.doors.shared, b.exchange.detour.leader = c.doorWait, !c.flooded, 1
+		b.hear(1, pool.Short, runs...)
+		for _, run := range runs[:c.read] {
+			b.pool.Adopt(run)
+		}
+		b.pass(backlogPatience)
+		early := b.counts.Wanted
+		if b.pass(grace); early == 0 != c.waits || b.counts.Wanted == 0 {
+			t.Errorf("%s, and it asked for %d at once and %d in all", name, early, b.counts.Wanted)
+		}
+	}
+}
+
 func TestPeersHearWhenTheDoorsAreLateAndAgainOnANewLink(t *testing.T) {
 	b := newBench(t).ready()
 	expect := func(when string, want ...byte) {

@@ -160,6 +160,7 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return false
 	case xc.superseded(from, w):
 		return true
+	case w.dropAt == 0 && xc.atTheDoors(w):
 	case xc.execution.fetchingCheckpoint():
 		w.dropAt = 0 // the checkpoint will cover most of them
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
