@@ -15,11 +15,11 @@ import (
 //
 // It returns the most that the feed trailed by. The slowdown is known once that is more than a change of leader may cause,
 // and late counts the frames that were sent from then until the faults end, and got their positions after over 5 s.
-func straggle(t *testing.T, slowness int, to time.Duration) (longest time.Duration, late int) {
+func straggle(t *testing.T, seed uint64, slowness int, to time.Duration) (longest time.Duration, late int) {
 	t.Helper()
 	const from = 4 * second
 	s := story(to, Fault{Kind: Surge, Who: everyone[:1], At: from, For: to - from}, Fault{Kind: Kill, Who: []int{4}, At: from, For: to - from})
-	s.Slowness, s.MaxExpiry = slowness, 12*second
+	s.Seed, s.Slowness, s.MaxExpiry = seed, slowness, 12*second
 	var traders *crowd
 	known := from
 	direct(t, s, func(w *world) {
@@ -45,7 +45,7 @@ func straggle(t *testing.T, slowness int, to time.Duration) (longest time.Durati
 func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 	t.Parallel()
 	var seen error
-	if lag, _ := straggle(t, 7, 11*second); lag > orderWithin {
+	if lag, _ := straggle(t, *storySeed, 7, 11*second); lag > orderWithin {
 		seen = fmt.Errorf("the feed trailed by %v", lag)
 	}
 	knownbug.Sometimes(t, seen)
@@ -55,7 +55,7 @@ func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 func TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime(t *testing.T) {
 	t.Parallel()
 	var seen error
-	if _, late := straggle(t, 7, 24*second); late > 0 {
+	if _, late := straggle(t, *storySeed, 7, 24*second); late > 0 {
 		seen = fmt.Errorf("%d frames were late", late)
 	}
 	knownbug.Sometimes(t, seen)
@@ -64,8 +64,22 @@ func TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime(t *testing.T) {
 // This one needs over 5 s for the surge's first second alone, which no operator can tell from a burst that fits.
 func TestNothingIsAdmittedTooLateOnceANeededOperatorIsKnownToBeSwamped(t *testing.T) {
 	t.Parallel()
-	if _, late := straggle(t, 14, 11*second); late > 0 {
+	if _, late := straggle(t, *storySeed, 14, 11*second); late > 0 {
 		t.Errorf("%d frames were late", late)
+	}
+}
+
+// TestStudyAStraggle prints a line for each seed.
+func TestStudyAStraggle(t *testing.T) {
+	if !*study {
+		t.Skip("run it with -study")
+	}
+	for seed := *storySeed; seed < *storySeed+10; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			longest, late := straggle(t, seed, 7, 24*second)
+			fmt.Printf("straggle %3d  longest %4.1f s  late %5d\n", seed, longest.Seconds(), late)
+		})
 	}
 }
 

@@ -21,6 +21,19 @@ type Wish struct {
 	Budget float64
 	// Salt keys the lots. Clients do not know it, so they cannot search for good ones.
 	Salt uint64
+	// Slow says that this operator's own doors cannot keep up, and that Budget is about what they pass on.
+	Slow bool
+}
+
+// slowBit is the lowest bit of a finite budget, as it is sent. It stands for Wish.Slow, and is nothing to an operator of 0.7.0.
+const slowBit = 1
+
+func (w Wish) message() []byte {
+	bits := math.Float64bits(w.Budget) &^ slowBit
+	if w.Slow && w.Budget < unlimited {
+		bits |= slowBit
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, bits), w.Salt)
 }
 
 // Poll turns the operators' wishes into one that all apply.
@@ -65,49 +78,46 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, 
 		budgets = append(budgets, own.Budget)
 	}
 	slices.Sort(budgets)
-	agreed := Wish{budgets[len(budgets)/2], own.Salt}
+	agreed := Wish{Budget: budgets[len(budgets)/2], Salt: own.Salt}
 	if own.Wish == p.told.Wish && now < p.told.until-wishLasts/2 {
 		return agreed, nil
 	}
 	p.told = *own
-	return agreed, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, math.Float64bits(own.Budget)), own.Salt)
+	return agreed, own.message()
 }
 
 // Quorum says whom the network must wait for. Its zero value stands for one with operators to spare.
 //
-// Liars can lower Last alone, and Needed beside one slow operator. So those only shorten the window, which
-// begins no limit unless the feed trails too. It would do that if they fell silent.
+// An operator is in trouble if it is silent, or says that it is slow. What f liars can do to a Quorum begins no limit
+// unless the feed trails too, and it would do that if they fell silent.
 type Quorum struct {
-	// Last is the f-th lowest wish, and Needed the next. A silent operator wishes for the least.
-	Last, Needed float64
-}
-
-// widest returns the seconds of a wide window, at a rate that is offered.
-func (q Quorum) widest(offered float64) float64 {
-	const troubled = 0.75 // an operator that wishes for less than this part of the load is in trouble
-	switch {
-	case q.Needed > 0 && q.Needed < troubled*offered:
-		return widestInTrouble
-	case q.Last > 0 && q.Last < troubled*offered:
-		return widestWithNoSpare
-	}
-	return widest
+	// NoSpare says that f are in trouble.
+	NoSpare bool
+	// Slowest is the wish of one more that says it is slow, or zero.
+	Slowest float64
 }
 
 // Quorum returns what the wishes show.
-func (p *Poll) Quorum(now time.Duration) Quorum {
+func (p *Poll) Quorum(now time.Duration) (q Quorum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	budgets := make([]float64, 1, 1+len(p.wishes)) // the first is Last if f is zero
+	var slow []float64
+	spare := len(p.wishes) / 4
 	for _, w := range p.wishes {
 		if now >= w.until {
-			w.Budget = minRate
+			spare--
+		} else if w.Slow {
+			slow = append(slow, w.Budget)
 		}
-		budgets = append(budgets, w.Budget)
 	}
-	slices.Sort(budgets)
-	f := len(p.wishes) / 4
-	return Quorum{budgets[f], budgets[f+1]}
+	if spare < 0 { // that explains any stall, and says nothing of anybody's speed
+		return Quorum{}
+	}
+	if slices.Sort(slow); len(slow) > spare {
+		q.Slowest = slow[spare]
+	}
+	q.NoSpare = len(slow) >= spare
+	return q
 }
 
 // salt returns the commonest salt if n-f operators have it. Otherwise it
@@ -146,7 +156,8 @@ func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
 // ParseWish reads a message of Agree's.
 func ParseWish(message []byte) (Wish, error) {
 	r := protocol.NewReader(message)
-	wish := Wish{math.Float64frombits(r.Uint64()), r.Uint64()}
+	bits := r.Uint64()
+	wish := Wish{math.Float64frombits(bits &^ slowBit), r.Uint64(), bits&slowBit != 0}
 	if err := r.Finish(); err != nil {
 		return Wish{}, fmt.Errorf("a wish: %w", err)
 	}

@@ -125,18 +125,24 @@ func FuzzHear(f *testing.F) {
 	})
 }
 
-func TestTheQuorumCountsSilentOperatorsAsInTrouble(t *testing.T) {
-	const n, f, offered = 9, 2, 10_000
-	for silent, want := range []float64{widest, widest, widestWithNoSpare, widestInTrouble} {
+func TestTheQuorumGoesByWhoIsSilentOrSaysThatItIsSlow(t *testing.T) {
+	const n = 9 // so f is 2
+	for _, c := range []struct {
+		silent, slow int
+		want         Quorum
+	}{
+		{0, 0, Quorum{}}, {1, 0, Quorum{}}, {2, 0, Quorum{NoSpare: true}}, {1, 1, Quorum{NoSpare: true}}, {0, 2, Quorum{NoSpare: true}},
+		{2, 1, Quorum{true, 2000}}, {2, 2, Quorum{true, 2000}}, {1, 2, Quorum{true, 3000}}, {0, 4, Quorum{true, 4000}}, {3, 0, Quorum{}},
+	} {
 		p := NewPoll(n, 0)
-		_, message := p.Agree(0, 0, Wish{Budget: 2 * offered})
-		for peer := 1; peer < n-silent; peer++ {
-			if err := p.Hear(0, peer, message); err != nil {
+		p.Agree(0, 0, Wish{Budget: unlimited})
+		for peer := 1; peer < n-c.silent; peer++ {
+			if err := p.Hear(0, peer, Wish{Budget: float64(1000 + 1000*peer), Slow: peer <= c.slow}.message()); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if got := p.Quorum(0).widest(offered); got != want {
-			t.Errorf("with %d silent and f = %d, the window is %v s", silent, f, got)
+		if got := p.Quorum(0); got != c.want {
+			t.Errorf("with %d silent and %d slow, the quorum is %+v", c.silent, c.slow, got)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// A wide window is this long, which leaves time for clients to hear of a limit before the doors shut. It is shorter
 	// with no operator to spare, and with a needed one in trouble: the slowest machine must then finish all of it.
-	widest, widestWithNoSpare, widestInTrouble = 2.19, 1.8, 1.5
+	widest, widestWithNoSpare = 2.19, 1.8
 	// Any of those is at least leastMargin longer than a narrow one.
 	leastMargin = 0.5
 	// A narrow window keeps a queue of target, so that no operator is idle. The rest is worked off, or filled, in horizon.
@@ -63,7 +63,7 @@ type window struct {
 	// A narrow one has been so for narrowed, which is otherwise zero. It has held nobody back for idle, and has widened by slack.
 	narrowed, idle, slack float64
 	// fitted is the pace until a stall narrowed it. It is zero if a load did that.
-	fitted float64
+	fitted, deep float64
 }
 
 // traffic is what the doors bring, and what else the node knows.
@@ -83,18 +83,31 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	w.looks.add(dt, s)
 	w.doors.observe(dt, in.doorWait, w.narrow())
 	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), in.offered < usualRise*w.fitted))
+	if w.deep = 0; load.Quorum.NoSpare {
+		w.deep = max(xd-w.path.delay-target, 0)
+	}
 	age := s.Wait.Seconds()
 	queue := age - w.path.delay
-	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, queue > target)
+	if w.narrow() {
+		queue -= w.deep
+	}
+	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, w.path.delay, queue > target)
 
 	width := func(seconds float64) float64 {
 		return max(seconds+load.Excused.Seconds(), w.path.delay+target+leastMargin)
 	}
 	if !w.narrow() {
+		longest, slowest := widest, load.Quorum.Slowest
+		if load.Quorum.NoSpare {
+			longest = xns
+		}
 		switch {
 		case w.doors.late():
 			w.pace.rate = in.offered
-		case !w.fills(dt, s, in, width(widest)) && age <= width(load.Quorum.widest(in.offered)):
+		case slowest > 0 && w.path.delay > 0 && queue > xq && s.Waiting > xk*slowest:
+			w.pace.rate = min(w.pace.rate, slowest)
+		case load.Quorum.NoSpare && w.path.delay > 0 && queue > xq && s.Waiting > xs*max(w.pace.rate, s.Rate):
+		case !w.fills(dt, s, in, width(widest)) && age <= width(longest):
 			return unlimited
 		}
 		w.queued, w.grown, w.idle, w.slack, w.fitted = 0, 0, 0, 0, 0
@@ -125,7 +138,7 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 // budget is the pace, and what brings the backlog to a narrow window's size within the horizon.
 func (w *window) budget(s backlog.State, protected float64, full bool) float64 {
 	rate := w.pace.rate
-	room := min(w.path.delay+target+w.slack-s.Waiting/rate, w.doors.room())
+	room := min(w.path.delay+target+w.slack+w.deep-s.Waiting/rate, w.doors.room())
 	budget, flow := rate*(1+room/horizon), min(w.pace.flow, rate)
 	least, kept := max(leastShare, firstShare-shareFall*w.narrowed)*flow, min(protected/usualShare, max(keptShare*flow, smallShare*came(s)))
 	switch {
