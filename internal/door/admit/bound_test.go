@@ -119,7 +119,7 @@ func TestLessIsAdmittedInAStallIfTheSlowestMachineMustFinishIt(t *testing.T) {
 	}) {
 		n.heeding()
 		for _, o := range n.operators[:c.troubled] {
-			o.lie = &Wish{Budget: minRate, Slow: true}
+			o.lie = &Wish{Budget: minRate}
 		}
 		calm := n.run(8*second, load)
 		n.require(calm.lost() == 0, "their wishes alone limit nothing", calm)

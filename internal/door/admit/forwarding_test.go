@@ -29,7 +29,7 @@ const (
 
 func newRelayer(budget, relays float64) *relayer {
 	r := &relayer{bench: newBench(open), budget: budget, relays: relays, forwards: backlog.Forwards{Bound: relayerBound, Lanes: 5}, recent: make([]float64, 100)}
-	r.Controller = New(Config{Seed: 1, Agree: func(wish Wish) Wish { return Wish{Budget: r.budget, Salt: wish.Salt} }})
+	r.Controller = New(Config{Seed: 1, Agree: func(wish Wish) Wish { return Wish{r.budget, wish.Salt} }})
 	for i := range r.ends {
 		r.ends[i] = Connection{Door: r, Stream: deskapi.Stream(i)}
 	}

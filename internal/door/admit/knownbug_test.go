@@ -92,6 +92,6 @@ func TestAnOverloadIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
 // Dead operators and liars wish for the least, which shortens the window.
 func TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare(t *testing.T) {
 	n := newNetwork(t)
-	n.operators[0].lie = &Wish{Budget: minRate, Slow: true}
+	n.operators[0].lie = &Wish{Budget: minRate}
 	knownbug.Always(t, n.replay("five liars"))
 }

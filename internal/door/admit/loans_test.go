@@ -61,7 +61,7 @@ func TestShortLivedConnectionsGainNothingByMarkingAllUrgent(t *testing.T) {
 	t.Parallel()
 	const budget, frames = 20_000, 12
 	b, admitted := newBench(open), 0
-	b.config.Agree = func(wish Wish) Wish { return Wish{Budget: budget, Salt: wish.Salt} }
+	b.config.Agree = func(wish Wish) Wish { return Wish{budget, wish.Salt} }
 	var bundles []protocol.Bundle
 	for i := range 64 {
 		calls := slices.Repeat([]protocol.UnsignedCall{{Key: protocol.KeyFromSeed([32]byte{byte(i)})}}, urgentCalls)

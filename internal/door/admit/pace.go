@@ -37,7 +37,7 @@ type pace struct {
 }
 
 // observe takes the latest look. narrowed is window's.
-func (p *pace) observe(dt float64, l looks, offered, busy, narrowed, path float64, queue bool) {
+func (p *pace) observe(dt float64, l looks, offered, busy, narrowed float64, queue bool) {
 	now, last, then, narrow := l.ago(0), l.ago(Interval.Seconds()), l.ago(span), narrowed > 0
 	final := (now.Final - last.Final) / dt
 	// Entries that catch up show no more than the rate at which they came.
@@ -54,10 +54,6 @@ func (p *pace) observe(dt float64, l looks, offered, busy, narrowed, path float6
 		follow(&p.rate, final, dt, bestTime)
 		follow(&p.work, final+(now.Waiting-last.Waiting)/dt, dt, busyTime)
 		follow(&p.busy, busy, dt, busyTime)
-	case narrow && queue && xpace > 0:
-		if now.Took.Seconds() > path {
-			follow(&p.rate, now.Pace, dt, max(xpace-now.Took.Seconds(), dt))
-		}
 	case narrow && queue:
 		if took := dt + p.stalled; took < longestLump {
 			follow(&p.rate, final*dt/took, took, min(youngTime+aging*narrowed, paceTime))

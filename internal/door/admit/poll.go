@@ -21,19 +21,6 @@ type Wish struct {
 	Budget float64
 	// Salt keys the lots. Clients do not know it, so they cannot search for good ones.
 	Salt uint64
-	// Slow says that this operator's own doors cannot keep up, and that Budget is about what they pass on.
-	Slow bool
-}
-
-// slowBit is the lowest bit of a finite budget, as it is sent. It stands for Wish.Slow, and is nothing to an operator of 0.7.0.
-const slowBit = 1
-
-func (w Wish) message() []byte {
-	bits := math.Float64bits(w.Budget) &^ slowBit
-	if w.Slow && w.Budget < unlimited {
-		bits |= slowBit
-	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, bits), w.Salt)
 }
 
 // Poll turns the operators' wishes into one that all apply.
@@ -78,46 +65,26 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, 
 		budgets = append(budgets, own.Budget)
 	}
 	slices.Sort(budgets)
-	agreed := Wish{Budget: budgets[len(budgets)/2], Salt: own.Salt}
+	agreed := Wish{budgets[len(budgets)/2], own.Salt}
 	if own.Wish == p.told.Wish && now < p.told.until-wishLasts/2 {
 		return agreed, nil
 	}
 	p.told = *own
-	return agreed, own.message()
+	return agreed, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, math.Float64bits(own.Budget)), own.Salt)
 }
 
-// Quorum says whom the network must wait for. Its zero value stands for one with operators to spare.
-//
-// An operator is in trouble if it is silent, or says that it is slow. What f liars can do to a Quorum begins no limit
-// unless the feed trails too, and it would do that if they fell silent.
-type Quorum struct {
-	// NoSpare says that f are in trouble.
-	NoSpare bool
-	// Slowest is the wish of one more that says it is slow, or zero.
-	Slowest float64
-}
-
-// Quorum returns what the wishes show.
-func (p *Poll) Quorum(now time.Duration) (q Quorum) {
+// NoSpare reports whether f operators are silent or wish for the least, so that the network must wait for each of the rest.
+// Liars can bring that about, as they could by falling silent. It begins no limit unless the feed trails too.
+func (p *Poll) NoSpare(now time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var slow []float64
-	spare := len(p.wishes) / 4
+	out := 0
 	for _, w := range p.wishes {
-		if now >= w.until {
-			spare--
-		} else if w.Slow {
-			slow = append(slow, w.Budget)
+		if now >= w.until || w.Budget <= minRate {
+			out++
 		}
 	}
-	if spare < 0 { // that explains any stall, and says nothing of anybody's speed
-		return Quorum{}
-	}
-	if slices.Sort(slow); len(slow) > spare {
-		q.Slowest = slow[spare]
-	}
-	q.NoSpare = len(slow) >= spare
-	return q
+	return out >= len(p.wishes)/4
 }
 
 // salt returns the commonest salt if n-f operators have it. Otherwise it
@@ -156,8 +123,7 @@ func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
 // ParseWish reads a message of Agree's.
 func ParseWish(message []byte) (Wish, error) {
 	r := protocol.NewReader(message)
-	bits := r.Uint64()
-	wish := Wish{math.Float64frombits(bits &^ slowBit), r.Uint64(), bits&slowBit != 0}
+	wish := Wish{math.Float64frombits(r.Uint64()), r.Uint64()}
 	if err := r.Finish(); err != nil {
 		return Wish{}, fmt.Errorf("a wish: %w", err)
 	}

@@ -125,24 +125,25 @@ func FuzzHear(f *testing.F) {
 	})
 }
 
-func TestTheQuorumGoesByWhoIsSilentOrSaysThatItIsSlow(t *testing.T) {
-	const n = 9 // so f is 2
-	for _, c := range []struct {
-		silent, slow int
-		want         Quorum
-	}{
-		{0, 0, Quorum{}}, {1, 0, Quorum{}}, {2, 0, Quorum{NoSpare: true}}, {1, 1, Quorum{NoSpare: true}}, {0, 2, Quorum{NoSpare: true}},
-		{2, 1, Quorum{true, 2000}}, {2, 2, Quorum{true, 2000}}, {1, 2, Quorum{true, 3000}}, {0, 4, Quorum{true, 4000}}, {3, 0, Quorum{}},
-	} {
-		p := NewPoll(n, 0)
-		p.Agree(0, 0, Wish{Budget: unlimited})
-		for peer := 1; peer < n-c.silent; peer++ {
-			if err := p.Hear(0, peer, Wish{Budget: float64(1000 + 1000*peer), Slow: peer <= c.slow}.message()); err != nil {
-				t.Fatal(err)
+func TestNoOperatorIsToSpareOnceFAreSilentOrWishForTheLeast(t *testing.T) {
+	const n, f = 9, 2
+	for silent := range f + 2 {
+		for least := range f + 2 {
+			p := NewPoll(n, 0)
+			p.Agree(0, 0, Wish{Budget: unlimited})
+			for peer := 1; peer < n-silent; peer++ {
+				wish := Wish{Budget: 2 * minRate}
+				if peer <= least {
+					wish.Budget = minRate
+				}
+				_, message := NewPoll(n, peer).Agree(0, 0, wish)
+				if err := p.Hear(0, peer, message); err != nil {
+					t.Fatal(err)
+				}
 			}
-		}
-		if got := p.Quorum(0); got != c.want {
-			t.Errorf("with %d silent and %d slow, the quorum is %+v", c.silent, c.slow, got)
+			if got := p.NoSpare(0); got != (silent+least >= f) {
+				t.Errorf("with %d silent and %d that wish for the least, NoSpare is %v", silent, least, got)
+			}
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	w.looks.add(dt, s)
 	w.doors.observe(dt, in.doorWait, w.narrow())
 	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), in.offered < usualRise*w.fitted))
-	if w.deep = 0; load.Quorum.NoSpare {
+	if w.deep = 0; load.NoSpare {
 		w.deep = max(xd-w.path.delay-target, 0)
 	}
 	age := s.Wait.Seconds()
@@ -91,22 +91,20 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	if w.narrow() {
 		queue -= w.deep
 	}
-	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, w.path.delay, queue > target)
+	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, queue > target)
 
 	width := func(seconds float64) float64 {
 		return max(seconds+load.Excused.Seconds(), w.path.delay+target+leastMargin)
 	}
 	if !w.narrow() {
-		longest, slowest := widest, load.Quorum.Slowest
-		if load.Quorum.NoSpare {
+		longest := widest
+		if load.NoSpare {
 			longest = xns
 		}
 		switch {
 		case w.doors.late():
 			w.pace.rate = in.offered
-		case slowest > 0 && w.path.delay > 0 && queue > xq && s.Waiting > xk*slowest:
-			w.pace.rate = min(w.pace.rate, slowest)
-		case load.Quorum.NoSpare && w.path.delay > 0 && queue > xq && s.Waiting > xs*max(w.pace.rate, s.Rate):
+		case load.NoSpare && w.path.delay > 0 && queue > xq && s.Waiting > xs*max(w.pace.rate, s.Rate):
 		case !w.fills(dt, s, in, width(widest)) && age <= width(longest):
 			return unlimited
 		}
@@ -118,7 +116,7 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	if w.narrowed += dt; w.doors.late() { // they pass on all that they can
 		follow(&w.pace.rate, min(w.pace.rate, in.offered), dt, doorProof)
 	}
-	full := age > width(widest)
+	full := age > width(widest) || load.NoSpare && age > width(xf)
 	if w.idle += dt; in.limited || w.doors.queued > 0 || full {
 		w.idle = 0
 	}

@@ -103,7 +103,7 @@ func TestALongerWayRoundAtPeakLoadRefusesNothing(t *testing.T) {
 
 func TestALiarAndALaggingOperatorRefuseNothing(t *testing.T) {
 	each(t, []time.Duration{800 * time.Millisecond, 4 * second}, func(n *network, slow time.Duration) {
-		n.room, n.operators[0].lie = 1.1*capacity, &Wish{Budget: minRate, Slow: true}
+		n.room, n.operators[0].lie = 1.1*capacity, &Wish{Budget: minRate}
 		n.run(3*second, 0.8)
 		for n.operators[1].slow < slow {
 			n.operators[1].slow += 100 * time.Millisecond

@@ -35,3 +35,4 @@ var xq, xpace = xv("XQ", target), xv("XP", 0)
 var xk, xns, xd, xo = xv("XK", widest), xv("XNS", widestWithNoSpare), xv("XD", 0), xv("XO", 0)
 var XOpen = xo > 0
 var xs = xv("XS", 1000)
+var xf = xv("XF", 1000)
