@@ -9,5 +9,5 @@ import (
 // Strain implements desk.Worker.
 func (b backend) Strain() admit.Strain {
 	return admit.Strain{Window: b.status.Load().Window, Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Busy: b.processors.Share(),
-		NoSpare: b.poll.NoSpare(time.Since(b.began))}
+		Quorum: b.poll.Quorum(time.Since(b.began))}
 }

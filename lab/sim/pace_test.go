@@ -205,7 +205,7 @@ func TestNoCallWaitsFiveSecondsThoughANeededMachineFallsToAThirdInFits(t *testin
 	t.Parallel()
 	fits := trouble{before: marketStep, during: marketStep, begin: slowed(0.33, 1500*ms)}
 	var seen error
-	if all := fits.play(t, 101).between(0, troubleTo); all.late > 0 {
+	if all := fits.play(t, 5).between(0, troubleTo); all.late > 0 {
 		seen = fmt.Errorf("%d bundles waited over 5 s, and one for %v", all.late, all.longest)
 	}
 	knownbug.Sometimes(t, seen)

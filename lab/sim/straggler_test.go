@@ -51,14 +51,14 @@ func TestASurgeIsFinalInTimeWithOneDeadAndOneSlow(t *testing.T) {
 	knownbug.Sometimes(t, seen)
 }
 
-// The faults last until the doors have opened again. By the seed, from none to hundreds of frames are late.
+// The faults last until the doors have opened again. The slow machine then carries less than the least budget.
 func TestWhatIsAdmittedOnceASlowdownIsKnownIsFinalInTime(t *testing.T) {
 	t.Parallel()
 	var seen error
 	if _, late := straggle(t, *storySeed, 7, 24*second); late > 0 {
 		seen = fmt.Errorf("%d frames were late", late)
 	}
-	knownbug.Sometimes(t, seen)
+	knownbug.Always(t, seen)
 }
 
 // This one needs over 5 s for the surge's first second alone, which no operator can tell from a burst that fits.
@@ -95,4 +95,10 @@ func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 		}
 	}
 	knownbug.Sometimes(t, seen)
+}
+
+// Slow disks at an almost idle load once left the pace at its least, and calls were refused 3.9 s after the storm.
+func TestNoLimitOutlastsASlowSpellAtAnIdleLoad(t *testing.T) {
+	t.Parallel()
+	mustPass(t, Stretch(Draw(330000284)))
 }

@@ -13,7 +13,7 @@ type strained struct{ backend }
 
 // Strain implements desk.Worker.
 func (s strained) Strain() admit.Strain {
-	return admit.Strain{Window: s.replica.Status().Window, Room: s.replica.Room(), Busy: s.processor.share(s.now), NoSpare: s.poll.NoSpare(s.since())}
+	return admit.Strain{Window: s.replica.Status().Window, Room: s.replica.Room(), Busy: s.processor.share(s.now), Quorum: s.poll.Quorum(s.since())}
 }
 
 // share is tune.Usage.Share.

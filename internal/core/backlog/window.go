@@ -35,9 +35,6 @@ type State struct {
 	Rate float64
 	// Wait is the age of the oldest entry that waits, and Took what the last to become final needed.
 	Wait, Took time.Duration
-	// Ahead is the weight that the last to become final found waiting, with its own. Pace is the rate at which that became final,
-	// stalls and all, or at which it came if that is less.
-	Ahead, Pace float64
 	// Stalled says that entries wait, and that the next block is overdue.
 	Stalled bool
 	// The lane adds this.
@@ -58,12 +55,10 @@ type Forwards struct {
 
 // Window follows one lane's entries until the final watermark has passed them. Its zero value is ready.
 type Window struct {
-	listed, marked tally
-	final          mark
-	waiting        fifo.Queue[mark] // one for each Mark that added anything. The lane's room bounds it.
+	listed, marked, final tally
+	waiting               fifo.Queue[tally] // listed, at each Mark that added any. The lane's room bounds it.
 
 	now, block protocol.Stamp // the last look, and when an entry last became final
-	idle       protocol.Stamp // when an entry last found none waiting
 	lately     float64        // the weight that has become final, which fades over a second
 	took       protocol.Stamp
 	gap        protocol.Stamp // the longest between blocks of late, without stalls
@@ -80,13 +75,6 @@ type tally struct {
 	units  int
 }
 
-// mark is what had been listed at some time, what had become final by then, and when.
-type mark struct {
-	tally
-	found tally
-	block protocol.Stamp
-}
-
 // List adds entries.
 func (w *Window) List(weight float64, units int) {
 	w.listed.weight, w.listed.units = w.listed.weight+weight, w.listed.units+units
@@ -98,11 +86,8 @@ func (w *Window) Listed() float64 { return w.listed.weight }
 // Mark stamps what has been listed since the last call.
 func (w *Window) Mark(now protocol.Stamp) {
 	if w.listed.units > w.marked.units {
-		if w.waiting.First() == nil { // a time with nothing to do says nothing of the pace
-			w.idle = now
-		}
 		w.marked, w.marked.at = w.listed, now
-		w.waiting.Push(mark{w.marked, tally{at: max(w.final.at, w.idle), weight: w.final.weight}, max(w.block, w.idle)})
+		w.waiting.Push(w.marked)
 	}
 }
 
@@ -142,8 +127,6 @@ func (w *Window) Shallow() bool { return w.listed.weight-w.final.weight < w.late
 func (w *Window) State() State {
 	s := State{Waiting: w.listed.weight - w.final.weight, Units: w.listed.units - w.final.units, Final: w.final.weight, Took: w.took.Duration(),
 		Rate: (w.final.weight - w.before.weight) / max(w.worked-w.before.at, span).Duration().Seconds()}
-	s.Ahead = w.final.weight - w.final.found.weight
-	s.Pace = s.Ahead / max(w.block-w.final.block, w.final.at-w.final.found.at, leastGap).Duration().Seconds()
 	if oldest := w.waiting.First(); oldest != nil {
 		s.Wait, s.Stalled = max(w.now-oldest.at, 0).Duration(), w.now-w.block > w.longestGap()
 	}

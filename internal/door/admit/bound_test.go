@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -131,7 +132,44 @@ func TestLessIsAdmittedInAStallIfTheSlowestMachineMustFinishIt(t *testing.T) {
 func TestUsualRatesThatBroughtLittleOfABacklogAreKeptThoughLittleBecomesFinal(t *testing.T) {
 	const usual, flood, final, wait = 10_000, 100_000, 3000, 2 * second
 	w := window{narrowed: 5, pace: pace{rate: final, flow: final}, path: path{delay: 0.45}}
-	if budget := w.budget(backlog.State{Waiting: flood * wait.Seconds(), Wait: wait}, usual, false); budget < usual {
+	if budget := w.budget(backlog.State{Waiting: flood * wait.Seconds(), Wait: wait}, w.path.delay+target, usual, false); budget < usual {
 		t.Errorf("the budget is %.0f", budget)
+	}
+}
+
+func TestAnOverloadIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
+	if err := newNetwork(t).overloadFirst(3); err != nil {
+		t.Error(err)
+	}
+}
+
+func (n *network) overloadFirst(load float64) error {
+	n.heeding()
+	n.run(5*second, 0.02)
+	if o := n.run(12*second, load); o.worstWait > 5*second {
+		return fmt.Errorf("a call waits %v", o.worstWait)
+	}
+	return nil
+}
+
+// The machines may never have carried more than the rate before the step.
+func TestAStepThatMeetsAStallLeavesAShortBacklogWithNoOperatorToSpare(t *testing.T) {
+	const before = 0.2
+	n := newNetwork(t)
+	n.heeding()
+	n.operators[0].lie = &Wish{Budget: minRate}
+	n.run(8*second, before)
+	stall := n.pause(2*second, 4*before)
+	n.require(stall.worstBacklog < 5*before*capacity, "it is under 5 s of that rate", stall)
+}
+
+func TestAWindowStaysWideWhileMoreThanFHaveJustFallenSilent(t *testing.T) {
+	const rate, wait = 20_000, 2 * second
+	for quorum, limits := range map[Quorum]bool{{}: false, {NoSpare: true}: true, {NoSpare: true, Split: true}: false} {
+		w := window{pace: pace{rate: rate, best: rate}, path: path{wait: 0.35, least: 0.35, delay: 0.35}}
+		s := backlog.State{Waiting: rate * wait.Seconds(), Rate: rate, Wait: wait, Stalled: true}
+		if budget := w.step(Interval, Load{Strain: Strain{Window: s, Quorum: quorum}}, traffic{offered: rate}); budget < unlimited != limits {
+			t.Errorf("with %+v the budget is %.0f", quorum, budget)
+		}
 	}
 }

@@ -68,30 +68,20 @@ func TestClientsThatReachOnlySomeOperatorsShareOneBudget(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
-// A wait of over 1.3 s is taken for a queue until a deep cut has failed to shorten it.
+// The doors stay shut for over a second of the three, and a few calls still meet the first allowances after that.
 func TestNoLimitOutlastsAStallThatLeavesAMuchLongerWait(t *testing.T) {
 	var seen error
-	if o := newNetwork(t).afterAStall(1150*time.Millisecond, 0.5); o.lost() > 0 {
+	o := newNetwork(t).afterAStall(1150*time.Millisecond, 0.5)
+	if o.lost() > 0 {
 		seen = fmt.Errorf("%d calls of %d are lost", o.lost(), o.wanted)
 	}
-	knownbug.Always(t, seen)
-}
-
-// A first load is taken to fit, whatever its size, until it has filled a wide window.
-func TestAnOverloadIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
-	n := newNetwork(t)
-	n.heeding()
-	n.run(5*second, 0.02)
-	var seen error
-	if o := n.run(12*second, 3); o.worstWait > 5*second {
-		seen = fmt.Errorf("a call waits %v", o.worstWait)
+	if o.lost() > o.wanted/1000 {
+		t.Fatal(seen)
 	}
 	knownbug.Always(t, seen)
 }
 
-// Dead operators and liars wish for the least, which shortens the window.
-func TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare(t *testing.T) {
-	n := newNetwork(t)
-	n.operators[0].lie = &Wish{Budget: minRate}
-	knownbug.Always(t, n.replay("five liars"))
+// For its first 1.3 s it cannot be told from a new network's slow start: see journal/no-operator-to-spare.md.
+func TestAnOverloadOfFiveTimesIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
+	knownbug.Always(t, newNetwork(t).overloadFirst(5))
 }

@@ -94,3 +94,18 @@ func (n *network) afterAStall(longer time.Duration, load float64) outcome {
 	n.run(3*second, load)
 	return n.run(12*second, load)
 }
+
+// Disks were slow for two seconds while almost nothing was sent, and the next burst of long calls was refused.
+func TestASlowSpellWithAlmostNothingToDoLeavesThePaceAsItWas(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.run(5*second, 0.5)
+	n.run(second, 0.005)
+	n.capacity /= 1000
+	n.run(3*second, 0.005)
+	n.capacity *= 1000
+	n.catchUp(0.005)
+	n.run(second, 0.005)
+	o := n.run(second, 0.3)
+	n.require(o.lost() == 0, "a load that was carried is carried again", o)
+}

@@ -46,7 +46,9 @@ func (p *path) observe(dt float64, l looks, best float64, narrow, fitted bool) (
 	follow(&p.ahead, l.ago(now.Took.Seconds()).Waiting, dt, smoothing.Seconds())
 	switch took, aim := min(p.wait, now.Took.Seconds()), p.delay+target; {
 	case narrow && took <= aim:
-	case narrow && (p.ahead < aim*sure*best || fitted && took < longestDetour+target):
+	case narrow && fitted && took+target+leastMargin < MaxLag.Seconds():
+		p.delay = took
+	case narrow && p.ahead < aim*sure*best:
 		p.delay = min(took, longestDetour)
 	default:
 		p.delay = p.least

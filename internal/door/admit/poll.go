@@ -73,18 +73,35 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, wish Wish) (Wish, 
 	return agreed, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, math.Float64bits(own.Budget)), own.Salt)
 }
 
-// NoSpare reports whether f operators are silent or wish for the least, so that the network must wait for each of the rest.
-// Liars can bring that about, as they could by falling silent. It begins no limit unless the feed trails too.
-func (p *Poll) NoSpare(now time.Duration) bool {
+// Quorum says whom the network must wait for. Its zero value stands for one with operators to spare.
+// Liars can use up the spares, as they could by falling silent. That begins no limit unless the feed trails too.
+type Quorum struct {
+	// NoSpare says that f are silent or wish for the least, so that the slowest of the rest must finish all that is admitted.
+	NoSpare bool
+	// Split says that more than f have just fallen silent. That explains a stall, and they may all come back.
+	Split bool
+}
+
+// Quorum returns what the wishes show.
+func (p *Poll) Quorum(now time.Duration) Quorum {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	out := 0
+	var silent, gone, least int
 	for _, w := range p.wishes {
-		if now >= w.until || w.Budget <= minRate {
-			out++
+		switch {
+		case now >= w.until+MaxLag:
+			silent++
+		case now >= w.until:
+			silent, gone = silent+1, gone+1
+		case w.Budget <= minRate:
+			least++
 		}
 	}
-	return out >= len(p.wishes)/4
+	if 2*least >= len(p.wishes)-silent { // the trouble is everybody's
+		least = 0
+	}
+	f := len(p.wishes) / 4
+	return Quorum{silent+least >= f, gone > f}
 }
 
 // salt returns the commonest salt if n-f operators have it. Otherwise it

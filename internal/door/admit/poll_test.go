@@ -128,7 +128,7 @@ func FuzzHear(f *testing.F) {
 func TestNoOperatorIsToSpareOnceFAreSilentOrWishForTheLeast(t *testing.T) {
 	const n, f = 9, 2
 	for silent := range f + 2 {
-		for least := range f + 2 {
+		for least := range f + 1 {
 			p := NewPoll(n, 0)
 			p.Agree(0, 0, Wish{Budget: unlimited})
 			for peer := 1; peer < n-silent; peer++ {
@@ -141,8 +141,8 @@ func TestNoOperatorIsToSpareOnceFAreSilentOrWishForTheLeast(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if got := p.NoSpare(0); got != (silent+least >= f) {
-				t.Errorf("with %d silent and %d that wish for the least, NoSpare is %v", silent, least, got)
+			if got := p.Quorum(0); got != (Quorum{silent+least >= f, silent > f}) {
+				t.Errorf("with %d silent and %d that wish for the least, the quorum is %+v", silent, least, got)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,17 +83,27 @@ func TestTheWaitsOfRealStepsCostLittleOfThem(t *testing.T) {
 	})
 }
 
+// follow runs while the feed's lag goes through some that were recorded.
+func (n *network) follow(load float64, lags ...time.Duration) (wanted, lost int) {
+	for _, lag := range lags {
+		from := n.delay
+		for part := range time.Duration(10) {
+			n.delay = from + (lag*10*time.Millisecond+60*time.Millisecond-from)*(part+1)/10
+			o := n.run(Interval, load)
+			wanted, lost = wanted+o.wanted, lost+o.lost()
+		}
+	}
+	return wanted, lost
+}
+
 func (n *network) replay(name string) error {
 	n.heeding()
 	n.capacity = 100 * capacity
 	var wanted, lost [2]int
 	for i, lag := range recorded[name] {
-		from, stepped := n.delay, min(i/13, 1)
-		for part := range time.Duration(10) {
-			n.delay = from + (lag*10*time.Millisecond+60*time.Millisecond-from)*(part+1)/10
-			o := n.run(Interval, 0.375+0.625*float64(stepped))
-			wanted[stepped], lost[stepped] = wanted[stepped]+o.wanted, lost[stepped]+o.lost()
-		}
+		stepped := min(i/13, 1)
+		w, l := n.follow(0.375+0.625*float64(stepped), lag)
+		wanted[stepped], lost[stepped] = wanted[stepped]+w, lost[stepped]+l
 	}
 	percent := map[string]int{"five dead, stalls of over 1 s": 11, "five liars": 7}[name]
 	if n.Log(wanted, lost); lost[0] > 0 || lost[1] > wanted[1]*percent/100 {
@@ -122,10 +133,9 @@ func TestALoadUnderWhatBecomesFinalIsNotShedForAShortQueue(t *testing.T) {
 		}
 		return nil
 	}
-	if err := shed(1); err != nil {
-		t.Fatal(err)
+	if err := errors.Join(shed(1), shed(20)); err != nil { // the pace is then a mean over paceTime
+		t.Error(err)
 	}
-	knownbug.Always(t, shed(20)) // the pace is then a mean over paceTime
 }
 
 // stand returns the budget after a second in which the backlog has stayed the same.
@@ -135,4 +145,28 @@ func (w *window) stand(s backlog.State, in traffic) (budget float64) {
 		s.Final += s.Rate * Interval.Seconds()
 	}
 	return budget
+}
+
+// These are the lags of a healthy step at 21 operators, in which a slow leader was replaced. The median operator was half idle.
+func TestAStepLosesNothingThoughItsLeaderIsReplaced(t *testing.T) {
+	n := newNetwork(t)
+	n.heeding()
+	n.capacity, n.busy, n.delay = 100*capacity, fullShare, 450*time.Millisecond
+	n.run(8*second, 0.375)
+	if _, lost := n.follow(1, 48, 58, 84, 132, 64, 47, 51, 50, 50, 50); lost > 0 {
+		t.Errorf("%d calls were lost", lost)
+	}
+}
+
+// Dead operators and liars wish for the least, which shortens the window.
+func TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare(t *testing.T) {
+	each(t, slices.Sorted(maps.Keys(recorded)), func(n *network, name string) {
+		n.operators[0].lie = &Wish{Budget: minRate}
+		switch err := n.replay(name); {
+		case name == "five dead, a change of leader": // its lag passes that window
+			knownbug.Always(n, err)
+		case err != nil:
+			n.Error(err)
+		}
+	})
 }

@@ -10,9 +10,11 @@ import (
 // These times are in seconds. journal/one-window.md says how they were chosen.
 const (
 	// A wide window is this long, which leaves time for clients to hear of a limit before the doors shut. It is shorter
-	// with no operator to spare, and with a needed one in trouble: the slowest machine must then finish all of it.
-	widest, widestWithNoSpare = 2.19, 1.8
-	// Any of those is at least leastMargin longer than a narrow one.
+	// with no operator to spare: a machine that falls to a third must then finish all of it within promise 4.
+	widest, widestWithNoSpare = 2.19, 1.5
+	// A step fills it sooner, once the backlog is so many seconds of the rate that has been carried.
+	deepest, deepestWithNoSpare = 4, 3
+	// Either width is at least leastMargin longer than a narrow one.
 	leastMargin = 0.5
 	// A narrow window keeps a queue of target, so that no operator is idle. The rest is worked off, or filled, in horizon.
 	target  = 0.28
@@ -57,14 +59,17 @@ type window struct {
 	pace  pace
 	path  path
 	doors doors
+	queue standing
 
-	// A wide window has had a queue for queued, stalls left out, which has been growing for grown.
-	queued, grown float64
 	// A narrow one has been so for narrowed, which is otherwise zero. It has held nobody back for idle, and has widened by slack.
 	narrowed, idle, slack float64
-	// fitted is the pace until a stall narrowed it. It is zero if a load did that.
-	fitted, deep float64
+	// fitted is the pace until a stall narrowed it. It is zero if a load did that, or has risen since.
+	fitted float64
 }
+
+// standing is a wide window's queue. It has stood for age, stalls left out, and been growing for grown.
+// stood is like age, but the time in which it was under target counts for less.
+type standing struct{ age, stood, grown float64 }
 
 // traffic is what the doors bring, and what else the node knows.
 type traffic struct {
@@ -82,33 +87,28 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	in.offered = max(in.offered, minRate)
 	w.looks.add(dt, s)
 	w.doors.observe(dt, in.doorWait, w.narrow())
-	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), in.offered < usualRise*w.fitted))
-	if w.deep = 0; load.NoSpare {
-		w.deep = max(xd-w.path.delay-target, 0)
+	if in.offered > usualRise*w.fitted { // for good, since a limit then hides the rest
+		w.fitted = 0
 	}
+	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), w.fitted > 0))
 	age := s.Wait.Seconds()
-	queue := age - w.path.delay
-	if w.narrow() {
-		queue -= w.deep
-	}
-	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, queue > target)
-
-	width := func(seconds float64) float64 {
-		return max(seconds+load.Excused.Seconds(), w.path.delay+target+leastMargin)
-	}
+	aim, width := w.bounds(load)
+	queue := age - aim + target
+	// A backlog that the least rate would leave says nothing of the pace, however long it waits.
+	w.pace.observe(dt, w.looks, in.offered, load.Busy, w.narrowed, queue > target && s.Waiting > minRate*(w.path.delay+target))
+	full := age > width
 	if !w.narrow() {
-		longest := widest
-		if load.NoSpare {
-			longest = xns
-		}
-		switch {
+		switch carried := max(w.pace.best, s.Rate, minRate); {
 		case w.doors.late():
 			w.pace.rate = in.offered
-		case load.NoSpare && w.path.delay > 0 && queue > xq && s.Waiting > xs*max(w.pace.rate, s.Rate):
-		case !w.fills(dt, s, in, width(widest)) && age <= width(longest):
+		case w.fills(dt, s, in, max(width, widest)), full:
+		case load.Quorum.NoSpare && w.path.delay > 0 && queue > target && s.Waiting > deepestWithNoSpare*max(w.pace.rate, s.Rate):
+		case w.queue.age > patience && s.Waiting > deepest*carried: // whatever the load was taken to fit
+			w.pace.rate = carried
+		default:
 			return unlimited
 		}
-		w.queued, w.grown, w.idle, w.slack, w.fitted = 0, 0, 0, 0, 0
+		w.queue, w.idle, w.slack, w.fitted = standing{}, 0, 0, 0
 		if s.Stalled {
 			w.fitted = w.pace.rate
 		}
@@ -116,7 +116,6 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	if w.narrowed += dt; w.doors.late() { // they pass on all that they can
 		follow(&w.pace.rate, min(w.pace.rate, in.offered), dt, doorProof)
 	}
-	full := age > width(widest) || load.NoSpare && age > width(xf)
 	if w.idle += dt; in.limited || w.doors.queued > 0 || full {
 		w.idle = 0
 	}
@@ -130,19 +129,40 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	case in.limited:
 		w.slack = min(w.slack+dt*growth*min(1-queue/target, 1), widest)
 	}
-	return w.budget(s, in.protected, full)
+	aim, _ = w.bounds(load)
+	budget := w.budget(s, aim, in.protected, full)
+	if !in.limited && !full && in.offered < w.pace.flow && w.doors.queued == 0 { // the queue is going by itself
+		return max(budget, w.pace.flow)
+	}
+	return budget
+}
+
+// bounds returns the wait that the window aims at, and the one at which it is full.
+//
+// With no operator to spare, the feed moves in the fits of the slowest machine. A narrow window then stays nearly full,
+// or it would take each fit for an overload, and leave that machine idle after it.
+func (w *window) bounds(load Load) (aim, width float64) {
+	aim, width = w.path.delay+target, widest
+	if load.Quorum.NoSpare && !load.Quorum.Split {
+		width = widestWithNoSpare
+	}
+	width = max(width+load.Excused.Seconds(), aim+leastMargin)
+	if load.Quorum.NoSpare && w.narrow() {
+		aim = max(aim, widestWithNoSpare-target)
+	}
+	return aim, width
 }
 
 // budget is the pace, and what brings the backlog to a narrow window's size within the horizon.
-func (w *window) budget(s backlog.State, protected float64, full bool) float64 {
+func (w *window) budget(s backlog.State, aim, protected float64, full bool) float64 {
 	rate := w.pace.rate
-	room := min(w.path.delay+target+w.slack+w.deep-s.Waiting/rate, w.doors.room())
+	room := min(aim+w.slack-s.Waiting/rate, w.doors.room())
 	budget, flow := rate*(1+room/horizon), min(w.pace.flow, rate)
 	least, kept := max(leastShare, firstShare-shareFall*w.narrowed)*flow, min(protected/usualShare, max(keptShare*flow, smallShare*came(s)))
 	switch {
 	case !full:
 		return max(budget, least, kept, minRate)
-	case s.Stalled: // the doors will soon shut, and what is signed then leaves holes in chains
+	case s.Stalled: // the doors may soon shut, and what is signed then leaves holes in chains
 		return minRate
 	}
 	return max(min(budget, least), kept, minRate)
@@ -157,24 +177,24 @@ func (w *window) fills(dt float64, s backlog.State, in traffic, width float64) b
 	age := s.Wait.Seconds()
 	switch {
 	case age < max(w.path.delay+jitter, w.path.peak):
-		w.queued, w.grown = 0, 0
+		w.queue = standing{}
 		return false
 	case s.Stalled:
-		w.grown = 0
+		w.queue.grown = 0
 		return false
 	}
-	if w.queued, w.grown = w.queued+dt, w.grown+dt; age < w.looks.ago(span).Wait.Seconds()+jitter {
-		w.grown = 0
+	if w.queue.age, w.queue.grown = w.queue.age+dt, w.queue.grown+dt; age < w.looks.ago(span).Wait.Seconds()+jitter {
+		w.queue.grown = 0
 	}
 	rate := max(w.pace.rate, s.Rate)
-	if w.queued < patience {
+	if w.queue.stood += dt * min((age-w.path.delay)/target, 1); w.queue.stood < patience {
 		rate = max(rate, min(in.offered, w.pace.known()))
 	}
-	if haste := max(s.Waiting/(rate*steep), 1); haste*w.queued < proof || haste*(age-w.path.delay) < target {
+	if haste := max(s.Waiting/(rate*steep), 1); haste*w.queue.age < proof || haste*(age-w.path.delay) < target {
 		return false
 	}
 	excess := max(min(in.offered, came(s))-rate, 0)
-	return in.limited || s.Waiting+excess*(foresight+w.grown) > rate*width
+	return in.limited || s.Waiting+excess*(foresight+w.queue.grown) > rate*width
 }
 
 // waits reports whether work waits longer than usual, or there is a limit.
