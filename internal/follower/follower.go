@@ -115,6 +115,7 @@ type follower struct {
 	copies    copies
 	inquiries *inquiries
 	horizon   atomic.Pointer[horizon]
+	proving   atomic.Int32 // 1 while the client may await a proof of the horizon
 	forgone   atomic.Pointer[forgone]
 	lack      reportsLack
 	// reconsidered is when refill last asked for the forgone holes.
@@ -387,7 +388,7 @@ func (f *follower) approach(ctx context.Context) error {
 func (f *follower) status() any {
 	missing, lost, pruned := f.lackingPositions()
 	missingReports, lostReports := f.lackingReports()
-	return map[string]any{"role": "follower", "next": f.next.Load(), "forwarding": f.client.Pending(),
+	return map[string]any{"role": "follower", "next": f.next.Load(), "forwarding": f.forwarding(),
 		"missing": missing.Count(), "lost": lost.Count(), "pruned_by_peers": pruned.Count(),
 		"missing_reports": missingReports.Count(), "lost_reports": lostReports.Count()}
 }

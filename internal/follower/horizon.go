@@ -53,6 +53,8 @@ func (f *follower) provePassed(ctx context.Context, expiry protocol.Stamp) bool 
 	}
 	id, _ := protocol.Unit(bundle).Names(network)
 	proved := make(chan bool, 1)
+	f.proving.Store(1)
+	defer f.proving.Store(0)
 	stop, err := f.client.Watch([]protocol.ID{id}, func(outcomes []client.Outcome) { proved <- fateOf(&outcomes[0]).Never != nil })
 	if err != nil {
 		return false
@@ -66,6 +68,12 @@ func (f *follower) provePassed(ctx context.Context, expiry protocol.Stamp) bool 
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// forwarding returns how many of its clients' calls await an outcome from upstream.
+func (f *follower) forwarding() int {
+	own, pending := f.proving.Load(), f.client.Pending()
+	return max(pending-int(max(own, f.proving.Load())), 0)
 }
 
 // reachPresent waits for the archive to know of every block that is final now, since a liar could hold back the one that orders a call.

@@ -142,6 +142,20 @@ func TestAnUpstreamThatClosesNothingKeepsNoExpiryOpen(t *testing.T) {
 	f.awaitExpired(t, network, tx)
 }
 
+func TestAProofOfTheHorizonCountsAsNoForwardedCall(t *testing.T) {
+	t.Parallel()
+	network := doortest.Start(t, nil)
+	network.SetState(desk.State{Horizon: 1})
+	network.KeepSealing()
+	f := start(t, Config{Genesis: network.Genesis})
+	f.awaitReady(t)
+	time.Sleep(3 * judgeInterval)
+	var status struct{ Node struct{ Forwarding *int } }
+	if f.ask(t, http.MethodGet, "/v1/status", "", &status); *status.Node.Forwarding != 0 {
+		t.Errorf("it is forwarding %d calls", *status.Node.Forwarding)
+	}
+}
+
 func TestTheCrossoverIsTheSeamToEditionEight(t *testing.T) {
 	network := doortest.Start(t, nil)
 	var want ledger.Crossover
