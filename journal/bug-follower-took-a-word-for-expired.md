@@ -25,3 +25,12 @@
 - A follower's `timeout` for a call that lingers from edition 7 comes when its search for a proof ends, and not at once.
 
 `TestWithNoWordFromTheOperatorsNothingIsCalledExpired` and the four tests of words and drafts are gone with what they tested.
+
+**On real processes,** three calls were posted 0.6 s after their expiry, to followers of five operators on a busy machine.
+
+| The follower's upstream | 0.7.0 | Now |
+|---|---|---|
+| One operator, behind a proxy that calls all time closed | `expired` at once, and it passes the lie on | `expired` in 1.4 to 2.4 s, and its periods trail the operator's |
+| The same, but the proxy calls nothing closed | `timeout` | `expired` in 1.8 to 3.4 s |
+| A ring with one follower of each release | `expired` in 1.5 to 1.9 s | `expired` in 0.9 to 1.4 s |
+| All operators | not run | `expired` in 0.6 to 1.2 s |

@@ -12,3 +12,7 @@
 The earlier entries gave those 2 GB as the reason to leave it. But that is a price, and the limits already allowed for it: 2 million keys that share a million calls a second each make 30 a minute.
 
 The new rules gain a field in the snapshot, `old_time`. No release has had those rules.
+
+**On real processes,** three books read one feed of five operators, with 30,000 keys. Those of 0.7.0 and of before this fix rejected the late order, and the new one placed it.
+
+**Time.** 200,000 keys each spent 160 nonces, 20 s apart. In two alternating runs on a busy machine, a spend took 276 to 400 ns, against 237 to 388 ns before. Snapshots of such a book were not timed.

@@ -21,3 +21,5 @@
 **Cost.** Nothing until a certificate is doubted, which takes 2 retired keys of 5, or 4 of 21. Then each answer waits for one more round trip and is hashed twice. If every peer has lost a position on the way to a seam, what comes before it in that epoch is not fetched either.
 
 **Left.** The reports of an old epoch are still proved only by its certificates. Forged ones change no position, but could mislead an audit.
+
+**On real processes.** Five operators ran a false history into a bucket, and then the true one with the same keys, three of which they rotated. On that bucket, a follower of 0.7.0 gave a false receipt for 8 of 8 positions, and the new one for none. A new disk refilled 300,000 positions from four peers of 0.7.0 in 1.8 and 1.7 s, against 2.0 and 3.6 s for 0.7.0. No real peer served a forgery.

@@ -6,7 +6,7 @@
 | How it showed | An order came while a flood had a side's safe places. The flood cancelled all, and left the order alone on its side. A second flood then took the safe places, and evicted it. |
 | Cause | An order that had a spare place never got a safe one. |
 | Fix | Before a new order rests, the best spare orders take the safe places that are free. |
-| Test | `TestAFloodThatHasLeftEvictsNoOrderWhenItReturns` |
+| Test | `TestAFloodThatHasLeftEvictsNoOrderWhenItReturns`. On a feed of five real operators, the books of 0.7.0 and of before the fix dropped the order, and the new one kept it. |
 | Cost | None that matters: each order is promoted at most once. The oldest would be fairer than the best, but finding it takes a second index. |
 
 ## The three arguments, checked
