@@ -38,6 +38,9 @@ func (c Config) retainTxs() int { return c.memory() / 8 / 512 }
 // unprovenCalls is how many sealed calls, each an entry and two hashes, fill a quarter of the memory.
 func (c Config) unprovenCalls() int { return c.memory() / 4 / (protocol.EntrySize + 64) }
 
+// namesBytes bounds each of the ledger's two tables of unexpired names: with 4 GiB, 29 seconds of a burst. A join copies both.
+func (c Config) namesBytes() int { return c.memory() / 16 }
+
 // bytesPerSecond bounds admission, given the live heap. A body stays in memory for two or
 // three seconds, so a twelfth of the memory a second fills a quarter. What else a transaction
 // takes is hard to predict, so the rate also falls as the heap passes a half, to nothing at two thirds.

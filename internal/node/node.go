@@ -264,7 +264,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		world = n.WrapEnv(world)
 	}
 	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, KeyNote: n.KeyNote, Self: n.self, Log: n.log, Archive: n.archive,
-		Env: world, Units: n.units(), LingerBytes: n.lingerBytes(), HeldBytes: n.heldBytes(), UnsyncedBytes: n.unsyncedBytes(), RetainTxs: n.retainTxs(), UnprovenCalls: n.unprovenCalls(),
+		Env: world, Units: n.units(), LingerBytes: n.lingerBytes(), HeldBytes: n.heldBytes(), UnsyncedBytes: n.unsyncedBytes(), RetainTxs: n.retainTxs(), UnprovenCalls: n.unprovenCalls(), NamesBytes: n.namesBytes(),
 		Author: n.Author, Passes: n.passes.book, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
 		MarkFolder: func(version int) error { return n.owner().Mark(n.FS, n.DataDir, version) },
 		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Current: n.current})

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
@@ -25,7 +26,7 @@ func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window
 
 func (ex *execution) rebuildFrom(legacy ledger.Legacy, checkpoint *ledger.Checkpoint, window ledger.Window) (state ledgerState, err error) {
 	state.checkpoint = checkpoint
-	config := ledger.Config{Genesis: ex.Genesis, Rules: ex.Rules}
+	config := ledger.Config{Genesis: ex.Genesis, Rules: ex.Rules, NamesBytes: ex.NamesBytes, Spill: (&disk.Spill{Create: ex.Archive.Scratch}).Put}
 	for lane := range ex.Genesis.N() {
 		if lane != ex.Self && ex.Published == nil {
 			config.Unheeded.Add(lane)

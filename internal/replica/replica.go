@@ -97,6 +97,8 @@ type Config struct {
 	RetainTxs int
 	// UnprovenCalls, unless zero, is how many final calls may await a later block's certificate before the node takes a checkpoint instead.
 	UnprovenCalls int
+	// NamesBytes is ledger.Config's.
+	NamesBytes int
 	// BusyCalls, unless zero, replaces the rate of calls from which a join is quicker than ordering a few seconds of them.
 	BusyCalls int
 	// Shrink is catchup.Config's.

@@ -15,7 +15,7 @@ type Scale struct {
 	// Shrink is that of replica.Config and archive.Options.
 	Shrink int
 	// These are replica.Config's.
-	BusyCalls, UnprovenCalls, RetainTxs, UnsyncedBytes, LingerBytes int
+	BusyCalls, UnprovenCalls, RetainTxs, UnsyncedBytes, LingerBytes, NamesBytes int
 	// RecentBytes is archive.Options's, in place of the simulator's usual 2 KiB.
 	RecentBytes int
 	// Payload is the most bytes in a call of the ordinary clients, in place of a few hundred.
@@ -33,6 +33,7 @@ func Stretch(s Scenario) Scenario {
 	s.Scale = Scale{Shrink: pick(d, 0, 16, 32, 32, 64, 1024), BusyCalls: pick(d, 0, 1, 1, 1, 8), UnprovenCalls: pick(d, 0, 0, 4, 64),
 		RetainTxs: pick(d, 0, 0, 1, 32), UnsyncedBytes: pick(d, 0, 0, 0, 64<<10), LingerBytes: pick(d, 0, 0, 0, 4<<10),
 		RecentBytes: pick(d, 0, 0, 0, 1<<20)}
+	s.Scale.NamesBytes = pick(dice{rand.New(rand.NewPCG(s.Seed, 14))}, 0, 0, 1, 1<<10)
 	if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == Surge }) {
 		return s.withoutLimitsOnLoad()
 	}

@@ -104,7 +104,7 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 // BenchmarkTable fills a table with one expiry, the worst case for its longest
 // pause. Use -benchtime 12000000x.
 func BenchmarkTable(b *testing.B) {
-	random, table := rand.New(rand.NewPCG(1, 2)), newTable()
+	random, table := rand.New(rand.NewPCG(1, 2)), newTable(Config{})
 	var number uint64
 	var longest time.Duration
 	last := time.Now()

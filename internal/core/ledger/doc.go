@@ -20,6 +20,8 @@
 package ledger
 
 import (
+	"io"
+
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/rules"
 	"tidewater/internal/set"
@@ -59,6 +61,10 @@ type Config struct {
 	Rules rules.Book
 	// Ordered.Skipped may leave out the reports of the Unheeded lanes. A liar's can be as many as the units.
 	Unheeded set.Set
+	// NamesBytes, unless zero, is the memory that each of the two tables of unexpired names may take. The rest goes to Spill.
+	NamesBytes int
+	// Spill stores a copy of some bytes. Both stages call it.
+	Spill func([]byte) (io.ReaderAt, error)
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 

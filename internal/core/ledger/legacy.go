@@ -19,13 +19,13 @@ type Legacy struct {
 func Bequeath(o *Orderer, s *Sealer, final *Checkpoint) Legacy { return Legacy{o, s, final} }
 
 // tables returns the names that a later checkpoint must remember, as far as a position of its window.
-func (l Legacy) tables(c *Checkpoint) (ordered, ids *table, upTo uint64) {
+func (l Legacy) tables(config Config, c *Checkpoint) (ordered, ids *table, upTo uint64) {
 	if l.final == nil || l.final.Size <= c.Window || l.final.Block.Height >= c.Block.Height || l.final.naming != c.naming {
-		return newTable(), newTable(), c.Window
+		return newTable(config), newTable(config), c.Window
 	}
-	ordered = l.orderer.ordered.copyFrom(c.Horizon)
+	ordered = l.orderer.ordered.copyFrom(config, c.Horizon)
 	l.sealer.mutex.RLock()
-	ids = l.sealer.ids.copyFrom(c.oldest)
+	ids = l.sealer.ids.copyFrom(config, c.oldest)
 	l.sealer.mutex.RUnlock()
 	ordered.truncate(l.final.outputs)
 	ids.truncate(seatOf(l.final.Size, false))
@@ -33,8 +33,8 @@ func (l Legacy) tables(c *Checkpoint) (ordered, ids *table, upTo uint64) {
 }
 
 // copyFrom returns a copy of what forget(oldest) would keep.
-func (t *table) copyFrom(oldest protocol.Stamp) *table {
-	copied := newTable()
+func (t *table) copyFrom(config Config, oldest protocol.Stamp) *table {
+	copied := newTable(config)
 	for id, b := range t.buckets {
 		if spanOf(id) >= uint64(oldest/bucketSpan) {
 			copied.buckets[id] = b.clone()

@@ -40,7 +40,7 @@ func (l Legacy) Restore(config Config, c *Checkpoint, window Window, resolve Res
 	config.patience = cmp.Or(config.patience, patience)
 	config.patienceTime = cmp.Or(config.patienceTime, patienceTime)
 	config.quantum = cmp.Or(config.quantum, quantum)
-	ordered, ids, from := l.tables(c)
+	ordered, ids, from := l.tables(config, c)
 	o := &Orderer{config: config, ordered: ordered, chain: checkpointChain{c.Block.Hash()}}
 	s := &Sealer{ids: ids, reach: reachOf(c), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes names by their count, and must keep all of these.
@@ -67,11 +67,13 @@ func (l Legacy) Restore(config Config, c *Checkpoint, window Window, resolve Res
 					s.ids.add(&place, seatOf(entry.Position, entry.ID.InBundle() && entry.ID != protocol.ID(entry.Ref)))
 				}
 			}
+			s.ids.relieve(nil)
 		})
 		filling.Go(func() {
 			for i := range entries {
 				remember(c.naming.OfEntry(&entries[i]))
 			}
+			o.ordered.relieve(nil)
 		})
 	}
 	filling.Wait()

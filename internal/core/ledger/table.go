@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"io"
 	"maps"
 	"math/bits"
 	"slices"
@@ -25,12 +26,17 @@ type record struct {
 }
 
 // table maps names to numbers, which must never fall from one add to the next.
-// It costs about 23 bytes a name, none of them pointers.
+// It costs about 23 bytes a name, none of them pointers, until it reaches its limit: see filed.
 type table struct {
 	buckets map[uint64]*bucket
 	// recent saves the map lookup, because neighbours mostly expire together. It has one of the buckets
 	// with each index, or nil if there is none. Only the writer changes it.
 	recent [256]*bucket
+
+	// These are Config's NamesBytes and Spill.
+	limit     int
+	spill     func([]byte) (io.ReaderAt, error)
+	unweighed int // the names added since relieve last looked
 }
 
 // bucket is a log of the records that expire in one span, with an index.
@@ -44,6 +50,10 @@ type bucket struct {
 	cells []uint32
 	mask  uint32
 	older *bucket // the full bucket of the same span that this one took over from
+
+	// filed, unless nil, has the records in place of chunks. Those numbered from end on have been removed.
+	filed *filed
+	end   uint64
 }
 
 // bundleBucket is the format bit, as it falls in a bucket's id. Each format has its own bucket for a span.
@@ -54,8 +64,8 @@ func spanOf(id uint64) uint64 { return id &^ bundleBucket }
 // recentIndex keeps the two buckets of a span apart.
 func recentIndex(id uint64) uint8 { return uint8(id ^ id>>(8*bucketBytes-8)) }
 
-func newTable() *table {
-	return &table{buckets: map[uint64]*bucket{}}
+func newTable(config Config) *table {
+	return &table{buckets: map[uint64]*bucket{}, limit: config.NamesBytes, spill: config.Spill}
 }
 
 // noCell stands for the cells of a span that has none.
@@ -98,7 +108,11 @@ func (t *table) has(p *place) bool {
 // get searches b, which may be nil, and the buckets that it took over from.
 func (b *bucket) get(p *fingerprint) (uint64, bool) {
 	for ; b != nil; b = b.older {
-		if _, found := b.find(p); found != nil {
+		if b.filed != nil {
+			if offset, found := b.filed.find(p); found && b.first+uint64(offset) < b.end {
+				return b.first + uint64(offset), true
+			}
+		} else if _, found := b.find(p); found != nil {
 			return b.first + uint64(found.offset), true
 		}
 	}
@@ -110,14 +124,16 @@ func (t *table) add(p *place, number uint64) bool {
 	id := p.bucket
 	b := t.bucket(id)
 	var cell uint32
-	if b != nil {
+	rest := b
+	if b != nil && b.filed == nil {
 		var found *record
 		if cell, found = b.find(&p.fingerprint); found != nil {
 			return false
 		}
-		if _, found := b.older.get(&p.fingerprint); found {
-			return false
-		}
+		rest = b.older
+	}
+	if _, found := rest.get(&p.fingerprint); found {
+		return false
 	}
 	if b == nil || int(b.count) >= len(b.cells)/4*3 {
 		b = t.makeRoom(b, id, number)
@@ -130,6 +146,7 @@ func (t *table) add(p *place, number uint64) bool {
 	last := &b.chunks[len(b.chunks)-1]
 	*last = append(*last, record{p.fingerprint, uint32(number - b.first)})
 	b.count++
+	t.unweighed++
 	b.cells[cell] = b.tag(&p.fingerprint) | b.count
 	if recent := &t.recent[recentIndex(id)]; *recent != b {
 		*recent = b
@@ -156,6 +173,7 @@ func (t *table) index() {
 func (t *table) makeRoom(full *bucket, id, number uint64) *bucket {
 	cells := firstCells
 	switch {
+	case full != nil && full.filed != nil:
 	case full != nil && len(full.cells) < largeCells:
 		full.grow()
 		return full
@@ -180,7 +198,7 @@ func (b *bucket) setCells(count int) {
 }
 
 func (b *bucket) home(p *fingerprint) uint32 {
-	return uint32(uint64(p.hash()) * uint64(len(b.cells)) >> 32)
+	return uint32(within(p.hash(), len(b.cells)))
 }
 func (b *bucket) tag(p *fingerprint) uint32 { return p[2] &^ b.mask }
 func (b *bucket) at(i uint32) *record       { return &b.chunks[i>>chunkBits][i%chunkSize] }
@@ -227,7 +245,10 @@ func (t *table) truncate(from uint64) {
 			delete(t.buckets, id)
 			continue
 		}
-		t.buckets[id] = b
+		if t.buckets[id] = b; b.filed != nil {
+			b.end = min(b.end, from)
+			continue
+		}
 		for r := b.at(b.count - 1); b.first+uint64(r.offset) >= from; r = b.at(b.count - 1) {
 			cell, _ := b.find(&r.fingerprint)
 			b.cells[cell] = 0

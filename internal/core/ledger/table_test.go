@@ -23,9 +23,10 @@ func (t *table) len() (names int) {
 	return names
 }
 
-func TestTableMatchesAMap(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	table, model := newTable(), map[[32]byte]uint64{}
+func TestTableMatchesAMap(t *testing.T) { matchMap(t, newTable(Config{})) }
+
+func matchMap(t *testing.T, table *table) {
+	random, model := rand.New(rand.NewPCG(1, 2)), map[[32]byte]uint64{}
 	var names [][32]byte
 	var next uint64
 	for round := range protocol.Stamp(40) {
@@ -37,8 +38,14 @@ func TestTableMatchesAMap(t *testing.T) {
 			}
 			model[name], names = next, append(names, name)
 			next++
+			table.relieve(nil)
 		}
 		next -= random.Uint64N(min(next, 2*chunkSize))
+		if round%3 == 0 {
+			original := table
+			table = table.copyFrom(Config{NamesBytes: table.limit, Spill: table.spill}, 0)
+			original.truncate(0)
+		}
 		table.truncate(next)
 		least := table.least(oldest, next)
 		table.forget(oldest)
@@ -53,7 +60,7 @@ func TestTableMatchesAMap(t *testing.T) {
 			}
 			return gone
 		})
-		if table.len() != len(names) || least != wantLeast {
+		if table.limit == 0 && table.len() != len(names) || least != wantLeast {
 			t.Fatalf("round %d: %d names from %d, want %d from %d", round, table.len(), least, len(names), wantLeast)
 		}
 	}
@@ -61,7 +68,7 @@ func TestTableMatchesAMap(t *testing.T) {
 
 func TestOneExpiryForEverything(t *testing.T) {
 	const count = largeCells
-	table := newTable()
+	table := newTable(Config{})
 	name := func(i uint64) *[32]byte {
 		var name [32]byte
 		binary.BigEndian.PutUint64(name[8:], i)
@@ -88,7 +95,7 @@ func TestOneExpiryForEverything(t *testing.T) {
 // A client can fix some bytes of its names, and a liar all of them.
 func TestGroundNamesDoNotCrowdTheIndex(t *testing.T) {
 	for offset := 6; offset+2 <= bucketBytes+keyBytes; offset++ {
-		table := newTable()
+		table := newTable(Config{})
 		for i := range uint64(1 << 15) {
 			var name [32]byte
 			binary.BigEndian.PutUint16(name[offset:], uint16(i))

@@ -3,52 +3,33 @@ package catchup
 import (
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
 
-const (
-	// maxHeadsInMemory is 11 MiB. A window's further runs wait on disk.
-	maxHeadsInMemory = 1 << 17
-	// spillFileBytes is when another file begins, so that dropped runs free their space.
-	spillFileBytes = 64 << 20
-)
+// maxHeadsInMemory is 11 MiB. A window's further runs wait on disk.
+const maxHeadsInMemory = 1 << 17
 
-// spill writes runs to scratch files. The collector closes each once no run refers to it, since a Joined has no end.
-type spill struct {
-	create func() (disk.File, error)
-	file   disk.File
-	size   int64
-}
-
-// spilt is where a run's heads are on disk.
+// spilt is a run's heads on disk.
 type spilt struct {
-	file   disk.File
-	offset int64
-	count  int
-	sum    uint32
+	data  io.ReaderAt
+	count int
+	sum   uint32
 }
 
-// take moves a run's heads to disk.
-func (s *spill) take(r *run) error {
-	if s.file == nil || s.size >= spillFileBytes {
-		file, err := s.create()
-		if err != nil {
-			return err
-		}
-		s.file, s.size = file, 0
-	}
+// moveTo moves a run's heads to disk.
+func (r *run) moveTo(spill *disk.Spill) error {
 	data := make([]byte, 0, len(r.heads)*protocol.EntrySize)
 	for _, e := range r.heads {
 		data = e.Append(data)
 	}
-	if _, err := s.file.WriteAt(data, s.size); err != nil {
-		return err
+	stored, err := spill.Put(data)
+	if err == nil {
+		r.heads, r.spilt = nil, &spilt{stored, len(r.heads), crc32.ChecksumIEEE(data)}
 	}
-	r.heads, r.spilt = nil, &spilt{s.file, s.size, len(r.heads), crc32.ChecksumIEEE(data)}
-	s.size += int64(len(data))
-	return nil
+	return err
 }
 
 // inMemory returns the run with its heads.
@@ -57,7 +38,7 @@ func (r *run) inMemory() (run, error) {
 		return *r, nil
 	}
 	data := make([]byte, r.spilt.count*protocol.EntrySize)
-	if _, err := r.spilt.file.ReadAt(data, r.spilt.offset); err != nil {
+	if _, err := r.spilt.data.ReadAt(data, 0); err != nil {
 		return run{}, err
 	} else if crc32.ChecksumIEEE(data) != r.spilt.sum {
 		return run{}, fmt.Errorf("the disk has changed the entries from position %d", r.From)

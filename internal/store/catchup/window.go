@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/set"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
 
@@ -24,7 +25,7 @@ type window struct {
 	bounds   span
 	ahead    uint64 // If it is past the bounds, the entries up to it are fetched too.
 	runs     []run  // Sorted and disjoint.
-	spill    spill
+	spill    *disk.Spill
 	fail     func(error)
 	shrunk   func(uint64) uint64
 	inMemory int // The heads of the runs.
@@ -35,7 +36,7 @@ type window struct {
 }
 
 func newWindow(config Config) *window {
-	return &window{genesis: config.Genesis, archive: config.Archive, spill: spill{create: config.Archive.Scratch}, fail: config.Fail, shrunk: config.shrunk,
+	return &window{genesis: config.Genesis, archive: config.Archive, spill: &disk.Spill{Create: config.Archive.Scratch}, fail: config.Fail, shrunk: config.shrunk,
 		unfetched: []span{{To: 1 << 63}}}
 }
 
@@ -83,7 +84,7 @@ func (w *window) accept(now time.Duration, answer message) {
 		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
 			r := runOf(list[from-got.From : to-got.From])
 			if uint64(w.inMemory+len(r.heads)) > w.shrunk(maxHeadsInMemory) {
-				if err := w.spill.take(&r); err != nil {
+				if err := r.moveTo(w.spill); err != nil {
 					w.fail(fmt.Errorf("cannot catch up without a scratch file in the data folder: %w", err))
 					return
 				}

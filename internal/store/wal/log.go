@@ -28,6 +28,8 @@ type Log struct {
 	drafted    atomic.Uint64 // Bytes.
 	foreign    bool          // See OpenVolume.
 
+	scratching sync.Mutex // Orders calls of Scratch, which share a name.
+
 	// mu guards the fields below, and is never held across a disk operation.
 	mu          sync.Mutex
 	failure     error

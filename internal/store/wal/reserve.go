@@ -66,8 +66,10 @@ func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
 	return size, nil
 }
 
-// Scratch returns an empty file with no name, whose space is freed when it is closed. Calls must not overlap.
+// Scratch returns an empty file with no name, whose space is freed when it is closed.
 func (l *Log) Scratch() (disk.File, error) {
+	l.scratching.Lock()
+	defer l.scratching.Unlock()
 	name := filepath.Join(l.dir, "scratch.tmp")
 	file, err := l.fsys.Create(name)
 	if err != nil {
