@@ -19,4 +19,4 @@ A model found all three by reading the journal and the manual. Each was then sho
 
 ## What is left
 
-The check of history takes one staying operator's word that it has all.
+The check of history [took one staying operator's word](bug-one-stayers-word-let-history-leave.md) that it has all.

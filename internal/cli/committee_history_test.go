@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tidewater/internal/knownbug"
 )
 
 func TestALeaverThatKeepsMoreThanTheRestIsRefused(t *testing.T) {
@@ -49,7 +46,7 @@ func TestALeaverThatKeepsMoreThanTheRestIsRefused(t *testing.T) {
 		"an earlier release has as much":  {earlier(900), disk(900), true},
 		"an earlier release has more":     {earlier(850), disk(900), false},
 	} {
-		if err := checkHistory(c.leaver, c.stayer); (err == nil) != c.allowed {
+		if err := checkHistory(c.leaver, c.stayer, 0); (err == nil) != c.allowed {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -63,13 +60,13 @@ func TestALeaverThatAloneKeepsSomeReportsIsRefused(t *testing.T) {
 		}
 		return []operatorStatus{row}
 	}
-	if err := checkHistory(keeping(1), keeping(50)); err == nil {
+	if err := checkHistory(keeping(1), keeping(50), 0); err == nil {
 		t.Error("the reports of 49 blocks may leave")
 	}
-	if err := checkHistory([]operatorStatus{{State: "down"}}, keeping(50)); err == nil {
+	if err := checkHistory([]operatorStatus{{State: "down"}}, keeping(50), 0); err == nil {
 		t.Error("they may leave with an operator that is down")
 	}
-	if err := checkHistory(keeping(50), keeping(1)); err != nil {
+	if err := checkHistory(keeping(50), keeping(1), 0); err != nil {
 		t.Error(err)
 	}
 }
@@ -110,9 +107,10 @@ func TestOneStayersFalseWordLetsNoHistoryLeave(t *testing.T) {
 	if err := check(t, 900, 900, 900, 900, 0); !strings.Contains(fmt.Sprint(err), "may hold history") {
 		t.Fatalf("if all tell the truth, it gives %v", err)
 	}
-	var seen error
-	if check(t, 0, 900, 900, 900, 0) == nil {
-		seen = errors.New("the only copy of 900 positions may leave")
+	if err := check(t, 0, 900, 900, 900, 0); !strings.Contains(fmt.Sprint(err), "only the word of") {
+		t.Errorf("if one lies, it gives %v", err)
 	}
-	knownbug.Always(t, seen)
+	if err := check(t, 0, 900, 0, 900, 0); err != nil {
+		t.Errorf("if f+1 have it all, it gives %v", err)
+	}
 }

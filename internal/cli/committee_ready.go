@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,8 +18,8 @@ import (
 
 // forecast is what a change would do if it took effect now.
 type forecast struct {
-	// absent has the reason for each seat that would be empty. spare is how many
-	// seats may be empty.
+	// absent has the reason for each seat that would be empty. spare is f: how many
+	// seats may be empty, and how many operators may lie.
 	absent           []error
 	spare            int
 	leavers, stayers []operatorStatus
@@ -70,7 +71,7 @@ func (f forecast) check(force bool, abandoned []string) error {
 		}
 		leavers = slices.Delete(leavers, i, i+1)
 	}
-	return checkHistory(leavers, f.stayers)
+	return checkHistory(leavers, f.stayers, f.spare)
 }
 
 func (f forecast) warn(out *console) {
@@ -102,18 +103,25 @@ func checkMove(ctx context.Context, g *protocol.Genesis, seat int, now protocol.
 	return conn.Close()
 }
 
-// checkHistory fails if a leaving operator may hold the only copy of some
-// history. Its peers cannot fetch from it after the seam.
-func checkHistory(leavers, stayers []operatorStatus) error {
+// checkHistory fails if a leaving operator may hold the only honest copy of some history. Its peers cannot fetch
+// from it after the seam. A liar could pass any test with the leaver's help, so more must claim it than may lie.
+func checkHistory(leavers, stayers []operatorStatus, liars int) error {
 	for _, leaver := range leavers {
-		if slices.ContainsFunc(stayers, func(stayer operatorStatus) bool {
-			return stayer.State == "ready" && stayer.Status.covers(leaver.Status)
-		}) {
+		var holders []string
+		for _, stayer := range stayers {
+			if stayer.State == "ready" && stayer.Status.covers(leaver.Status) {
+				holders = append(holders, stayer.Name)
+			}
+		}
+		if len(holders) > liars {
 			continue
 		}
-		remedy := "wait until one is ready with all of it, which may take over twice the leaver's retain or a copy of its bucket, or until the leaver has pruned it"
+		remedy := fmt.Sprintf("wait until %d are ready with all of it, which may take over twice the leaver's retain or a copy of its bucket, or until the leaver has pruned it", liars+1)
 		if leaver.Status == nil {
 			remedy = fmt.Sprintf("start it, or pass --abandon %q if its data is gone", leaver.Name)
+		}
+		if len(holders) > 0 {
+			remedy += fmt.Sprintf("\nonly the word of %s says that all of it stays; to rely on that, pass --abandon %q", strings.Join(holders, ", "), leaver.Name)
 		}
 		return fmt.Errorf("nothing was submitted: %s may hold history that those who stay lack; %s", leaver.Name, remedy)
 	}

@@ -24,7 +24,7 @@ type enactCommand struct {
 	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect, once it is handed in."`
 	Check     bool          `help:"Only say which seats the change would leave empty, and fail if it would be refused. It takes no approvals."`
 	Force     bool          `help:"Go on although too many seats would be empty. Ordering may then stop until enough operators have their new keys and addresses."`
-	Abandon   []string      `placeholder:"NAME" sep:"none" help:"Do without any history that only this leaver holds, because its data is gone or it cannot be believed."`
+	Abandon   []string      `placeholder:"NAME" sep:"none" help:"Do not check that this leaver's history stays, because its data is gone, it cannot be believed, or you trust those who have a copy."`
 }
 
 func (*enactCommand) Help() string {
