@@ -19,7 +19,7 @@ One of five operators refilled 480,000 bundles, on 0.7.0 and on the new code in 
 | 4 GiB | 0.7.0 | 5.2, 4.6, 5.6 | 870, 1,120, 867 |
 | 4 GiB | New | 3.3, 8.0, 4.9 | 999, 925, 766 |
 
-With 4 GiB and eight cores, four copies now run at once in place of eight. That was not timed. An operator that cannot hold the reports between two certificates in a quarter of its memory stays `fetching`, and logs the size.
+With 4 GiB and eight cores, four copies now run at once in place of eight. That was not timed. An operator that could not hold the reports between two certificates in a quarter of its memory [stayed `fetching`](bug-reports-without-certificates-never-fit.md).
 
 ## What was rejected
 

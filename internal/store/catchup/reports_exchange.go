@@ -83,6 +83,8 @@ type partner struct {
 	poor            []span // Asked for in a copy that was refused as sparse or slow, and sent by nobody since.
 	slow            bool   // Its last copy was slow.
 	failing         bool   // Its last copy brought nothing, and named no hole.
+	// reach, unless zero, is the most blocks to ask it for, since a longer copy filled the memory before its first certificate.
+	reach uint64
 }
 
 // NewExchange returns an Exchange, which works while Run does.

@@ -55,6 +55,8 @@ type download struct {
 	lenient, patient bool
 	due              time.Time // It is slow from then on. Each bundle puts that off.
 	slow, poor       bool      // It has been slow; it was refused for either flaw.
+	// fits, unless zero, is how many blocks should fit in memory, since these did not.
+	fits uint64
 }
 
 // fetch asks one peer for the newest blocks that nobody else is being asked for.
@@ -80,7 +82,7 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 			failures.succeed()
 		case d.poor:
 			pause = giveUpAfter
-		case got.From < got.To && end.last:
+		case got.From < got.To && end.last, d.fits > 0:
 			pause = 2 * lookEvery
 		case end.code == protocol.CodeBehind:
 			pause = firstRest // It is surveying, and counts on being asked as soon as that ends.
@@ -118,7 +120,7 @@ func (x *Exchange) claim(peer int) *download {
 	missing := x.Reports.missing()
 	if free := without(without(missing, p.asked), busy); len(free) > 0 {
 		share := 1 + count(missing)/uint64(min(cap(x.fetching), len(x.partners)-1))
-		d.blocks = lastPart(free[len(free)-1], min(max(share, leastCopyBlocks), mostCopyBlocks))
+		d.blocks = lastPart(free[len(free)-1], min(max(share, leastCopyBlocks), cmp.Or(p.reach, mostCopyBlocks)))
 	} else {
 		d.mends = x.Reports.nextSparse(peer, func(s span) bool { return len(intersect(busy, []span{s})) > 0 })
 		d.blocks = d.mends.span
@@ -186,6 +188,10 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 		d.poor = true
 	case importer.From > d.blocks.From && (limited.N == 0 && errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, history.ErrNoRoom)):
 		in.piece = piece{last: true} // A busy network's blocks fill every copy, which is not the peer's fault.
+	case errors.Is(err, history.ErrNoRoom) && d.blocks.To-d.blocks.From > 1 && !d.mends.sparse:
+		// Each block names its parent, so blocks with no certificate can come a few at a time, from the newest back.
+		read := max(importer.Unproven()+1, d.blocks.From) - d.blocks.From
+		d.fits = max(min(read, d.blocks.To-d.blocks.From)/2, 1)
 	case in.err == nil && storeErr == nil:
 		x.OnFault(peer, err)
 	}
@@ -204,6 +210,12 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 		for i := range x.partners {
 			x.partners[i].poor = subtract(x.partners[i].poor, d.blocks)
 		}
+	}
+	if d.fits > 0 {
+		p.reach, p.failing = d.fits, false // It has the blocks, so they are not lost.
+		return false
+	} else if got == d.blocks && p.reach > 0 {
+		p.reach = min(p.reach+p.reach/4+1, mostCopyBlocks)
 	}
 	if got.From < got.To {
 		p.refused, p.pruned, p.failing = subtract(p.refused, got), subtract(p.pruned, got), false

@@ -65,6 +65,27 @@ func TestAnOperatorWithLittleMemoryGetsAllReportsFromLargerPeers(t *testing.T) {
 	})
 }
 
+func TestAnOperatorGetsReportsThatFillItsMemoryBetweenTwoCertificates(t *testing.T) {
+	g, blocks := certifiedChain(t, 300, pool.MaxRun)
+	for i := range blocks[:239] {
+		if i > 20 {
+			blocks[i].Certificate, blocks[i].Checkpoint = nil, nil
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks[289:])}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks))
+		}
+		holders[0].tune = func(x *Exchange) { x.memory.room, x.memory.largest = 6*pool.MaxRun*256, 24*pool.MaxRun*256 }
+		exchangeAmong(t, holders...)
+		time.Sleep(2 * time.Minute)
+		if holders[0].holds(blocks); holders[1].faults.Load() > 0 {
+			t.Error("a peer was blamed")
+		}
+	})
+}
+
 func TestBackfillHoldsNoMoreAnswersThanFitInItsMemory(t *testing.T) {
 	const answers = 3
 	most := 0

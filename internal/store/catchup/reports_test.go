@@ -336,7 +336,7 @@ func TestACopyBringsNoFalseParentAndNoHeapOfForks(t *testing.T) {
 		data.Write(part.Bytes()[start:])
 	}
 	forks := 0
-	importer := history.Importer{Genesis: g, From: 1, To: 60, Store: func(bundle []byte) error {
+	importer := history.Importer{Genesis: g, From: 1, To: 60, Final: func(*consensus.Block) bool { return false }, Store: func(bundle []byte) error {
 		return history.ReadBundle(bundle, g, nil, func(b history.Block) error {
 			forks += len(b.Forks)
 			return b.CheckChain(g, b.Parent)

@@ -103,8 +103,8 @@ type Importer struct {
 	From, To uint64
 	// Store takes each bundle. From has then moved past it.
 	Store func(bundle []byte) error
-	// Final says whether a block is known to be final. It is asked of the last one, if
-	// the copy ends with no certificate.
+	// Final says whether a block is known to be final. It is asked of block To and of
+	// the copy's last, if they have no certificate.
 	Final func(*consensus.Block) bool
 	// OnProof, if set, is told when the copy proves its first block.
 	OnProof func()
@@ -190,7 +190,7 @@ func (m *Importer) take(b Block) error {
 			m.decoded = append(m.decoded, b)
 		}
 	}
-	if b.Certificate == nil {
+	if b.Certificate == nil && (b.Block.Height != m.To || !m.Final(b.Block)) {
 		return nil
 	}
 	if m.prove(); m.proven == m.To {
