@@ -13,4 +13,4 @@
 | Small files | A file of one sector is compared with other files of the folder, and the whole folder is read this way. An unreadable `synced` is made anew, since a write to part of a bad sector fails. See `TestAStartGetsPastAnUnreadableFileOfOneSector` and `TestAnOperatorStartsThoughItsSmallFilesAreUnreadable`. |
 | Several sectors | The read that meets a new one also reads the rest of that file, so all its waits run together. See `TestSectorsThatFailTogetherCostOneWait`. |
 | Several files | That read also surveys the other files, smallest first, up to 256 MiB. Those include the small files and the newest of the log, which every start reads. Once any suspect reads well, those of all files are tried again, or a survey would leave stale ones behind. See `TestSectorsOfSeveralFilesCostOneWait` and `TestAFaultThatPassesLeavesNoSuspectInAnotherFile`. |
-| Left | A file beyond that can cost its own 10 minutes; reading terabytes to find them all was not tried. A model tester also found that a file of several sectors, none of which can be read, passes for an outage of the disk and stops every start. No fix was tried. `TestASectorOfALargeFileSharesTheWaitOfAnother` and `TestAFileWithNoReadableSectorCountsAsDamagedInTheEnd` are expected to fail. |
+| Left | A file beyond that can cost its own 10 minutes; reading terabytes to find them all was not tried. `TestASectorOfALargeFileSharesTheWaitOfAnother` is expected to fail. A file with no readable sector [was a bug of its own](bug-a-dead-file-stopped-every-start.md). |

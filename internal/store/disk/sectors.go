@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -15,7 +16,7 @@ const (
 	badSectorTries = 5
 	// maxBadSectors bounds those of one read. More mean a failing disk.
 	maxBadSectors = 512
-	// maxNeighbours bounds the other files that are tried for a file of one sector.
+	// maxNeighbours bounds the other files that are tried for a file that gives nothing.
 	maxNeighbours = 4
 	surveyStep    = 1 << 20
 	// maxSurveyBytes bounds the other files that are read for a new bad sector. It has room for a whole file of the log.
@@ -92,7 +93,11 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 		return 0, failure
 	}
 	n := int(max(min(int64(len(p)), size-offset), 0))
-	bad := f.sift(read, p[:n], offset, size)
+	bad := f.deadProbes(size)
+	dead := len(bad) > 0
+	if !dead {
+		bad = f.sift(read, p[:n], offset, size)
+	}
 	if len(bad) == 0 {
 		return 0, failure
 	}
@@ -103,6 +108,8 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 	}
 	if !old {
 		return 0, fmt.Errorf("%w; if that sector still fails after %v, it will count as damaged", failure, BadSectorAge)
+	} else if dead && !glean(read, p[:n], offset) {
+		return 0, failure
 	} else if n < len(p) {
 		return n, io.EOF
 	}
@@ -111,8 +118,7 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 
 // sift fills p sector by sector, with zeros for those that fail, and returns those. It returns none if the whole disk seems to fail.
 func (f sectorFile) sift(read readFunc, p []byte, offset, size int64) (bad []int64) {
-	for at, end := offset, offset+int64(len(p)); at < end; {
-		part := p[at-offset : min(at-at%SectorBytes+SectorBytes, end)-offset]
+	for at, part := range sectorsIn(p, offset) {
 		for tries := 1; ; tries++ {
 			if _, err := read(part, at); err == nil {
 				f.fsys.suspects.retry(f.name, at, at+1)
@@ -125,14 +131,48 @@ func (f sectorFile) sift(read readFunc, p []byte, offset, size int64) (bad []int
 				break
 			}
 		}
-		at += int64(len(part))
 	}
 	return bad
 }
 
+// glean fills p with what a dead file still gives, and zeros. Each failure can take seconds, so it tries no more after maxBadSectors.
+// It reports false if a read fails for another reason.
+func glean(read readFunc, p []byte, offset int64) bool {
+	failures := 0
+	for at, part := range sectorsIn(p, offset) {
+		if failures < maxBadSectors {
+			if _, err := read(part, at); err == nil {
+				continue
+			} else if !isMediumError(err) {
+				return false
+			}
+		}
+		failures++
+		clear(part)
+	}
+	return true
+}
+
+// sectorsIn gives the parts of a buffer that lie in each sector, with their offsets in the file.
+func sectorsIn(p []byte, offset int64) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		for at, end := offset, offset+int64(len(p)); at < end; {
+			part := p[at-offset : min(at-at%SectorBytes+SectorBytes, end)-offset]
+			if !yield(at, part) {
+				return
+			}
+			at += int64(len(part))
+		}
+	}
+}
+
 // survey notes the file's other bad sectors, so that all their waits run together.
 func (f sectorFile) survey(size int64) {
-	var bad []int64
+	bad := f.deadProbes(size)
+	if len(bad) > 0 {
+		f.fsys.suspects.confirm(f.name, bad)
+		return
+	}
 	room := make([]byte, min(surveyStep, size))
 	for at := int64(0); at < size && len(bad) < maxBadSectors; at += surveyStep {
 		part := room[:min(surveyStep, size-at)]
@@ -176,25 +216,44 @@ func (s sectorFS) with(name string, use func(sectorFile)) {
 	}
 }
 
+func probes(size int64) []int64 { return []int64{0, size / 2, size - 1} }
+
 // responds reports whether some part of the file can be read now, and not only from the page cache.
-// A file of one sector has no other part, so there any of a few other files will do.
-func (f sectorFile) responds(size int64) bool {
-	if size <= SectorBytes {
-		dir := filepath.Dir(f.name)
-		names, _ := f.fsys.List(dir) // If that fails, nothing responds.
-		return slices.ContainsFunc(names[:min(len(names), maxNeighbours)], func(name string) (gives bool) {
-			f.fsys.with(filepath.Join(dir, name), func(other sectorFile) { gives = other.gives(0) })
-			return gives
-		})
+func (f sectorFile) responds(size int64) bool { return slices.ContainsFunc(probes(size), f.gives) }
+
+// deadProbes returns the first, middle and last sectors if the file is dead: they keep failing, each
+// time just before the disk reads another file. They then stand for all its sectors, which may be too many to record.
+func (f sectorFile) deadProbes(size int64) (sectors []int64) {
+	for range badSectorTries {
+		if size == 0 || slices.ContainsFunc(probes(size), func(at int64) bool { return !isMediumError(f.probe(at)) }) || !f.neighbourResponds() {
+			return nil
+		}
 	}
-	return slices.ContainsFunc([]int64{0, size / 2, size - 1}, f.gives)
+	for _, at := range probes(size) {
+		sectors = append(sectors, at/SectorBytes)
+	}
+	return sectors
 }
 
-func (f sectorFile) gives(at int64) bool {
+func (f sectorFile) neighbourResponds() bool {
+	dir := filepath.Dir(f.name)
+	names, _ := f.fsys.List(dir) // If that fails, nothing responds.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == filepath.Base(f.name) })
+	// Files of the log come first, and those may have died together.
+	slices.Reverse(names)
+	return slices.ContainsFunc(names[:min(len(names), maxNeighbours)], func(name string) (gives bool) {
+		f.fsys.with(filepath.Join(dir, name), func(other sectorFile) { gives = other.gives(0) })
+		return gives
+	})
+}
+
+func (f sectorFile) gives(at int64) bool { return f.probe(at) == nil }
+
+func (f sectorFile) probe(at int64) error {
 	var b [1]byte
 	_, err := f.File.ReadAt(b[:], at)
 	if err == nil {
 		_, err = f.readUncached(b[:], at)
 	}
-	return err == nil
+	return err
 }

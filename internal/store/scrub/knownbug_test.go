@@ -30,21 +30,3 @@ func TestASectorOfALargeFileSharesTheWaitOfAnother(t *testing.T) {
 	})
 	knownbug.Always(t, seen)
 }
-
-func TestAFileWithNoReadableSectorCountsAsDamagedInTheEnd(t *testing.T) {
-	dir := t.TempDir()
-	sound, lost := filepath.Join(dir, "sound"), filepath.Join(dir, "lost")
-	if err := errors.Join(os.WriteFile(sound, make([]byte, 1<<13), 0o600), os.WriteFile(lost, make([]byte, 1<<13), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	var seen error
-	synctest.Test(t, func(t *testing.T) {
-		fsys := disk.PastBadSectors(feedtest.BadSector{FS: feedtest.BadSector{FS: disk.OS{}, Name: lost}, Name: lost, Offset: 1 << 12}, dir)
-		if _, err := fsys.ReadUncached(lost, make([]byte, 1), 0); err == nil {
-			t.Fatal("there is no fault")
-		}
-		time.Sleep(disk.BadSectorAge)
-		_, seen = fsys.ReadUncached(lost, make([]byte, 1), 0)
-	})
-	knownbug.Always(t, seen)
-}

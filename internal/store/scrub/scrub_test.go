@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -387,6 +388,54 @@ func TestAFaultThatPassesLeavesNoSuspectInAnotherFile(t *testing.T) {
 		time.Sleep(disk.BadSectorAge)
 		if r.FS, log.Offset = marker, inside; r.opens() {
 			t.Error("a sector that only a survey had read counts as damage at its next failure")
+		}
+	})
+}
+
+func TestAFileWithNoReadableSectorCountsAsDamagedInTheEnd(t *testing.T) {
+	for file := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.check(r.Log.Close())
+			r.files.FileBytes = 3 << 20
+			r.start()
+			first, _ := r.grow(4 << 20)
+			second, _ := r.grow(4 << 20)
+			r.check(r.Log.Close())
+			logs := slices.DeleteFunc(r.memory.Names(), func(name string) bool { return filepath.Ext(name) != filepath.Ext(r.memory.Names()[0]) })
+			r.FS = feedtest.BadSector{FS: r.memory, Name: logs[file*(len(logs)-1)], Whole: true}
+			if waits := r.waitsToOpen(); waits != file { // A start reads only the newest, and the scrub meets the other.
+				t.Fatalf("the start took %d waits", waits)
+			}
+			r.start()
+			if r.run(disk.BadSectorAge+time.Minute, func() {}); r.Status().Stuck || r.Status().Found == 0 {
+				t.Fatalf("it has %+v", r.Status())
+			}
+			for _, b := range []feedtest.Block{first, second} {
+				r.check(r.Archive.Import(b.Proven()))
+			}
+			r.check(errors.Join(r.Archive.Seal(), r.Log.Close()))
+			r.start()
+			for _, e := range slices.Concat(first.Entries, second.Entries) {
+				_, err := r.Archive.Lookup(e.ID)
+				r.check(err)
+			}
+		})
+	}
+}
+
+func TestAnOutageOfTheWholeDiskIsNeverDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(1 << 16)
+		r.check(r.Log.Close())
+		for _, name := range append(r.memory.Names(), "data/unreadable") {
+			r.FS = feedtest.BadSector{FS: r.FS, Name: name, Whole: true}
+		}
+		for range 3 {
+			if time.Sleep(disk.BadSectorAge); r.opens() {
+				t.Fatal("a start took it for damage")
+			}
 		}
 	})
 }

@@ -33,11 +33,12 @@ func (f flakyFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-// BadSector is a disk on which 4 KiB of one file can never be read.
+// BadSector is a disk on which 4 KiB of one file can never be read, or all of it if Whole is set.
 type BadSector struct {
 	disk.FS
 	Name   string
 	Offset int64
+	Whole  bool
 }
 
 type badFile struct {
@@ -46,7 +47,7 @@ type badFile struct {
 }
 
 func (b BadSector) hits(p []byte, offset int64) bool {
-	return offset < b.Offset+4096 && b.Offset < offset+int64(len(p))
+	return b.Whole || offset < b.Offset+4096 && b.Offset < offset+int64(len(p))
 }
 
 // Open implements disk.FS.
