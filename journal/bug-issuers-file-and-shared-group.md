@@ -14,4 +14,4 @@ A model found these by reading the journal. Each was then shown by a test.
 
 **Cost.** A change of issuers takes up to a second longer. To turn passes off, deleting the file is no longer enough. A key in a shared group now stops a start.
 
-**Left.** A file that stays cut between two issuers counts as written. It shuts the later issuers' holders out, and opens nothing. A file of root's passes in a group whose members only a directory service knows.
+**Left.** A file that stayed cut between two issuers [counted as written](bug-a-cut-issuers-file-shut-holders-out.md). A file of root's passes in a group whose members only a directory service knows.

@@ -19,6 +19,8 @@ const (
 	usualFreeCalls = 2000
 	// settleTime is how long a changed file must have been left alone. One that is half written may parse.
 	settleTime = time.Second
+	// endMark, as its last line, says that a file is whole.
+	endMark = "# end"
 )
 
 // IssuersFile is an operator's list of issuers, which may change while it runs. It is for one goroutine at a time.
@@ -28,6 +30,7 @@ type IssuersFile struct {
 	// note has the text of the last list, which so stands through a restart.
 	note        note
 	last, noted []byte
+	lastFile    fs.FileInfo // of which last is the text, or nil after a start
 }
 
 // Read returns the list. If the file has gone or is wrong, it returns an error and also the last list, if there was one.
@@ -54,13 +57,32 @@ func (f *IssuersFile) read() (*protocol.Issuers, error) {
 	if err != nil {
 		return last, fmt.Errorf("issuers: %s: %w", f.path, err)
 	}
-	if info, err := os.Stat(f.path); err != nil {
+	info, err := os.Stat(f.path)
+	switch {
+	case err != nil:
 		return last, fmt.Errorf("issuers: %w", err)
-	} else if last != nil && time.Since(info.ModTime()).Abs() < settleTime {
+	case last != nil && time.Since(info.ModTime()).Abs() < settleTime:
 		return last, nil
+	case last != nil && !issuers.Equal(last) && (f.lastFile == nil || os.SameFile(f.lastFile, info)) && seemsCut(text, f.last):
+		return last, fmt.Errorf("issuers: %s has lost its end, and may be half written; if you meant that, add a last line that says: %s", f.path, endMark)
 	}
-	f.last = text
+	f.last, f.lastFile = text, info
 	return issuers, nil
+}
+
+// seemsCut reports whether a text that parses stops before an earlier one does, in its bytes or in its issuers.
+func seemsCut(text, earlier []byte) bool {
+	keys := func(text []byte) (keys []byte) {
+		file, _ := parseTOML[issuersText](text, "", formInIssuers) // Both have parsed before.
+		for _, issuer := range *file.Issuers {
+			keys = append(keys, issuer.Key[:]...)
+		}
+		return keys
+	}
+	begins := func(part, whole []byte) bool {
+		return len(part) > 0 && len(part) < len(whole) && bytes.HasPrefix(whole, part)
+	}
+	return !bytes.HasSuffix(bytes.TrimSpace(text), []byte(endMark)) && (begins(text, earlier) || begins(keys(text), keys(earlier)))
 }
 
 // recall takes the last list from a note, if there is one.
@@ -72,7 +94,7 @@ func (f *IssuersFile) recall(n note) error {
 	return err
 }
 
-// Warning says if the file has gone since an earlier start.
+// Warning says if the file has gone or been cut since an earlier start.
 func (f *IssuersFile) Warning() string {
 	if _, err := f.read(); err != nil {
 		return fmt.Sprintf("%v; the last list stands, and to take all calls without passes the file must say: issuer = []", err)

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -41,8 +39,10 @@ func TestTheLastIssuersStandThroughARestartAndAHalfWrittenFile(t *testing.T) {
 		must(t, os.Chtimes("issuers.toml", time.Time{}, time.Now()))
 		wantAfterAStart(2, false)
 		time.Sleep(settleTime)
-		wantAfterAStart(1, false)
+		wantAfterAStart(2, true)
 	})
+	writeSettled(t, "issuers.toml", sampleIssuer+endMark+"\r\n")
+	wantAfterAStart(1, false)
 
 	writeSettled(t, "issuers.toml", "issuer = []")
 	wantAfterAStart(0, false)
@@ -50,20 +50,29 @@ func TestTheLastIssuersStandThroughARestartAndAHalfWrittenFile(t *testing.T) {
 	wantAfterAStart(0, false)
 }
 
-// The file has no mark at its end, so a cut reads as a removal.
 func TestAnIssuersFileThatStaysCutShutsNoIssuerOut(t *testing.T) {
 	file, later := &IssuersFile{path: filepath.Join(t.TempDir(), "issuers.toml")}, testKey(2).Public()
 	whole := sampleIssuer + strings.ReplaceAll(sampleIssuer, testKey(1).Public().String(), later.String())
 	writeSettled(t, file.path, whole)
-	if got, err := file.Read(); err != nil || !got.Names(later) {
-		t.Fatalf("the whole file gives %v: %v", got, err)
+	want, err := file.Read()
+	if err != nil || !want.Names(later) {
+		t.Fatalf("the whole file gives %v: %v", want, err)
 	}
-	writeSettled(t, file.path, whole[:len(sampleIssuer)])
-	var seen error
-	if got, err := file.Read(); err == nil && !got.Names(later) {
-		seen = errors.New("the second issuer is dropped, with no error")
+	cuts := []string{"free_calls = 3000\n" + sampleIssuer}
+	for end := range len(whole) - 1 {
+		cuts = append(cuts, whole[:end])
 	}
-	knownbug.Always(t, seen)
+	for _, cut := range cuts {
+		writeSettled(t, file.path, cut)
+		if got, err := file.Read(); err == nil || !got.Equal(want) {
+			t.Fatalf("%q gives %v: %v", cut, got, err)
+		}
+	}
+	writeSettled(t, file.path+".new", sampleIssuer)
+	must(t, os.Rename(file.path+".new", file.path))
+	if got, err := file.Read(); err != nil || got.Names(later) {
+		t.Errorf("a shorter file that was renamed gives %v: %v", got, err)
+	}
 }
 
 func TestAnIssuersFileThatIsWrongOrGoneOpensNothing(t *testing.T) {
