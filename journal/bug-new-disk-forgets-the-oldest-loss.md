@@ -9,4 +9,12 @@
 | Test | `TestANewDiskKnowsThatThePlaceHasLostItsOldestVolume` |
 | Rejected | A note beside the key, which followers lack and a new machine may. Fetching all that is older than the oldest name, which would fill every new bucket with its peers' whole history. |
 | Cost | One more object, and one listing and one read a minute. 0.7.0 ignores the object. |
-| Left | If the origin is lost too, at the very time of the replacement, the new disk goes by the names as before. So does one that replaces a disk of 0.7.0. |
+| Left | A new disk goes by the names if only 0.7.0 has written to its bucket. |
+
+## The origin could go with the oldest objects
+
+It is written once, so it is among the oldest. If it went just as the disk was replaced, the loss passed for pruning again.
+Each volume now begins with a label, which is a copy of the origin. A new disk that finds no origin takes the lowest that the four oldest volumes name.
+`TestANewDiskKnowsThatThePlaceHasLostItsOldestVolumeAndItsOrigin` fails without that. It costs 50 bytes a volume. No summary names the record, so 0.7.0 never reads it, and the format's version stays.
+
+Taking a missing origin for a loss was rejected: no bucket of 0.7.0 has one, so each that began late would raise a false alarm. A gap that was accepted is reported again if the origin and the disk are then both lost.

@@ -11,8 +11,8 @@ import (
 
 // Export writes a volume of some positions, which must be held, to another place. After them it
 // calls more, which may add bundles. It keeps no more than a page and an index in memory.
-func (a *Archive) Export(w io.Writer, r Range, more func(add func(Bundle, []byte) error) error) error {
-	d := a.newDraft(wal.NewDraft(w), new(sync.Mutex))
+func (a *Archive) Export(w io.Writer, label []byte, r Range, more func(add func(Bundle, []byte) error) error) error {
+	d := a.newDraft(wal.NewDraft(w, label), new(sync.Mutex))
 	for r.From < r.To && d.out.Err() == nil {
 		page, err := a.storedPage(r)
 		if err != nil {
@@ -26,8 +26,8 @@ func (a *Archive) Export(w io.Writer, r Range, more func(add func(Bundle, []byte
 }
 
 // ExportPages is Export for verified pages that no archive holds.
-func ExportPages(w io.Writer, pages []*protocol.Proven, more func(add func(Bundle, []byte) error) error) error {
-	d := new(Archive).newDraft(wal.NewDraft(w), new(sync.Mutex))
+func ExportPages(w io.Writer, label []byte, pages []*protocol.Proven, more func(add func(Bundle, []byte) error) error) error {
+	d := new(Archive).newDraft(wal.NewDraft(w, label), new(sync.Mutex))
 	for _, p := range pages {
 		span, err := p.Span()
 		if err != nil {

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,20 +10,36 @@ import (
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
+	"tidewater/internal/store/wal"
 )
 
 // The place's origin says from which position and block on it ought to have all. A new disk takes that
 // over. Going by the names alone, it would take the loss of the oldest volumes for the start of history.
+// Each volume has a copy as its label, since whatever took the oldest objects may have taken the origin too.
 const (
 	originName   = "origin"
 	originFormat = "%016x %016x\n"
 	originBytes  = 34
 	// heirList is in the record of a new folder until it has read the origin.
 	heirList = "heir"
+	// labelsRead is how many of the oldest volumes stand in for an origin that is gone.
+	labelsRead = 4
 )
 
 // origin has the first of each axis, or the highest number.
 type origin [len(axes)]uint64
+
+var noOrigin = origin{math.MaxUint64, math.MaxUint64}
+
+func (o origin) text() []byte { return fmt.Appendf(nil, originFormat, o[0], o[1]) }
+
+// parseOrigin takes one that is malformed for one from which nothing is due.
+func parseOrigin(text []byte) (o origin) {
+	if _, err := fmt.Sscanf(string(text), originFormat, &o[0], &o[1]); err != nil {
+		return noOrigin
+	}
+	return o
+}
 
 // dueFrom returns the start of what is due, and whether that is known for all that the node keeps.
 func (b *Bucket) dueFrom() (o origin, known bool) {
@@ -47,13 +64,19 @@ func (b *Bucket) keepOrigin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", name, err)
 	}
+	inherited := stored
+	if stored == noOrigin && len(b.given()[heirList]) > 0 {
+		if inherited, err = b.readLabels(ctx); err != nil {
+			return err
+		}
+	}
 	next := own
 	b.mu.Lock()
 	for i, by := range axes {
 		if b.forgave {
 			break
 		}
-		next[i] = min(own[i], stored[i])
+		next[i] = min(own[i], inherited[i])
 		if due := b.entrusted[by.name+dueSuffix]; len(b.entrusted[heirList]) > 0 && len(due) > 0 {
 			b.record(by.name+dueSuffix, catchup.Ranges{archive.Range{From: next[i], To: due[0].To}})
 		}
@@ -61,7 +84,7 @@ func (b *Bucket) keepOrigin(ctx context.Context) error {
 	b.record(heirList, nil)
 	b.mu.Unlock()
 	if next != stored {
-		if err := b.Place.Put(ctx, name, func(w io.Writer) error { _, err := fmt.Fprintf(w, originFormat, next[0], next[1]); return err }); err != nil {
+		if err := b.Place.Put(ctx, name, func(w io.Writer) error { _, err := w.Write(next.text()); return err }); err != nil {
 			return fmt.Errorf("upload %s: %w", name, err)
 		}
 	}
@@ -71,16 +94,24 @@ func (b *Bucket) keepOrigin(ctx context.Context) error {
 	return nil
 }
 
-// readOrigin takes one that is absent or malformed for one from which nothing is due.
+// readOrigin gives noOrigin if it is absent.
 func (b *Bucket) readOrigin(ctx context.Context, name string) (origin, error) {
-	none := origin{math.MaxUint64, math.MaxUint64}
 	if listed, err := b.index.has(ctx, Object{name, originBytes}); !listed {
-		return none, err
+		return noOrigin, err
 	}
 	text, err := b.chunks.fetch(ctx, chunk{name, 0, originBytes})
-	var o origin
-	if _, malformed := fmt.Sscanf(string(text), originFormat, &o[0], &o[1]); malformed != nil {
-		return none, err
+	return parseOrigin(text), err
+}
+
+// readLabels returns the lowest origin that the oldest volumes name. Those of 0.7.0 name none, and nor does one that cannot be read.
+func (b *Bucket) readLabels(ctx context.Context) (origin, error) {
+	oldest, err := b.index.page(ctx, b.index.nameAt(0))
+	o := noOrigin
+	for _, v := range oldest.volumes[:min(len(oldest.volumes), labelsRead)] {
+		start, _ := b.chunks.fetch(ctx, chunk{b.index.nameOf(v), 0, wal.LabelAt + originBytes})
+		for i, first := range parseOrigin(wal.ReadLabel(start)) {
+			o[i] = min(o[i], first)
+		}
 	}
-	return o, nil
+	return o, cmp.Or(err, ctx.Err())
 }

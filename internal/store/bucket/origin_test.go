@@ -2,10 +2,8 @@ package bucket_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/disk"
@@ -70,7 +68,6 @@ func TestANewDiskKnowsThatThePlaceHasLostItsOldestVolume(t *testing.T) {
 	}
 }
 
-// Nothing is then left that says where the history began.
 func TestANewDiskKnowsThatThePlaceHasLostItsOldestVolumeAndItsOrigin(t *testing.T) {
 	first := func(originLost bool) protocol.Code {
 		n, p := newNode(t), new(peers)
@@ -87,12 +84,9 @@ func TestANewDiskKnowsThatThePlaceHasLostItsOldestVolumeAndItsOrigin(t *testing.
 		_, err = n.Read(t.Context(), archive.Range{To: 1}, 1, false)
 		return protocol.CodeOf(err)
 	}
-	if code := first(false); code != protocol.CodeNotHeld {
-		t.Fatalf("with its origin, it says %v", code)
+	for _, originLost := range []bool{false, true} {
+		if code := first(originLost); code != protocol.CodeNotHeld {
+			t.Errorf("with its origin lost: %t; it says %v", originLost, code)
+		}
 	}
-	var seen error
-	if code := first(true); code == protocol.CodePruned {
-		seen = fmt.Errorf("it says %v of history that was lost", code)
-	}
-	knownbug.Always(t, seen)
 }

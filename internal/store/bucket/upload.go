@@ -66,11 +66,13 @@ func (b *Bucket) upload(ctx context.Context, positions, blocks run, hurry bool) 
 	if err != nil {
 		return v, err
 	}
-	return b.put(ctx, v, func(w io.Writer) error { return catchup.WriteVolume(w, b.feed, v.positions, b.reports, v.blocks) })
+	return b.put(ctx, v, func(w io.Writer, label []byte) error {
+		return catchup.WriteVolume(w, label, b.feed, v.positions, b.reports, v.blocks)
+	})
 }
 
 // put stores a volume under a name that no other upload may be writing to. The caller holds uploading.
-func (b *Bucket) put(ctx context.Context, v volume, write func(io.Writer) error) (volume, error) {
+func (b *Bucket) put(ctx context.Context, v volume, write func(w io.Writer, label []byte) error) (volume, error) {
 	stored, err := b.send(ctx, v, write)
 	if err != nil {
 		return stored, err
@@ -97,12 +99,13 @@ func (b *Bucket) changed(v volume) {
 }
 
 // send seals and stores a volume. It reads only the seal back, which shows at once a place that keeps nothing.
-func (b *Bucket) send(ctx context.Context, v volume, write func(io.Writer) error) (volume, error) {
+func (b *Bucket) send(ctx context.Context, v volume, write func(w io.Writer, label []byte) error) (volume, error) {
 	name := b.index.nameOf(v)
 	sealer := b.secret.sealer(name)
+	origin, _ := b.dueFrom()
 	err := b.Place.Put(ctx, name, func(w io.Writer) error {
 		out := io.MultiWriter(w, (*counter)(&v.bytes))
-		if err := write(io.MultiWriter(out, sealer)); err != nil {
+		if err := write(io.MultiWriter(out, sealer), origin.text()); err != nil {
 			return err
 		}
 		_, err := out.Write(sealer.Sum(nil))

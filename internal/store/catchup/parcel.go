@@ -73,8 +73,8 @@ func (p *Parcel) addBundle(bundle []byte, end uint64) error {
 }
 
 // WriteVolume is the package's WriteVolume for all that the parcel has.
-func (p *Parcel) WriteVolume(w io.Writer) error {
-	return archive.ExportPages(w, p.pages, func(add func(archive.Bundle, []byte) error) error {
+func (p *Parcel) WriteVolume(w io.Writer, label []byte) error {
+	return archive.ExportPages(w, label, p.pages, func(add func(archive.Bundle, []byte) error) error {
 		for _, bundle := range p.bundles {
 			b, data, err := condense(bundle, nil, p.Genesis, &history.Stubs{Find: func(protocol.ID) (uint64, bool) { return 0, false }})
 			if err == nil {

@@ -16,8 +16,8 @@ import (
 
 // WriteVolume streams a volume that needs nothing else to be read and verified. It has some positions and, unless
 // reports is nil, the reports of some blocks. It fails if any of either is not held, or turns out to be damaged.
-func WriteVolume(w io.Writer, feed *archive.Archive, positions archive.Range, reports *Reports, blocks archive.Range) error {
-	return feed.Export(w, positions, func(add func(archive.Bundle, []byte) error) error {
+func WriteVolume(w io.Writer, label []byte, feed *archive.Archive, positions archive.Range, reports *Reports, blocks archive.Range) error {
+	return feed.Export(w, label, positions, func(add func(archive.Bundle, []byte) error) error {
 		if reports == nil {
 			return nil
 		}

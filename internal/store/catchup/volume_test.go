@@ -124,7 +124,7 @@ func (p *past) refilled(t testing.TB) *holder {
 func (p *past) volume(t testing.TB) []byte {
 	var file bytes.Buffer
 	h := p.refilled(t)
-	check(t, WriteVolume(&file, h.feed, span{To: h.feed.Size()}, h.Reports, span{From: 1, To: uint64(len(p.blocks)) + 1}))
+	check(t, WriteVolume(&file, []byte("label"), h.feed, span{To: h.feed.Size()}, h.Reports, span{From: 1, To: uint64(len(p.blocks)) + 1}))
 	return file.Bytes()
 }
 
@@ -221,7 +221,7 @@ func TestAVolumeNeedsNothingElse(t *testing.T) {
 func TestNoVolumeIsWrittenWithoutSomeOfItsBlocks(t *testing.T) {
 	h := newPast(3, 10).refilled(t)
 	h.lose(span{From: 2, To: 3})
-	if err := WriteVolume(new(bytes.Buffer), h.feed, span{To: 30}, h.Reports, span{From: 1, To: 4}); protocol.CodeOf(err) != protocol.CodeNotHeld {
+	if err := WriteVolume(new(bytes.Buffer), nil, h.feed, span{To: 30}, h.Reports, span{From: 1, To: 4}); protocol.CodeOf(err) != protocol.CodeNotHeld {
 		t.Errorf("it gives %v", err)
 	}
 }

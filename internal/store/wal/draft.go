@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -40,8 +41,29 @@ type Draft struct {
 	syncErr atomic.Pointer[error]
 }
 
-// NewDraft begins a volume that goes elsewhere.
-func NewDraft(out io.Writer) *Draft { return (&Draft{base: FirstVolume, out: out}).begin() }
+// NewDraft begins a volume that goes elsewhere. Its label, if it has one, is for ReadLabel alone: no summary names it.
+func NewDraft(out io.Writer, label []byte) *Draft {
+	d := (&Draft{base: FirstVolume, out: out}).begin()
+	if label != nil {
+		d.Append(kindLabel, label)
+	}
+	return d
+}
+
+// LabelAt is where a volume's label begins.
+const LabelAt = fileHeaderBytes + headerBytes
+
+// ReadLabel takes a volume's first bytes, up to the end of its label. It returns nil if they have no sound one.
+func ReadLabel(start []byte) []byte {
+	l, v, err := OpenVolume(bytes.NewReader(start), int64(len(start)))
+	if err != nil {
+		return nil
+	}
+	if record, err := l.Read(v.From + LabelAt); err == nil && record.Kind == kindLabel {
+		return record.Data
+	}
+	return nil
+}
 
 // NewDraft begins a volume in the log's folder, which may have one draft at a time. Its records can
 // be read at once, and are durable after Secure or Seal. A crash before that leaves no trace of them.

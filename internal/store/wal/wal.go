@@ -59,6 +59,8 @@ const (
 	// The last two records of a volume.
 	KindSummary Kind = 22
 	kindTrailer Kind = 23
+	// The first record of a volume that went elsewhere, if it has a label.
+	kindLabel Kind = 24
 )
 
 // Owner names one of the log's marks.
