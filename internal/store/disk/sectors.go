@@ -106,11 +106,12 @@ func (f sectorFile) salvage(read readFunc, p []byte, offset int64, failure error
 		f.survey(size)
 		f.fsys.surveyBeside(f.name)
 	}
-	if !old {
+	switch {
+	case !old:
 		return 0, fmt.Errorf("%w; if that sector still fails after %v, it will count as damaged", failure, BadSectorAge)
-	} else if dead && !glean(read, p[:n], offset) {
+	case dead && !glean(read, p[:n], offset):
 		return 0, failure
-	} else if n < len(p) {
+	case n < len(p):
 		return n, io.EOF
 	}
 	return n, nil
