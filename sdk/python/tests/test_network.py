@@ -209,14 +209,15 @@ class ProxiedTest(NetworkCase):
     async def test_a_cancel_passes_a_hung_connection_that_has_a_large_bundle_and_leaves_it_alone(self) -> None:
         for proxy in self.proxies:
             proxy.darken()
-        large = self.stream.send(*[Call(KEY, bytes(1000))] * 100)
+        for link in self.client._nodes.links:
+            link._misses = 2  # so that it keeps a silent connection for 12 s
+        self.stream.send(*[Call(KEY, bytes(1000))] * 100)
         await asyncio.sleep(0.05)
         cancel = self.stream.send(Call(KEY, "cancel"), urgent=True)
         await eventually(lambda: any(proxy.received for proxy in self.proxies))
         first = next(proxy for proxy in self.proxies if proxy.received)
         self.assertEqual((id_of(first.received[0]), [client.closed for client in first.dark]), (cancel.ids()[0], [False]))
         await cancel
-        await large
 
     async def test_a_cancel_of_a_longer_lived_order_is_urgent(self) -> None:
         cancel = self.client.stream().send(Call(KEY, "cancel"), after=sent(self.client.stream(lifetime_ms=10_000)))

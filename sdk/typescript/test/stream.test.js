@@ -410,6 +410,7 @@ test("a ticket shows its nonces, and urgent calls follow no other", async (t) =>
 
 test("a cancel passes a hung connection that has a large bundle, and leaves it alone", async (t) => {
   const { client, proxies } = await connect(t), first = new Set(proxies.flatMap(({ sockets }) => [...sockets.clients]));
+  await Promise.all(proxies.map((proxy) => proxy.tell(Buffer.from("87447a0000", "hex")))); // Advice, so that it keeps a silent connection for 9 s.
   for (const proxy of proxies) proxy.toNode = proxy.toClient = (frame, { socket }) => (first.has(socket) ? [] : [frame]);
   client.stream(LONG).send(Array.from({ length: 100 }, () => call("x".repeat(1000))));
   await eventually("it is written", () => bundlesOf(proxies[0]).length > 0);
