@@ -8,10 +8,12 @@ This replaces the rule of [spells that recur](spells-that-recur.md), and settles
 | How it showed | Five real operators paused for 600 ms, four times, with 3.5 s between. Six makers, 280 ms away, lost their connections unseen each time. Takers passed 12 of 12 cancels. |
 | Cause | The first stall gave makers over 5 s. A later one gave them 3.25 s if it showed harm, and nothing if it did not. But a way back that is cut begins again, and takes about 1.5 s and five round trips. |
 | Fix | There is one wait, and every spell starts it again. The waits for each spell, and their four ways of being set back, are gone. The same run then gave 0 of 12. |
-| Test | `TestACancelGoesFirstThoughItsMakerIsCutOffInStallAfterStall` is no longer expected to fail. It now draws makers up to 350 ms away, with and without other clients. Takers won 8 of its 13 races before. |
+| Test | `TestACancelGoesFirstThoughItsMakerIsCutOffInStallAfterStall` is no longer expected to fail. It now draws makers up to 350 ms away, with and without other clients. Takers won 8 of its 13 races before, and none of 301 after. |
 | Cost | Stalls of 300 ms or more at over f operators hold takers until one leaves about 6 s of calm. That was 3.25 s, or none if they showed no harm. |
 
-A door that is full cuts no connection, and clients offer a refused cancel again within 500 ms. So its wait is now 2.5 s shorter, unless it stays full. Pulses 4 s apart still let takers go on.
+A door that is full cuts no connection, and clients offer a refused cancel again within 500 ms. So its wait is now 2.5 s shorter, unless it stays full. On five real operators, 160 well signed cancels of 1,024 accounts came at two of them every 7 s. The settled time trailed by over 2 s for 52% of one run before, and for 16% after.
+
+No wait is to blame for `TestLargeBundlesAtTwoOperatorsOfFiveHoldNoTaker`. There the two flooded operators run out of processors, the feed falls behind, and within 4 s all five are unready and refuse every cancel. Takers must then wait. The cure lies in what a door spends on such a flood.
 
 ## No rule gives both
 
