@@ -173,3 +173,19 @@ func TestAWindowStaysWideWhileMoreThanFHaveJustFallenSilent(t *testing.T) {
 		}
 	}
 }
+
+// The doors have been shut while a slow machine worked off the first wave, and it has finished nothing since.
+func TestAWindowWithNoOperatorToSpareWidensOnlyOnceCallsComeBackInTime(t *testing.T) {
+	const rate = 10_000
+	budget := func(took time.Duration) (budget float64) {
+		w := window{narrowed: 5, pace: pace{rate: rate, best: rate}, path: path{wait: 0.4, least: 0.4, delay: 0.4}}
+		load := Load{Strain: Strain{Window: backlog.State{Took: took}, Quorum: Quorum{NoSpare: true}}}
+		for range 2 * second / Interval {
+			budget = w.step(Interval, load, traffic{offered: rate, limited: true})
+		}
+		return budget
+	}
+	if slow, quick := budget(4*second), budget(400*time.Millisecond); slow > 2*rate || quick < 2.5*rate {
+		t.Errorf("the budget is %.0f after a long wait, and %.0f after a short one", slow, quick)
+	}
+}

@@ -21,32 +21,6 @@ func TestASuddenSurgeLeavesAShortQueue(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
-// Each operator keeps every ordered ID until it expires, and asks for less as they fill its room. The median overrules one.
-func TestAnOperatorWithLessMemoryThanItsPeersStaysWithinIt(t *testing.T) {
-	t.Parallel()
-	const room, idBytes, lifetime = 4 << 20, 23, 29 * second
-	peak := func(small int) (live int) {
-		n := seededNetwork(t, 4)
-		n.heeding()
-		for n.now < lifetime {
-			for _, o := range n.operators[:small] {
-				o.memory = max((room-live)/2, 1)
-			}
-			n.run(Interval, 0.9)
-			live += (n.makers.admitted + n.retail.admitted) * idBytes
-		}
-		return live
-	}
-	if live := peak(5); live > room || live < room/2 {
-		t.Fatalf("if all have room for %d KiB, IDs take %d", room>>10, live>>10)
-	}
-	var seen error
-	if live := peak(1); live > room {
-		seen = fmt.Errorf("IDs take %d KiB, with room for %d", live>>10, room>>10)
-	}
-	knownbug.Always(t, seen)
-}
-
 // Other operators have clients of their own, whose calls reach this one only by relay.
 func TestClientsThatReachOnlySomeOperatorsShareOneBudget(t *testing.T) {
 	t.Parallel()

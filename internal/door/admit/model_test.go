@@ -69,7 +69,6 @@ type operator struct {
 	sheds  bool
 	read   int           // batches of the feed
 	slow   time.Duration // its own lag, on top of the others'
-	memory int           // its own Strain.BytesPerSecond, or zero for the network's
 	lie    *Wish         // what it tells the others, if it lies
 }
 
@@ -418,7 +417,7 @@ func (n *network) observe() {
 		for ; o.read < shown; o.read++ {
 			o.Ordered(protocol.SpanOf(n.finished[o.read].at), n.finished[o.read].txs)
 		}
-		load := Load{Lag: n.now, Strain: Strain{Room: n.room, BytesPerSecond: cmp.Or(o.memory, n.memory), Quorum: o.poll.Quorum(n.now),
+		load := Load{Lag: n.now, Strain: Strain{Room: n.room, BytesPerSecond: n.memory, Quorum: o.poll.Quorum(n.now),
 			Busy: n.busy * min((n.makers.rate+n.retail.rate)/capacity, 1)}}
 		if shown > 0 {
 			load.Lag -= n.finished[shown-1].at + n.lead

@@ -34,7 +34,8 @@ type path struct {
 
 // observe takes the latest look. If a wait has just proved to be no queue, it returns the rate that was cut for it.
 // fitted says that the load is one that fitted until a stall. A gentle cut of it would take long to prove a detour.
-func (p *path) observe(dt float64, l looks, best float64, narrow, fitted bool) (carried float64) {
+// With noSpare, a long wait after a stall is likelier a slow machine's queue.
+func (p *path) observe(dt float64, l looks, best float64, narrow, fitted, noSpare bool) (carried float64) {
 	now := l.ago(0)
 	if latest := max(now.Wait, now.Took).Seconds(); now.Took > 0 {
 		p.wait = cmp.Or(p.wait, latest)
@@ -46,9 +47,9 @@ func (p *path) observe(dt float64, l looks, best float64, narrow, fitted bool) (
 	follow(&p.ahead, l.ago(now.Took.Seconds()).Waiting, dt, smoothing.Seconds())
 	switch took, aim := min(p.wait, now.Took.Seconds()), p.delay+target; {
 	case narrow && took <= aim:
-	case narrow && fitted && took+target+leastMargin < MaxLag.Seconds():
+	case narrow && fitted && !noSpare && took+target+leastMargin < MaxLag.Seconds():
 		p.delay = took
-	case narrow && p.ahead < aim*sure*best:
+	case narrow && (p.ahead < aim*sure*best || fitted && took < longestDetour+target):
 		p.delay = min(took, longestDetour)
 	default:
 		p.delay = p.least

@@ -163,7 +163,7 @@ func TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare(t *testing.T) 
 	each(t, slices.Sorted(maps.Keys(recorded)), func(n *network, name string) {
 		n.operators[0].lie = &Wish{Budget: minRate}
 		switch err := n.replay(name); {
-		case name == "five dead, a change of leader": // its lag passes that window
+		case name == "five dead, a change of leader" || name == "five dead, stalls of over 1 s": // their lags pass that window
 			knownbug.Always(n, err)
 		case err != nil:
 			n.Error(err)

@@ -90,7 +90,7 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	if in.offered > usualRise*w.fitted { // for good, since a limit then hides the rest
 		w.fitted = 0
 	}
-	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), w.fitted > 0))
+	w.pace.rate = max(w.pace.rate, w.path.observe(dt, w.looks, w.pace.best, w.narrow(), w.fitted > 0, load.Quorum.NoSpare))
 	age := s.Wait.Seconds()
 	aim, width := w.bounds(load)
 	queue := age - aim + target
@@ -126,7 +126,7 @@ func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	switch {
 	case queue >= target || w.doors.queued > 0:
 		w.slack = 0
-	case in.limited:
+	case in.limited && (!load.Quorum.NoSpare || s.Took.Seconds() < aim): // a machine in fits must first show that it keeps up
 		w.slack = min(w.slack+dt*growth*min(1-queue/target, 1), widest)
 	}
 	aim, _ = w.bounds(load)
@@ -156,7 +156,7 @@ func (w *window) bounds(load Load) (aim, width float64) {
 // budget is the pace, and what brings the backlog to a narrow window's size within the horizon.
 func (w *window) budget(s backlog.State, aim, protected float64, full bool) float64 {
 	rate := w.pace.rate
-	room := min(aim+w.slack-s.Waiting/rate, w.doors.room())
+	room := min(max(aim, w.path.delay+target+w.slack)-s.Waiting/rate, w.doors.room())
 	budget, flow := rate*(1+room/horizon), min(w.pace.flow, rate)
 	least, kept := max(leastShare, firstShare-shareFall*w.narrowed)*flow, min(protected/usualShare, max(keptShare*flow, smallShare*came(s)))
 	switch {
