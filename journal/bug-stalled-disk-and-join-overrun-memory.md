@@ -58,4 +58,4 @@ The live heap then stayed at about 200 MB.
 
 **Tests.** `TestAJoinKeepsOneEntryOfEachBundleAndGivesBackAll` and `TestAWindowMayLackOnlyTheInnerCallsOfAnExpiredBundle`.
 
-**Left.** A second join, for any other cause, still fetches the whole window. Here that takes 12 s.
+**Left then.** A second join, for any other cause, [fetched the whole window again](bug-a-second-join-fetched-the-window-again.md). Here that took 12 s.

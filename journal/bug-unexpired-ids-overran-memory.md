@@ -43,3 +43,5 @@ A copy gives the four peers 1 GiB, and changes nothing else, so the one that rej
 |---|---|---|
 | The copy | Back, at 393 MiB | Back, at 345 MiB |
 | With `--long` | Not back in 30 s, at 467 MiB | Not back in 30 s, at 456 MiB |
+
+So neither overruns its memory. The slow return was [a bug of its own](bug-a-second-join-fetched-the-window-again.md).

@@ -122,7 +122,7 @@ func (ex *execution) tickJoining() {
 		return
 	}
 	now, pause, searches, fresh, hollow := ex.now.Since, ex.pause(), j.Phase().Searches(), j.fresh, j.hollow
-	lowest, outlook := ex.chain.result.Height+1, catchup.Outlook{Size: ex.head.Size, AwaitNext: j.AwaitsNext(), Unproven: ex.toProve()}
+	lowest, outlook := ex.chain.result.Height+1, catchup.Outlook{Size: ex.head.Size, Base: ex.chain.base, AwaitNext: j.AwaitsNext(), Unproven: ex.toProve()}
 	j.fresh = !searches
 	ex.Env.Go(Find, func() Event {
 		if fresh || !searches {

@@ -18,9 +18,17 @@ type Legacy struct {
 // from. The Legacy must be used on the Orderer's goroutine, and leaves both as they are.
 func Bequeath(o *Orderer, s *Sealer, final *Checkpoint) Legacy { return Legacy{o, s, final} }
 
+// WindowAfter returns the first position that Restore reads, given a Legacy with that final checkpoint, or nil.
+func (c *Checkpoint) WindowAfter(final *Checkpoint) uint64 {
+	if final == nil || final.Size <= c.Window || final.Block.Height >= c.Block.Height || final.naming != c.naming {
+		return c.Window
+	}
+	return final.Size
+}
+
 // tables returns the names that a later checkpoint must remember, as far as a position of its window.
 func (l Legacy) tables(config Config, c *Checkpoint) (ordered, ids *table, upTo uint64) {
-	if l.final == nil || l.final.Size <= c.Window || l.final.Block.Height >= c.Block.Height || l.final.naming != c.naming {
+	if c.WindowAfter(l.final) == c.Window {
 		return newTable(config), newTable(config), c.Window
 	}
 	ordered = l.orderer.ordered.copyFrom(config, c.Horizon)

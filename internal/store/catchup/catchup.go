@@ -148,7 +148,7 @@ func (s *Service) Recover(now time.Duration, own *ledger.Checkpoint) {
 	defer s.mu.Unlock()
 	s.join = newJoin(s.config, s.scheduler, now)
 	s.join.own = own
-	s.join.window.fit(now, own)
+	s.join.window.fit(now, own, nil)
 }
 
 // Target describes what the join is fetching.
@@ -165,6 +165,8 @@ func (s *Service) Target(now time.Duration) Target {
 type Outlook struct {
 	// Size is one that the final feed has reached.
 	Size uint64
+	// Base is the ledger's last final checkpoint, or nil. Its ledger.Legacy has the window up to there, even if the archive does not.
+	Base *ledger.Checkpoint
 	// AwaitNext has a join that has its checkpoint wait for a newer one, if it has a round left.
 	AwaitNext bool
 	// Unproven has the results of the blocks to fetch proofs of, in order: see proofs. Each block has entries.

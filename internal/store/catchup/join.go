@@ -342,6 +342,6 @@ func (j *join) assemble(now time.Duration) bool {
 		return false
 	}
 	j.decoded = decoded
-	j.window.fit(now, decoded)
+	j.window.fit(now, decoded, j.outlook.Base)
 	return true
 }

@@ -40,10 +40,10 @@ func newWindow(config Config) *window {
 		unfetched: []span{{To: 1 << 63}}}
 }
 
-// fit makes it a checkpoint's.
-func (w *window) fit(now time.Duration, c *ledger.Checkpoint) {
-	w.bounds, w.progress = span{From: c.Window, To: c.Size}, now
-	w.dropBelow(c.Window)
+// fit makes it a checkpoint's, less what the ledger remembers from an earlier one, or nil.
+func (w *window) fit(now time.Duration, c, base *ledger.Checkpoint) {
+	w.bounds, w.progress = span{From: c.WindowAfter(base), To: c.Size}, now
+	w.dropBelow(w.bounds.From)
 }
 
 func (w *window) whole() bool { return len(w.lacking(w.bounds)) == 0 }
