@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/core/lane"
@@ -71,6 +72,23 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 // heard returns how far a peer's link has read its lane.
 func (xc *exchange) heard(from int) protocol.Stamp {
 	return protocol.Stamp(xc.inbox.senders[from].heard.Load())
+}
+
+// slowestLane counts no lane that is later than a door can make it.
+func (xc *exchange) slowestLane() protocol.Stamp {
+	var heard [protocol.MaxOperators]protocol.Stamp
+	n, f := xc.Genesis.N(), xc.Genesis.F()
+	for l := range n {
+		heard[l] = xc.heard(l)
+	}
+	heard[xc.Self] = xc.now.trueClock()
+	slices.Sort(heard[:n])
+	for _, frontier := range heard[:f] {
+		if behind := heard[f] - frontier; behind.Duration() <= doorsPatience+nearHead {
+			return behind
+		}
+	}
+	return 0
 }
 
 // skips reports whether the checkpoint that is being taken covers a segment. It is safe from any goroutine.

@@ -62,13 +62,24 @@ func (ex *execution) fetchingCheckpoint() bool {
 	return ex.hasCheckpoint() && ex.joining.Phase() != join.Restoring
 }
 
-// needlessUntil is Status.NeedlessUntil.
-func (ex *execution) needlessUntil() protocol.Stamp { return ex.joining.NeedlessUntil() }
+// needlessUntil is Status.NeedlessUntil. The blocks after a checkpoint read a late lane from further back.
+func (ex *execution) needlessUntil() protocol.Stamp {
+	until := ex.joining.NeedlessUntil()
+	if until == 0 {
+		return 0
+	}
+	return max(until-ex.exchange.slowestLane(), 0)
+}
+
+// catchesUp reports whether it has final blocks to order, and can. In a halt it does not trail, but the quorum may need its vote.
+func (ex *execution) catchesUp() bool {
+	return !ex.stuck() && (ex.state.leftBehind() || ex.chain.result.Height < ex.head.Height)
+}
 
 func (ex *execution) pause() catchup.Pause {
 	halted := ex.finalLag() > maxLag
 	switch {
-	case halted && (ex.stuck() || !ex.state.leftBehind()) && ex.joining.service.Awaited(ex.now.Since):
+	case halted && !ex.catchesUp() && ex.joining.service.Awaited(ex.now.Since):
 		return catchup.PauseNothing // all receipts may be waiting for a peer that finds no offer
 	case ex.now.Since < startYield && ex.state != InStep:
 		return catchup.PauseAll
@@ -175,7 +186,7 @@ func (ex *execution) stepJoin() {
 	if j.Phase() == join.Restoring {
 		return
 	}
-	needless := j.NeedlessUntil()
+	needless := ex.needlessUntil()
 	if ex.exchange.skipBefore(func(int) protocol.Stamp { return needless }); ex.hasCheckpoint() {
 		spared := facts.Offer.Time
 		if facts.Working || j.Halted(ex.now.Since) { // it may yet order what it has voted for, and hold the last copies

@@ -64,6 +64,17 @@ func TestAJoinerFetchesNoOldDataWhileNothingBecomesFinal(t *testing.T) {
 	}
 }
 
+// It would otherwise fetch old data for a peer that is joining, while the quorum waits for its vote.
+func TestAJoinerWithFinalBlocksToOrderCatchesUpThoughTheNetworkStandsStill(t *testing.T) {
+	ex := &newBench(t).execution
+	if ex.state = Stalled; ex.catchesUp() {
+		t.Error("it catches up with nothing to order")
+	}
+	if ex.head.Height++; !ex.catchesUp() {
+		t.Error("it does not catch up with a final block to order")
+	}
+}
+
 func TestANodeJoinsRatherThanHoldTooMuchThatLacksACertificate(t *testing.T) {
 	for _, certificate := range []*protocol.Certificate{nil, {}} {
 		ex := &newBench(t).execution

@@ -1,9 +1,14 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
 )
 
 // TestStudyALateMachine prints what a needed machine that is short of time does in a step.
@@ -42,4 +47,40 @@ func TestStudyALateMachine(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The checkpoint's cut ends that lane a second before the watermark. The joiner once dropped what followed, and asked for it again.
+// It also went on asking for what the blocks before the checkpoint had needed.
+func TestAJoinerSkipsNothingThatItNeedsOfALateLane(t *testing.T) {
+	t.Parallel()
+	const tagRequest = 4
+	s := story(13 * second)
+	s.Hasty, s.Gap, s.Tick = true, 50*ms, 20*ms
+	direct(t, s, func(w *world) {
+		w.startsSafely = true
+		w.runUntil(2 * second)
+		joiner, late := w.genesis.Leaders[4], w.genesis.Leaders[3]
+		requests, delivered := 0, uint64(0)
+		w.network.loses = func(from, to int, message []byte) bool {
+			if from == joiner && message[0] == tagRequest && binary.BigEndian.Uint64(message[2:]) <= delivered && message[1] == byte(late) {
+				requests++
+			}
+			held := from == late && message[0] == replica.TagSegment
+			if held {
+				w.after(1100*ms, func() {
+					if w.deliver(from, to, message); to == joiner {
+						delivered = max(delivered, lane.ReadHeader(protocol.NewReader(message[1:]), w.genesis).Height)
+					}
+				})
+			}
+			return held
+		}
+		w.runUntil(4500 * ms)
+		w.machines[joiner].process.stageDue[replica.Order] = w.now + 3*second
+		w.runUntil(w.Storm)
+		w.network.loses = nil
+		if joins := w.status(joiner).Counts.Joins; joins != 1 || requests > 0 {
+			t.Errorf("it joined %d times, and then asked %d times for the late lane", joins, requests)
+		}
+	})
 }

@@ -23,8 +23,9 @@ const (
 	needLasts = time.Second
 	// blockFirst is how many attempts a lane's gap yields to what a block needs.
 	blockFirst = 4
-	// spareSpan is how many heights are asked for that may well come twice.
+	// spareSpan is how many heights are asked for that may well come twice, or fewer if those would list over spareTxs.
 	spareSpan = 16
+	spareTxs  = 4096
 )
 
 // Request asks a peer for the segments of a lane with heights in [From, To].
@@ -37,14 +38,15 @@ type Request struct {
 	Tip protocol.Hash
 
 	least uint64 // Before leaves it this height
+	lean  uint64 // and so many fewer than spareSpan
 }
 
 // Before shortens a request for a range so that it ends below height, from
-// which the node already has the segments. The request keeps at least spareSpan
-// heights.
+// which the node already has the segments. The request keeps a few
+// heights in any case.
 func (q Request) Before(height uint64) Request {
 	if q.Tip == (protocol.Hash{}) {
-		q.To = min(q.To, max(height-1, q.From+spareSpan-1, q.least))
+		q.To = min(q.To, max(height-1, q.From+spareSpan-q.lean-1, q.least))
 	}
 	return q
 }
@@ -106,9 +108,10 @@ func (l *Lanes) Answer(q Request) iter.Seq[*Segment] {
 	}
 }
 
+// blocked reports whether a block waits for a lane. Every block that is still of use extends the checkpoint that set the floor.
 func (l *Lanes) blocked(lane int) bool {
 	c := &l.chains[lane]
-	if c.fetch.needed == 0 || l.now.Since-c.fetch.neededAt > needLasts {
+	if c.fetch.needed <= c.floor || l.now.Since-c.fetch.neededAt > needLasts {
 		return false
 	}
 	if c.fetch.missing == (protocol.Hash{}) {
@@ -123,6 +126,7 @@ func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 	for lane := range l.chains {
 		c := &l.chains[lane]
 		gap := l.gap(lane)
+		gap.lean = c.lean()
 		want := gap
 		if want.Blocking = l.blocked(lane); want.Blocking {
 			// Later blocks are likely to need what follows, and a restart may jump to any height.
@@ -171,6 +175,15 @@ func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 		}
 	}
 	return requests
+}
+
+// lean is Request.lean. In a burst, spareSpan segments are a whole answer. Blocks on a forked lane's other branch need every one.
+func (c *chain) lean() uint64 {
+	if len(c.segments) == 0 || c.forked() {
+		return 0
+	}
+	each := max(c.segments[len(c.segments)-1].Txs, 1)
+	return spareSpan - uint64(min(max(spareTxs/each, 1), spareSpan))
 }
 
 // heldFrom returns the first height from one on that need not be fetched, as far as heights can tell.

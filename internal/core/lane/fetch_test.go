@@ -278,3 +278,21 @@ func TestABlockDoesNotWaitOutTheBackoffOfAnOldGap(t *testing.T) {
 		}
 	}
 }
+
+// Each holder once sent a whole answer, so an operator that was behind in a burst read every segment three times.
+func TestSpareCopiesOfLongSegmentsAreFew(t *testing.T) {
+	asker, _, first, last := behindBy(t, 100)
+	last.Txs = spareTxs
+	parent, cut := slices.Clone(genesis), slices.Clone(genesis)
+	parent[1], cut[1] = first.after(consensus.Tip{}), last.after(consensus.Tip{})
+	var spans []uint64
+	for ; spans == nil; asker.pass(10 * time.Millisecond) {
+		asker.lanes.Between(parent, cut, 2)
+		for _, q := range asker.lanes.Requests(0) {
+			spans = append(spans, q.To-q.From+1)
+		}
+	}
+	if slices.Sort(spans); len(spans) < 2 || spans[len(spans)-2] != 1 || spans[len(spans)-1] != 98 {
+		t.Errorf("it asks for %v segments", spans)
+	}
+}
