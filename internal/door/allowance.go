@@ -22,9 +22,9 @@ type allowance struct {
 	outlived atomic.Bool
 	// The rest belongs to the stream's loop.
 	meter *admit.Meter // nil while there is no limit
-	// applied is the rate that the last frame was held to. It outlasts its grant until keptUntil, unless that is zero.
-	applied   float32
-	keptUntil time.Duration
+	// applied is the rate that the last frame was held to. It gives way to next at keptUntil, unless that is zero.
+	applied, next float32
+	keptUntil     time.Duration
 }
 
 // granted has the streams in the desk's last list of grants.
@@ -105,20 +105,23 @@ func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 }
 
 // rateAsSent returns the allowance to hold a frame to. What a late door has left in a socket was sent before the client could hear
-// of a cut, and prompt doors have admitted it. So the cut waits until that has been read.
+// of a cut, and prompt doors have admitted it. So a cut waits until that has been read, or for MaxHold after the one before it.
 func (s *Stream) rateAsSent(read time.Duration) float32 {
 	a := &s.allowance
 	rate := math.Float32frombits(a.rate.Load())
+	if a.keptUntil != 0 && read >= a.keptUntil {
+		a.applied, a.keptUntil = a.next, 0
+	}
 	switch cut := rate != 0 && (a.applied == 0 || rate < a.applied); {
 	case !cut || s.conn.Behind() == 0 || a.limit.Load() != 0 || !s.session.state.Load().trails:
-	case a.keptUntil == 0 && s.session.door.batches.wait(s, read) > deskapi.MaxTrail:
-		a.keptUntil = read + deskapi.MaxHold
-		return a.applied
-	case read < a.keptUntil:
-		return a.applied
+		a.applied, a.keptUntil = rate, 0
+	case a.keptUntil != 0:
+	case s.session.door.batches.wait(s, read) > deskapi.MaxTrail:
+		a.next, a.keptUntil = rate, read+deskapi.MaxHold
+	default:
+		a.applied = rate
 	}
-	a.applied, a.keptUntil = rate, 0
-	return rate
+	return a.applied
 }
 
 func weightOf(f *frame, submit protocol.PackedSubmit) float32 {

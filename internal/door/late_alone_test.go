@@ -56,3 +56,29 @@ func TestWhatALateDoorLeftInASocketIsHeldToTheAllowanceOfThatTime(t *testing.T) 
 		}
 	}
 }
+
+// The budget falls a little, and nearly a second later by far more.
+func TestALaterCutWaitsForALateDoorToo(t *testing.T) {
+	s := newShedder(t, admit.Level{Usual: 1, Share: 2400})
+	s.trails = true
+	w := s.granted(1)
+	var last protocol.Bundle
+	sendLate := func(bundles int) {
+		s.dial(2).say(&protocol.SubmitBundle{Bundle: s.sign(1, 1, nil)})
+		s.now += 2 * deskapi.MaxTrail
+		chain := s.chain(0, bundles, 10, last)
+		last = chain[bundles-1]
+		w.send(chain...)
+	}
+	sendLate(1)
+	w.unread, s.level.Share = time.Second, 2000
+	s.pass(protocol.Heartbeat)
+	sendLate(1)
+	s.level.Share = 200
+	s.pass(deskapi.MaxHold)
+	s.taken()
+	sendLate(80)
+	if listed, _ := s.taken(); len(listed) != 1+80 {
+		t.Errorf("%d bundles were listed", len(listed))
+	}
+}
