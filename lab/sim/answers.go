@@ -3,6 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
 )
 
 // unanswered names a transaction to which a running operator owes an answer: it
@@ -17,6 +21,25 @@ func (j *judge) unanswered(m *machine) string {
 		}
 	}
 	return ""
+}
+
+// watchedAuthor shows the judge what an honest lane signs.
+type watchedAuthor struct {
+	replica.Faithful
+	inTime map[report]bool // not the judge, which a census of the replica would count
+}
+
+// Seal implements replica.Author.
+func (a watchedAuthor) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
+	s := a.Faithful.Seal(w, now, acks)
+	for _, e := range s.Entries.All() {
+		for i, tx := range e.Run.Txs {
+			if e.Stamp+protocol.Stamp(i) <= tx.ID.UnitExpiry() {
+				a.inTime[report{s.Lane, tx.ID}] = true
+			}
+		}
+	}
+	return s
 }
 
 // checkListedInTime demands that a running operator stamped by its expiry all that it admitted. Promise 4 counts no later report.

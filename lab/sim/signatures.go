@@ -142,7 +142,7 @@ func (j *judge) segment(p *lane.Packed) {
 			j.listed(tx.ID)
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {
 				reports[tx.ID] = e.Stamp + protocol.Stamp(i)
-				if _, placed := j.positions[tx.ID]; !ok && len(e.Run.Txs) > 1 && (placed || j.deadAmongLive(tx, e)) {
+				if _, placed := j.positions[tx.ID]; !ok && (len(e.Run.Txs) > 1 && (placed || j.deadAmongLive(tx, e)) || placed && j.signedInTime[report{p.Lane, tx.ID}]) {
 					j.repeats[report{p.Lane, tx.ID}] = true
 				}
 			}
