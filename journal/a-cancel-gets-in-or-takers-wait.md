@@ -15,7 +15,7 @@ An account with a place left may have something to cancel. **Its urgent bundle i
 
 `TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom` used to demand that the second replacement be refused. It now demands the opposite.
 
-On five real operators, beside an urgent flood of fresh keys from its own address, a maker with no pass had 32 of 140 cancels ordered before, and all 140 after. Takers went on in both. The other three cases failed only in the tests above, which have the real door, desk and follower. In overloads of real processes on three busy cores, the old code lost no replacement and none of 55,000 cancels to them. So those runs show no gain. With replacements, takers were held for 9 to 39% of each of three runs, against 0 to 10% before. The host was stalling, and we did not find out whether that was the cause.
+On five real operators, beside an urgent flood of fresh keys from its own address, a maker with no pass had 32 of 140 cancels ordered before, and all 140 after. Takers went on in both. The other three cases failed only in the tests above, which have the real door, desk and follower. In overloads of real processes on three busy cores, the old code lost no replacement and none of 55,000 cancels to them. So those runs show no gain. With replacements, takers were held for 9 to 39% of each of three runs, against 0 to 10% before. Three more runs logged each cause. Operators stalled or shut as the overload began, one door was full once, and no desk turned a cancel away.
 
 ## Cost
 

@@ -2,9 +2,11 @@ package sender
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
 
@@ -12,7 +14,7 @@ import (
 func silent(t *testing.T) (v *venue, cancel *Flight) {
 	v = newVenue(t, 5, 20*time.Millisecond)
 	v.dead.add(0)
-	v.delay = time.Minute
+	v.delay, v.chain.Lifetime = time.Minute, 20*time.Second
 	v.place(1000)
 	v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
 	for end := v.now.Add(5 * time.Second); len(v.WantedDials(v.now)) == 0 && v.now.Before(end); {
@@ -33,7 +35,7 @@ func TestACancelWaitsNoLongerBehindALargeFrameAndLeavesItsConnectionAlone(t *tes
 }
 
 func TestASideIsReplacedOnceItHangsAndEndsOnceTheNodeSpeaks(t *testing.T) {
-	v, _ := silent(t)
+	v, cancel := silent(t)
 	var w Load
 	side, later := v.OpenSide(0, v.now), v.now.Add(advice.RedialWithin)
 	if side.Take(&w, v.now); v.OpenSide(0, later.Add(-step)) != nil {
@@ -42,6 +44,17 @@ func TestASideIsReplacedOnceItHangsAndEndsOnceTheNodeSpeaks(t *testing.T) {
 	next := v.OpenSide(0, later)
 	if next == nil || side.Take(&w, later) || !next.Take(&w, later) {
 		t.Fatal("a hung side is not replaced")
+	}
+	carried := func() bool {
+		return slices.ContainsFunc(w.Frames, func(f []byte) bool { return bytes.Equal(f, cancel.frame.asking) })
+	}
+	if carried() {
+		t.Error("what may be too large for the line goes again at once")
+	}
+	for next.Hear(new(protocol.Head), later); !carried(); next.Hear(new(protocol.Head), later) {
+		if later = later.Add(SweepEvery); !next.Take(&w, later) || later.Sub(v.now) > advice.ResendWithin+advice.ReofferWithin {
+			t.Fatal("it does not go again in time")
+		}
 	}
 	if v.Spoke(0, later); next.Take(&w, later) {
 		t.Error("a side outlasts the silence")

@@ -18,6 +18,10 @@ type Side struct {
 	round   time.Time // when it was last offered all of them
 	written time.Time // when it last carried any
 	probed  time.Time // when it was sent a probe that it has not answered, or zero
+	// The cancels up to the call resting went on a side that fell silent. They may be too large for the line, so
+	// they are only watched until rested.
+	resting uint64
+	rested  time.Time
 }
 
 // OpenSide takes a new connection to a node that is up, in place of any earlier Side. It returns nil if none is needed.
@@ -26,8 +30,17 @@ func (s *Sender) OpenSide(node int, now time.Time) *Side {
 	if !l.unheard(now) {
 		return nil
 	}
-	l.side = &Side{link: l, written: now}
-	return l.side
+	side := &Side{link: l, written: now}
+	if old := l.side; old != nil && now.Before(old.rested) {
+		side.resting, side.rested = old.resting, old.rested
+	} else if old != nil {
+		side.resting, side.rested = old.upTo, old.probed.Add(advice.ResendWithin)
+		if l.up { // it has shared the line with that side
+			s.transport.Expect(node, l.probed.Add(2*l.patience))
+		}
+	}
+	l.side = side
+	return side
 }
 
 // Close notes the end of the connection.
@@ -46,16 +59,16 @@ func (d *Side) Take(w *Load, now time.Time) (needed bool) {
 	if d.probed.IsZero() && now.Sub(d.round) >= quickRetry<<cancelDoublings { // the node may have refused some
 		d.upTo, d.round = 0, now
 	}
-	var lapsed []protocol.ID
+	var watched []protocol.ID
 	for _, f := range d.due() {
-		if !f.lapsed(s.Clock(now)) {
+		if !f.lapsed(s.Clock(now)) && (f.call > d.resting || !now.Before(d.rested)) {
 			s.noteLeft(f)
 			w.addCall(f.frame.asking, f.written)
 		} else if !f.unsent() {
-			lapsed = append(lapsed, f.items[0].id)
+			watched = append(watched, f.items[0].id)
 		}
 	}
-	for ids := range slices.Chunk(lapsed, protocol.MaxFrameItems) {
+	for ids := range slices.Chunk(watched, protocol.MaxFrameItems) {
 		w.add((&protocol.Watch{IDs: ids}).AppendFrame(nil))
 	}
 	if len(w.Frames) > 0 {

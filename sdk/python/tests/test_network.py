@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import aclosing, suppress
+from functools import partial
 from unittest import IsolatedAsyncioTestCase, mock
 
 from aiohttp import ClientSession, web
@@ -74,6 +75,13 @@ class NetworkCase(IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(Client.connect(genesis, timeout_ms=HANG_S * 1000))
         await eventually(lambda: all(link.ready for link in client._nodes.links))
         return client
+
+
+def swallow_first(proxy: Proxy, _: bytes) -> list[bytes]:
+    """The connection that carries a frame hangs, and later ones do not."""
+    proxy.darken()
+    proxy.heal()
+    return []
 
 
 class ProxiedTest(NetworkCase):
@@ -218,6 +226,12 @@ class ProxiedTest(NetworkCase):
         first = next(proxy for proxy in self.proxies if proxy.received)
         self.assertEqual((id_of(first.received[0]), [client.closed for client in first.dark]), (cancel.ids()[0], [False]))
         await cancel
+
+    async def test_a_cancel_gets_through_though_its_side_connections_hang_too(self) -> None:
+        for proxy in self.proxies:
+            proxy.darken()
+            proxy.to_node = partial(swallow_first, proxy)
+        await self.stream.send(Call(KEY, "cancel"), urgent=True)
 
     async def test_a_cancel_of_a_longer_lived_order_is_urgent(self) -> None:
         cancel = self.client.stream().send(Call(KEY, "cancel"), after=sent(self.client.stream(lifetime_ms=10_000)))

@@ -32,6 +32,8 @@ export class Tally {
 export class Connection {
   /** It ended because its reader was slow, through no fault of the node. */
   overflowed = false;
+  /** It has shared the line with a side connection since the node last spoke, so an answer may take twice as long. */
+  shared = false;
   /** The URLs that the node listed as it opened. */
   doors: string[] = [];
   connectMs = 0;
@@ -114,7 +116,7 @@ export class Connection {
       const now = performance.now();
       this.#overdueMs += BEAT_MS + lateMs;
       [beatAt, lateMs] = [now, Math.max(now - beatAt - BEAT_MS, 0)];
-      if (this.#overdueMs >= limitMs) this.close(`the node has been silent for ${Math.round(limitMs)} ms, and owes an answer`);
+      if (this.#overdueMs >= (this.shared ? 2 * limitMs : limitMs)) this.close(`the node has been silent for ${Math.round(limitMs)} ms, and owes an answer`);
     }, BEAT_MS);
   }
 
@@ -160,6 +162,7 @@ export class Connection {
     }
     clearInterval(this.#timer);
     [this.#timer, this.#overdueMs, this.unanswered, this.#spokeAt, this.#spokeOn] = [undefined, 0, 0, performance.now(), Date.now()];
+    this.shared = false;
     this.#unreadBytes += frame.length;
     if (this.#unread.push(frame) > MAX_UNREAD_FRAMES || this.#unreadBytes > MAX_UNREAD_BYTES) {
       this.overflowed = true;

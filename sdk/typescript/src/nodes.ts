@@ -8,7 +8,7 @@ import type { Copy } from "./reach.js";
 import { Passes } from "./passes.js";
 import { Seats } from "./seats.js";
 import type { Connection } from "./connection.js";
-import { REDIAL_MS } from "./urgent.js";
+import { REDIAL_MS, SIDE_REST_MS } from "./urgent.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -83,6 +83,8 @@ export class Link {
   /** What `dialAside` has opened: in place of the link's dial, or beside its silent connection. */
   #aside: Connection | undefined;
   #side: Connection | undefined;
+  /** A side connection only watches the cancels that were made by one time, until another. */
+  resting = { madeBy: -Infinity, until: -Infinity };
   /** Ends the dial, connection or pause that the link has. */
   interrupt: (() => void) | undefined;
   #pause: { since: number; over: AbortController } | undefined;
@@ -162,12 +164,18 @@ export class Link {
     this.#dialledAsideAt = now;
     this.doors.connect(signal).then((opened) => {
       if (this.#aside || !this.#unheard) opened.close();
-      else if (this.connection) serve((this.#side = opened));
+      else if (this.connection) serve(this.#openSide(this.connection, opened));
       else {
         this.#aside = opened;
         this.interrupt?.();
       }
     }, () => undefined);
+  }
+
+  #openSide(silent: Connection, opened: Connection): Connection {
+    const now = performance.now();
+    if (this.#side && now >= this.resting.until) [this.resting, silent.shared] = [{ madeBy: now, until: now - this.#side.overdueMs + SIDE_REST_MS }, true];
+    return (this.#side = opened);
   }
 
   /** Reports whether cancels still need a side connection. */

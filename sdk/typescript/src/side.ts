@@ -36,17 +36,17 @@ export async function serveSide(nodes: Nodes, link: Link, side: Connection, flig
 }
 
 function offer(nodes: Nodes, link: Link, side: Connection, cancels: Flight[]): void {
-  const clock = nodes.now(), lapsed: string[] = [];
+  const clock = nodes.now(), watched: string[] = [];
   for (const show of side.shown.due(nodes.passes)) side.send(show);
-  for (const { bundle, lapsesAt, wrote } of cancels) {
+  for (const { bundle, lapsesAt, madeAt, wrote } of cancels) {
     if (!bundle) continue;
-    if (lapsesAt < clock) lapsed.push(bundle.parcel.id);
+    if (lapsesAt < clock || (madeAt <= link.resting.madeBy && performance.now() < link.resting.until)) watched.push(bundle.parcel.id);
     else {
       wrote.add(link);
       side.send(submitBundleFrame(bundle.bytes, { receipts: true, forward: nodes.relayed }));
     }
   }
-  while (lapsed.length > 0) side.send(watchFrame(lapsed.splice(0, MAX_FRAME_ITEMS)));
+  while (watched.length > 0) side.send(watchFrame(watched.splice(0, MAX_FRAME_ITEMS)));
   side.probe(Infinity); // Another takes its place if it hangs.
 }
 

@@ -4,6 +4,8 @@
 export const LEAST_CANCEL_LIFE_MS = 500;
 /** How long a client with a cancel waits for a dial or an answer, before it dials again beside that. */
 export const REDIAL_MS = 1000;
+/** How long cancels rest, once a side connection has fallen silent with them. They may be too large for the line. */
+export const SIDE_REST_MS = 3000;
 /** A bundle is urgent if the last four bits of its expiry are set. */
 const URGENT_BITS = 15;
 

@@ -421,6 +421,19 @@ test("a cancel passes a hung connection that has a large bundle, and leaves it a
   assert.ok(early, "it dialled only once a connection had ended");
 });
 
+test("a cancel gets through though its side connections hang too", async (t) => {
+  const { client, proxies } = await connect(t), dark = new Set(proxies.flatMap(({ sockets }) => [...sockets.clients]));
+  for (const proxy of proxies) {
+    proxy.toClient = (frame, { socket }) => (dark.has(socket) ? [] : [frame]);
+    let side;
+    proxy.toNode = (frame, { socket }) => {
+      if (!dark.has(socket)) dark.add((side ??= socket));
+      return dark.has(socket) ? [] : [frame];
+    };
+  }
+  await client.stream(LONG).submit(call("cancel"), { urgent: true });
+});
+
 test("a cancel waits for no hung dial", async (t) => {
   const { client, proxies } = await connect(t), stream = client.stream(LONG);
   for (const proxy of proxies) Object.assign(proxy, { hangs: true }).cut();

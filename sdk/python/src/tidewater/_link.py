@@ -14,7 +14,7 @@ from ._doors import Connection, Doors
 from ._errors import SHEDDING, TidewaterError
 from ._frames import MAX_ITEMS, Advice, Allowance, Counted, DoorList, Frame, Head, Refusals, watch_frame
 from ._passes import Passes
-from ._urgent import REDIAL_MS
+from ._urgent import REDIAL_MS, SIDE_REST_MS
 
 _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
@@ -112,6 +112,8 @@ class Link:
         self._aside: Connection | None = None  # what one of them has opened in place of the link's dial
         self._side: asyncio.Task[object] | None = None  # the one that serves a side connection
         self.side_probed_at: float | None = None  # when that was sent a probe which it has not answered
+        self.resting_by = self.resting_until = -inf  # it only watches the cancels that were made by the one time, until the other
+        self._shared = False  # the line has carried one since the node last spoke, so an answer may take twice as long
 
     @property
     def ready(self) -> bool:
@@ -206,6 +208,8 @@ class Link:
                 if self.head and self._unheard:
                     if self._side:
                         self._side.cancel()
+                    if self._side and self.side_probed_at and (now := stopwatch()) >= self.resting_until:
+                        self.resting_by, self.resting_until, self._shared = now, self.side_probed_at + SIDE_REST_MS, True
                     self._side, self.side_probed_at = task, None
                     await serve(self, connection)
             finally:
@@ -271,7 +275,7 @@ class Link:
     def _count_silence(self, beat_at: float = inf, late_ms: float = 0) -> None:
         now = stopwatch() if self._beat else inf  # the probe may not have left before the first beat
         self._overdue_ms += BEAT_MS + late_ms
-        if self._overdue_ms >= self._patience_ms:
+        if self._overdue_ms >= self._patience_ms * (2 if self._shared else 1):
             self.redial()
         self._beat = asyncio.get_running_loop().call_later(
             BEAT_MS / 1000, self._count_silence, now, max(now - beat_at - BEAT_MS, 0) if beat_at < inf else 0
@@ -280,7 +284,7 @@ class Link:
     def _end_silence(self) -> None:
         if self._beat:
             self._beat.cancel()
-        self._beat, self._unanswered, self._overdue_ms = None, 0, 0
+        self._beat, self._unanswered, self._overdue_ms, self._shared = None, 0, 0, False
 
     async def _serve(self, connection: Connection, listener: Listener) -> float:
         """Returns how long the connection lived."""

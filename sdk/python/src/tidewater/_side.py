@@ -46,11 +46,13 @@ async def serve_side(nodes: Nodes, flights: Collection[Flight], take: Callable[[
 
 async def _offer(nodes: Nodes, link: Link, side: Connection, cancels: list[Flight]) -> None:
     clock, frames = nodes.clock_ms(), side.shown.due(nodes.passes)
+    watched, resting = list[bytes](), stopwatch() < link.resting_until
     for flight in cancels:
-        if flight.expiry >= clock:
+        if flight.expiry < clock or (resting and flight.made_at <= link.resting_by):
+            watched.append(flight.id)
+        else:
             flight.wrote.add(link)
             frames.append(submit_frame(flight.data, True))
-    lapsed = [flight.id for flight in cancels if flight.expiry < clock]
-    frames += [watch_frame(lapsed[start : start + MAX_ITEMS]) for start in range(0, len(lapsed), MAX_ITEMS)]
+    frames += [watch_frame(watched[start : start + MAX_ITEMS]) for start in range(0, len(watched), MAX_ITEMS)]
     for frame in (*frames, watch_frame([])):
         await side.send(frame)

@@ -2,6 +2,7 @@
 
 LEAST_CANCEL_LIFE_MS = 500  # it outlasts any stall that operators do not heed
 REDIAL_MS = 1000  # how long a client with a cancel waits for a dial or an answer, before it dials again beside that
+SIDE_REST_MS = 3000  # how long cancels rest once a side connection has fallen silent with them, as they may be too large for the line
 _URGENT_BITS = 15  # a bundle is urgent if the last four bits of its expiry are set
 
 
