@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -49,20 +50,36 @@ func TestStudyALateMachine(t *testing.T) {
 	}
 }
 
-// The checkpoint's cut ends that lane a second before the watermark. The joiner once dropped what followed, and asked for it again.
-// It also went on asking for what the blocks before the checkpoint had needed.
-func TestAJoinerSkipsNothingThatItNeedsOfALateLane(t *testing.T) {
+// A door that is over a second late has its frames turned away, and its operator then fetches some that the door still holds.
+func TestANeededMachineThatIsShortChecksLittleTwice(t *testing.T) {
 	t.Parallel()
+	m := playMarket(t, 103, 0, func(m *market) {
+		m.machines[4].lose()
+		m.play(marketUsual, 2*second)
+		m.machines[3].process.processor.dearChecks = 8
+		m.play(marketStep, 5*second)
+	})
+	var seen error
+	if c := m.status(3).Counts; c.Checked > c.Listed/20 {
+		seen = fmt.Errorf("it listed %d bundles, and checked %d that it had fetched", c.Listed, c.Checked)
+	}
+	knownbug.Sometimes(t, seen)
+}
+
+// joinBesideALateLane holds up the order of the operator with a place among the leaders, until it joins. Another's lane
+// comes 1.1 s late. It fails if the joiner asks for a segment of that lane which it has been sent already.
+func joinBesideALateLane(t *testing.T, place int) (seen error) {
+	t.Helper()
 	const tagRequest = 4
 	s := story(13 * second)
 	s.Hasty, s.Gap, s.Tick = true, 50*ms, 20*ms
 	direct(t, s, func(w *world) {
 		w.startsSafely = true
 		w.runUntil(2 * second)
-		joiner, late := w.genesis.Leaders[4], w.genesis.Leaders[3]
+		joiner, late := w.genesis.Leaders[place], w.genesis.Leaders[3]
 		requests, delivered := 0, uint64(0)
 		w.network.loses = func(from, to int, message []byte) bool {
-			if from == joiner && message[0] == tagRequest && binary.BigEndian.Uint64(message[2:]) <= delivered && message[1] == byte(late) {
+			if from == joiner && message[0] == tagRequest && message[1] == byte(late) && binary.BigEndian.Uint64(message[2:]) <= delivered {
 				requests++
 			}
 			held := from == late && message[0] == replica.TagSegment
@@ -79,8 +96,28 @@ func TestAJoinerSkipsNothingThatItNeedsOfALateLane(t *testing.T) {
 		w.machines[joiner].process.stageDue[replica.Order] = w.now + 3*second
 		w.runUntil(w.Storm)
 		w.network.loses = nil
-		if joins := w.status(joiner).Counts.Joins; joins != 1 || requests > 0 {
-			t.Errorf("it joined %d times, and then asked %d times for the late lane", joins, requests)
+		if joins := w.status(joiner).Counts.Joins; joins != 1 {
+			t.Errorf("it joined %d times", joins)
+		}
+		if requests > 0 {
+			seen = fmt.Errorf("it asked %d times for what it had dropped", requests)
 		}
 	})
+	return seen
+}
+
+// The checkpoint's cut ends that lane a second before the watermark. The joiner once dropped what followed, and asked for it again.
+// It also went on asking for what the blocks before the checkpoint had needed.
+func TestAJoinerSkipsNothingThatItNeedsOfALateLane(t *testing.T) {
+	t.Parallel()
+	if err := joinBesideALateLane(t, 4); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nothing becomes final until it has been replaced, so it falls back from the next checkpoint to the last.
+func TestALeaderThatJoinsSkipsNothingThatItNeeds(t *testing.T) {
+	t.Parallel()
+	seen := joinBesideALateLane(t, 0)
+	knownbug.Sometimes(t, seen)
 }
