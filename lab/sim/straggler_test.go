@@ -102,3 +102,9 @@ func TestNoLimitOutlastsASlowSpellAtAnIdleLoad(t *testing.T) {
 	t.Parallel()
 	mustPass(t, Stretch(Draw(330000284)))
 }
+
+// The window once widened while the doors were shut, and the second wave kept the usual load waiting.
+func TestTheUsualLoadIsCarriedAfterASurgeWithNoOperatorToSpare(t *testing.T) {
+	t.Parallel()
+	mustPass(t, Stretch(Draw(330011011)))
+}

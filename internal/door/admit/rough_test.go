@@ -149,13 +149,24 @@ func (w *window) stand(s backlog.State, in traffic) (budget float64) {
 
 // These are the lags of a healthy step at 21 operators, in which a slow leader was replaced. The median operator was half idle.
 func TestAStepLosesNothingThoughItsLeaderIsReplaced(t *testing.T) {
-	n := newNetwork(t)
+	if err := newNetwork(t).stepThrough(48, 58, 84, 132, 64, 47, 51, 50, 50, 50); err != nil {
+		t.Error(err)
+	}
+}
+
+// In another, the queue had grown for two seconds by then, as it would in a slight overload.
+func TestAStepLosesNothingThoughASlowLeaderIsReplacedLate(t *testing.T) {
+	knownbug.Always(t, newNetwork(t).stepThrough(48, 60, 72, 79, 98, 107, 40, 46, 50, 52))
+}
+
+func (n *network) stepThrough(lags ...time.Duration) error {
 	n.heeding()
 	n.capacity, n.busy, n.delay = 100*capacity, fullShare, 450*time.Millisecond
 	n.run(8*second, 0.375)
-	if _, lost := n.follow(1, 48, 58, 84, 132, 64, 47, 51, 50, 50, 50); lost > 0 {
-		t.Errorf("%d calls were lost", lost)
+	if _, lost := n.follow(1, lags...); lost > 0 {
+		return fmt.Errorf("%d calls were lost", lost)
 	}
+	return nil
 }
 
 // Dead operators and liars wish for the least, which shortens the window.
