@@ -1,5 +1,7 @@
 # One window in place of the governor and the bound
 
+> [A later entry](no-operator-to-spare.md) changes what it does with f operators out.
+
 ## The problem
 
 Two mechanisms set the budget. [The governor](a-steady-governor.md) estimated a capacity from the best rate of late, and left stalls out. [The bound](a-bound-through-stalls.md) stood beside it with thresholds on the lag. Promise 4 still broke with f dead and a needed machine at a third, and the bound [limited loads that fit](bug-a-standing-lag-limited-a-load-that-fits.md).
