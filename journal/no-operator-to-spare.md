@@ -19,7 +19,7 @@ The governor, put back on 2dc86d12, lagged 4.3 to 7.4 s in the straggle, and had
 
 [The manual](../docs/overload.md#when-limits-begin) states it. With f operators out, the window is full at 1.5 s or at 3 s of the pace, and a limit keeps it at 1.2 s. It widens only once calls come back in time. One operator's wish no longer sets the width for the others. The poll's message is unchanged.
 
-The 3 s is the brief's. The 1.5 s is what a machine at a third can finish in time, with 0.3 s for clients to hear. It was chosen over 1.8 s on seeds 301 to 305, where 786 calls were late against 9,594. That comparison changed one other rule too.
+The 3 s leaves a machine room to slow further within promise 4. The 1.5 s is what a machine at a third can finish in time, with 0.3 s for clients to hear. It was chosen over 1.8 s on seeds 301 to 305, where 786 calls were late against 9,594. That comparison changed one other rule too.
 
 ## The result
 
@@ -51,13 +51,13 @@ On real operators, `overload-collapses-goodput` held with 82% of the peak, and `
 
 ## The machine at a ninth
 
-`one-dead-one-slow-stalls-burst` still fails. We think that no design can hold it beside the table's other rows. Nobody else has checked this version of the argument. Its figures are from one traced run.
+`one-dead-one-slow-stalls-burst` still fails. We think that no design can hold it and also order 99% of a step in which f operators die. Nobody else has checked this version of the argument. Its figures are from one traced run.
 
 1. The load steps from 15,000 to 40,000 a second. The slow machine then finished 59,000 calls in 11 s, which is 5,400 a second. So at most 27,000 may wait.
 2. A limit took 0.2 s or more to hold, which is 8,000 calls. So it must be decided by a backlog of 19,000.
 3. The backlog was there 0.4 s after the step, when the feed trailed by 0.6 s. That is 1.3 s of the rate that had been carried.
 4. A step that all machines can carry looks the same if the leader dies as it begins, since to replace one takes 0.65 s. Healthy steps at full size reach that lag and that backlog with no fault at all.
-5. So the design must cut every such step until blocks come again and prove the new rate. That takes 0.6 s or more, or 4% of a burst of 14 s. The table allows 1%.
+5. So the design must cut every such step until blocks come again and prove the new rate. That takes 0.6 s or more, or 4% of a burst of 14 s. That is over the 1% allowed.
 
 Step 4 assumes that nothing else tells the two apart by then. The slow operator might, but it had not been run yet. If that machine could finish 12,000 a second, the present window would hold the check.
 
