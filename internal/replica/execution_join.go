@@ -167,6 +167,9 @@ func (ex *execution) tickJoining() {
 func (ex *execution) stepJoin() {
 	j, before := &ex.joining, ex.joining.Phase()
 	if before.Searches() {
+		if j.hollow != nil { // the peers may need it before they can supply the window
+			ex.prove(j.hollow.certificate)
+		}
 		ex.prove(j.target.Certificate)
 		ex.execute()
 	}

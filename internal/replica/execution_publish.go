@@ -33,9 +33,13 @@ type retained struct {
 	pending    []*pool.Tx
 	pins       pool.Pins // of pending
 	certified  bool
-	window     uint64 // retention spares the feed from here, which a peer needs to join
-	since      time.Duration
-	logEnd     wal.Loc // when it became final
+	// The one that a start restores also stands for those before it, back to the last that peers can join from.
+	// from is the height of that, and earlier counts the ones between.
+	from    uint64
+	earlier int
+	window  uint64 // retention spares the feed from here, which a peer needs to join
+	since   time.Duration
+	logEnd  wal.Loc // when it became final
 }
 
 // publishFinal publishes all the steps that are sealed and proved.
@@ -140,7 +144,7 @@ func (ex *execution) rebase(checkpoint *ledger.Checkpoint, certificate *protocol
 			ex.recorder.Bodies(kept.pending)
 		}
 	}
-	for _, data := range ex.machine.Records(oldest.checkpoint.Block.Height) {
+	for _, data := range ex.machine.Records(oldest.from) {
 		ex.recorder.Consensus(data)
 	}
 	ex.store(func() {
@@ -169,8 +173,19 @@ func (ex *execution) retain(checkpoint *ledger.Checkpoint, certified bool, pendi
 	var pins pool.Pins
 	ex.pin(&pins, pending)
 	ex.pastReferences.Store(checkpoint.PastReferences())
-	c.retained = append(c.retained, retained{checkpoint, pending, pins, certified, checkpoint.Window, ex.now.Since, ex.Log.End()})
+	c.retained = append(c.retained, retained{checkpoint: checkpoint, pending: pending, pins: pins, certified: certified,
+		from: checkpoint.Block.Height, window: checkpoint.Window, since: ex.now.Since, logEnd: ex.Log.End()})
 	ex.letGo()
+}
+
+// standFor has the checkpoint that a start has restored stand for those in the log since the one offered, which may be nil.
+func (ex *execution) standFor(offered *history.Checkpoint, uncertified int) {
+	kept, from := &ex.chain.retained[0], uint64(0)
+	if offered != nil {
+		from = offered.Block.Height
+	}
+	kept.from, kept.earlier = min(kept.from, from), max(uncertified-1, 0)
+	ex.machine.KeepFrom(kept.from)
 }
 
 // letGo drops the checkpoints that have been retained for long enough.

@@ -436,12 +436,12 @@ func TestARestartRemembersNoVerdictWithoutABody(t *testing.T) {
 	c.unheard(chain[0])
 	c.commitFor(500 * time.Millisecond)
 	c.sync()
-	last, _, err := c.reopened().replay()
+	found, err := c.reopened().replay()
 	must(t, err)
 
 	again := &chainBench{bench: newBench(t).ready(), names: c.names}
 	again.Archive, again.now = c.Archive, c.now
-	must(t, again.execution.restore(last, ledgerState{}))
+	must(t, again.execution.restore(found.last, ledgerState{}))
 	if tx := again.pool.Known(chain[0].Ref); tx.Body != nil || tx.Check.Verdict() != pool.Unknown {
 		t.Error("the bundle has a verdict, or the test has given it a body")
 	}

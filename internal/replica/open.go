@@ -25,13 +25,15 @@ func Open(config Config) (*Replica, error) {
 		guessing.Go(func() { guess = r.execution.rebuildNoted() })
 	}
 	r.pool.Reserve(r.Units)
-	last, offered, err := r.replay()
+	found, err := r.replay()
+	last := found.last
 	if guessing.Wait(); err == nil {
 		r.recallLanes(last)
 		err = r.execution.restore(last, guess)
 	}
 	if err == nil {
-		err = r.execution.resumeRetention(last, offered)
+		r.execution.standFor(found.offered, found.uncertified)
+		err = r.execution.resumeRetention(last, found.offered)
 	}
 	// Only the blocks above the checkpoint become final again, and a crash may have kept it and not its handover.
 	if err == nil && last != nil {
@@ -72,9 +74,26 @@ func (r *Replica) unpark() {
 	}
 }
 
-// replay reads the log from its mark, and returns the last checkpoint and the last
-// that peers can join from, if any.
-func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
+// logged is the checkpoints in the log.
+type logged struct {
+	// offered is the last that peers can join from. Either may be nil.
+	last, offered *history.Checkpoint
+	// uncertified counts those after it.
+	uncertified int
+}
+
+func (l *logged) add(c *history.Checkpoint) {
+	switch {
+	case c.Certificate != nil:
+		l.offered, l.uncertified = c, 0
+	case l.last == nil || c.Block.Height > l.last.Block.Height:
+		l.uncertified++
+	}
+	l.last = c
+}
+
+// replay reads the log from its mark.
+func (r *Replica) replay() (found logged, err error) {
 	reach := make([]consensus.Tip, r.Genesis.N()) // of all the blocks that it may have voted for
 	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Adopt, Hurry: true,
 		Consensus: func(record []byte) error {
@@ -89,9 +108,7 @@ func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
 		Segment: r.replaySegment,
 		Fork:    r.lanes.Recall,
 		Checkpoint: func(c *history.Checkpoint) {
-			if last = c; c.Certificate != nil {
-				offered = c
-			}
+			found.add(c)
 			// A power cut may have kept c and lost the move of the log's mark. Every
 			// scan still forgets the runs below c.Mark here, so nothing new may name them.
 			r.recorder.Raise(c.Mark)
@@ -108,7 +125,7 @@ func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
 			r.machine.MarkStale()
 		}
 		r.lanes.KeepUpTo(reach)
-		return last, offered, err
+		return found, err
 	}
 }
 

@@ -176,7 +176,7 @@ func (m *Machine) adoptFinal(c *protocol.Certificate) {
 	if m.chain.latest != nil && c.Result.Height <= m.chain.latest.Result.Height {
 		return
 	}
-	m.chain.latest = c
+	m.chain.latest, m.repair.headAt = c, m.now
 	m.sharedFinal.Store(c.Result.Height)
 	m.chain.pending = enqueue(m.chain.pending, c, m.chain.keep) // the host holds a block in memory until one proves it
 	m.changed = true
@@ -285,8 +285,8 @@ func (m *Machine) prune() {
 }
 
 // rebase makes base the last final block that the host has been given. Whatever
-// is held above it waits to be handed over.
-func (m *Machine) rebase(base *Block) {
+// is held above it waits to be handed over. Peers may need all blocks from a height on.
+func (m *Machine) rebase(base *Block, neededFrom uint64) {
 	c := &m.chain
 	if len(c.ordered) > 0 {
 		c.earlier = append(c.earlier, c.tip().name())
@@ -312,7 +312,7 @@ func (m *Machine) rebase(base *Block) {
 	for _, e := range slices.Backward(ancestors) {
 		c.settle(e)
 	}
-	c.executed, c.checkpoint = base.Height, base.Height
+	c.executed, c.checkpoint = base.Height, neededFrom
 	c.awaited = append(c.lastWhole(m.high.Rank), m.high.Name)
 	m.prune()
 	m.repair.restart(m.now)

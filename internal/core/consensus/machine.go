@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -53,9 +54,10 @@ type Machine struct {
 	leases    leases
 	relays    relays
 
-	onlyCheckpoints bool // see CommitOnlyCheckpoints
-	knownToHaveRun  bool // see MarkHasRun
-	keyHasRun       bool // see MarkKeyHasRun
+	keepFrom        uint64 // see KeepFrom
+	onlyCheckpoints bool   // see CommitOnlyCheckpoints
+	knownToHaveRun  bool   // see MarkHasRun
+	keyHasRun       bool   // see MarkKeyHasRun
 
 	renewableAt time.Duration // when few enough disks were last stale
 	viewChanges uint64
@@ -120,6 +122,7 @@ func New(config Config, host Host) *Machine {
 		commits:   newTally[protocol.Commit](g),
 		peers:     make([]peerState, g.N()),
 		nonce:     config.Nonce,
+		keepFrom:  math.MaxUint64,
 		startup:   &startup{answers: make([]*Answer, g.N())},
 	}
 	if config.Nonce == 0 {
@@ -133,6 +136,9 @@ func New(config Config, host Host) *Machine {
 	m.setHigh(&Prepared{Name: GenesisBlock(g.N()).Name()})
 	return m
 }
+
+// KeepFrom has Start keep the blocks from a height below its base, since that is where peers can join.
+func (m *Machine) KeepFrom(height uint64) { m.keepFrom = height }
 
 // Start begins following from base, a final block whose state the host holds
 // (nil means the genesis block). Restored blocks above it are handed over again
@@ -149,7 +155,7 @@ func (m *Machine) Start(now time.Duration, base *Block) {
 	m.begin(number)
 	m.pace.tickedAt = now
 	m.startup.high = m.high.Rank
-	m.rebase(base)
+	m.rebase(base, min(m.keepFrom, base.Height))
 	m.advance()
 	m.host.Broadcast(&Claim{m.leases.process})
 	m.ask()
@@ -163,19 +169,21 @@ func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
 	if c != nil {
 		m.adoptFinal(c)
 	}
-	m.rebase(b)
+	m.rebase(b, b.Height)
 	m.advance()
 }
 
-// Prove takes a commit certificate that the host has verified, if its block is held and not final yet.
-// Unlike a message, it counts even if a higher one is known, whose chain may be lacking.
+// Prove takes a commit certificate that the host has verified. Its source may have kept it from all
+// other peers. If its block is held, it counts even beside a higher one, whose chain may be lacking.
 func (m *Machine) Prove(now time.Duration, certificate *protocol.Certificate) {
 	c := &m.chain
-	if c.open[certificate.Block] == nil || m.err != nil {
+	if m.err != nil {
 		return
 	}
 	m.now = now
-	m.adoptFinal(certificate)
+	if m.adoptFinal(certificate); c.open[certificate.Block] == nil {
+		return
+	}
 	byHeight := func(c *protocol.Certificate, height uint64) int { return cmp.Compare(c.Result.Height, height) }
 	if i, known := slices.BinarySearchFunc(c.pending, certificate.Result.Height, byHeight); !known {
 		c.pending, m.changed = slices.Insert(c.pending, i, certificate), true

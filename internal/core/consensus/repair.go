@@ -32,6 +32,8 @@ type repair struct {
 	behind bool
 
 	finalAt, resentAt time.Duration
+	// headAt is when it last learned of a higher final block.
+	headAt time.Duration
 }
 
 // search is a standing attempt to fill one kind of gap.
@@ -89,7 +91,8 @@ func (m *Machine) fetchGaps() {
 // An uncertified block is asked of the leader too, who may be alone in having it.
 func (m *Machine) fetch(missing gap, certified bool) {
 	r := &m.repair
-	if !m.chain.reaches(missing.height) {
+	// While blocks become final, one that is out of reach takes a checkpoint instead. Once they stop, there may be no other.
+	if anyDistance := certified && m.now-r.headAt >= m.resendInterval(); !anyDistance && !m.chain.reaches(missing.height) {
 		return
 	}
 	if len(r.wanted) >= maxWanted {

@@ -94,6 +94,9 @@ func (m *Machine) prepare() {
 		if m.tooFarAhead(m.chain.find(e.Parent), maxUnfinal+maxUncertified) {
 			return
 		}
+		if len(path) > maxUncertified && path[maxUncertified].View < e.View {
+			return // no honest leader inherits so many
+		}
 		for _, step := range path {
 			if !m.valid(step) {
 				return
