@@ -59,6 +59,7 @@ func (j *judge) rejoined(m *machine, exposed bool) {
 	case s.mustBeExposed && !j.rekeyed(m.operator, m.staleSince):
 		j.violate(RuleStale, "%v takes its disk for current", m)
 	default:
+		s.mustBeExposed = false // what it signs from now on is on this disk
 		s.signed = signed{segments: s.segments, prepares: s.prepares, commits: s.commits}
 	}
 }

@@ -85,3 +85,9 @@ func TestATimeoutBelowAForgottenCommitNeedsAQuorumThatLeftWithoutIt(t *testing.T
 		}
 	}
 }
+
+// A new member got an empty disk before its key had signed anything. It then signed, and restarted on that same disk.
+func TestTheJudgeAsksOnlyOnceWhetherADiskIsFoundOut(t *testing.T) {
+	t.Parallel()
+	mustPass(t, Stretch(DrawSeams(330020859)))
+}
