@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/seam"
 	"tidewater/protocol"
+	"tidewater/protocol/seam"
 )
 
 const noPath = "retired keys signed its certificate, and it shows no path to their epoch's end"

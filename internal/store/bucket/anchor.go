@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/seam"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
+	"tidewater/protocol/seam"
 )
 
 // upstreamPatience bounds the wait for one receipt from other nodes.

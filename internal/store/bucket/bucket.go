@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tidewater/internal/seam"
 	"tidewater/internal/spare"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
@@ -25,6 +24,7 @@ import (
 	"tidewater/internal/store/wal"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
+	"tidewater/protocol/seam"
 )
 
 // Place stores objects by name. Its methods are safe for concurrent use, and each ends in a bounded time.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/seam"
 	"tidewater/protocol"
+	"tidewater/protocol/seam"
 )
 
 // anchors is the job of fetching the receipts that lead an answer to its seam, if retired keys could have

@@ -1,4 +1,6 @@
 // Package seam has what readers of old pages share, to refuse those that retired keys have forged: see protocol.Prefix.
+//
+// It serves Tidewater's own packages, and may change in any release.
 package seam
 
 import (
