@@ -18,7 +18,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 | Operators agree only on how far to read each one's signed list, in two rounds of votes. | [Lanes and cuts](lanes-and-cuts.md), [agreement](agreement-and-quorum.md) | [One round](one-round-commit.md) |
 | A trader's calls keep their order by the agreed rule, and calls of both formats expire by one rule. | [Own order](own-order-rule.md), [one horizon](one-horizon.md) | [Late relays](bug-relayed-after-its-expiry.md) |
 | A certified time says what is settled, so that a venue can delay takers behind cancels. | [The settled time](settled-time.md), [after a stall](takers-after-a-stall.md), [long delays](delays-of-any-length.md) | [Holding it](holding-the-settled-time.md) |
-| Operators heed every stall that could keep a cancel out, and each ordered call earns room for cancels. | [Cancels through any stall](cancels-through-any-stall.md), [room for cancels](room-for-cancels.md), [spells that recur](spells-that-recur.md) | |
+| Operators heed every stall that could keep a cancel out, and each ordered call earns room for cancels. | [Cancels through any stall](cancels-through-any-stall.md), [one wait for makers](one-wait-for-makers.md), [room for cancels](room-for-cancels.md), [in, or takers wait](a-cancel-gets-in-or-takers-wait.md) | [Spells that recur](spells-that-recur.md) |
 | Rules change by editions that operators approve. Old editions admit nothing. | [Editions](editions.md), [old ones](old-editions.md) | [Rolling upgrades](rolling-upgrades.md), [short names](short-names.md) |
 
 ### Overload

@@ -50,6 +50,10 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A process that woke could vote where its stand-in did](bug-waking-beside-a-stand-in.md)
 - [Two cut links halted nine operators of which two were dead](bug-two-cut-links-halt-nine.md)
 - [One slow lane let every forker back](bug-one-slow-lane-let-the-forkers-back.md)
+- [A joiner asked for segments that it had dropped, and for some that it had no use for](bug-a-joiner-asked-for-what-it-had-dropped.md)
+- [With long lifetimes a joiner never came back, since each join fetched the whole window again](bug-a-second-join-fetched-the-window-again.md)
+- [A voter jumped over the last copy of blocks with receipts, because its peers had holes there](bug-a-voter-gave-up-the-last-copy.md)
+- [Joiners fetched old data while the quorum waited for their votes](bug-joiners-fetched-old-data-in-a-halt.md)
 
 ## Clients and their outcomes
 
@@ -125,6 +129,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A call that was sent again held all later receipts for a round trip](bug-a-resent-call-held-later-receipts.md)
 - [`tw_await` gave an old "unknown" once](bug-tw-await-gave-an-old-unknown.md)
 - [A call that was sent again could lose its `ReachedTooFew` mark](bug-a-repeat-hid-a-mark.md)
+- [A late repeat lifted the mark of a call that refusals had ended](bug-a-late-repeat-lent-its-reach.md)
+- [The Go client tripled a slow operator's load as it caught up](bug-a-replay-tripled-a-slow-nodes-load.md)
 
 ## Overload and admission
 
@@ -164,6 +170,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [After an outage, chains went on at their full rate behind dead bundles](bug-chains-filled-the-gate-behind-dead-bundles.md)
 - [The gate held a quote and refused its cancel](bug-a-held-quote-lost-its-cancel.md)
 - [After a stall that left a longer wait, a load that fitted stayed limited](bug-a-limit-outlasted-a-stall.md)
+- [An issuers file that stayed cut shut the later issuers' holders out](bug-a-cut-issuers-file-shut-holders-out.md)
 
 ## Doors
 
@@ -229,6 +236,9 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Readers that waited for a topic killed a follower](bug-waiting-readers-killed-a-follower.md)
 - [A follower closed its door and spun, a minute after a badly signed bundle](bug-follower-spun-on-a-bad-signature.md)
 - [A follower believed one liar though an honest follower said otherwise](bug-liar-beside-a-chained-follower.md)
+- [A follower took its upstreams' word that a call had expired](bug-follower-took-a-word-for-expired.md)
+- [A faulty upstream delayed a follower's reports by a minute at each of its turns](bug-slow-upstream-held-reports.md)
+- [A follower that was frozen with its stopwatch ignored the time that it then heard (partly open)](bug-woken-follower-ignored-the-time.md)
 
 ## Disks, history and buckets
 
@@ -297,6 +307,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A volume's address was used again, and a sound disk reported damage](bug-volume-address-used-again.md)
 - [A joiner dropped the segments that a rewind needed, and then passed over blocks that it had committed](bug-a-joiners-rewind-found-no-segments.md)
 - [Voters gave up blocks with receipts, one after another, on each other's word](bug-voters-gave-up-blocks-on-each-others-word.md)
+- [A file with no readable sector stopped every start](bug-a-dead-file-stopped-every-start.md)
+- [An operator stayed `fetching` for ever if the reports between two certificates filled its memory](bug-reports-without-certificates-never-fit.md)
 
 ## Committees, editions and upgrades
 
@@ -327,6 +339,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Receipts paused when f returned just as f others died](bug-t3-handover.md)
 - [A flood could break promise 6 during an upgrade from the first release](bug-w7-first-edition.md)
 - [Every epoch pinned the tables of all its keys](bug-epochs-pinned-their-keys-tables.md)
+- [A node took pages that retired keys forged, from a peer or its bucket](bug-nodes-took-pages-of-retired-keys.md)
+- [One staying operator's false word let the only copy of old history leave](bug-one-stayers-word-let-history-leave.md)
 
 ## Audits and reports
 
@@ -349,6 +363,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [One liar made a new archive skip reports for good](bug-liar-cuts-an-archives-reports.md)
 - [One liar kept every restarted operator unready for a minute](bug-liar-keeps-a-restart-unready.md)
 - [One paused operator made every archive unready](bug-paused-operator-unreadies-archives.md)
+- [The audit counted a dead call as load more than once](bug-audit-counted-dead-calls-twice.md)
 
 ## Venues, takers and the support page
 
@@ -389,6 +404,9 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A key's new calls got the replacement of an older one rejected](bug-fresh-calls-shut-out-an-old-nonce.md)
 - [Takers passed a maker that each stall caught on its way back](bug-stalls-cut-a-makers-way-back.md)
 - [A venue could take its last addresses, and crash before it said so](bug-a-venue-took-its-last-addresses.md)
+- [A hung connection kept a cancel waiting while a large bundle was open](bug-large-bundle-kept-a-cancel-waiting.md)
+- [A later key's old nonce was refused once another old one had passed it](bug-later-keys-forgot-their-nonces.md)
+- [A flood that had left could come back and evict an older order](bug-spare-orders-stayed-spare.md)
 
 ## The rollup
 
@@ -417,6 +435,9 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The gateway gave a hash for a transaction that it had not kept](bug-hash-for-an-unkept-transaction.md)
 - [The gateway gave a hash under a pass that had lapsed](bug-gateway-trusted-a-lapsed-pass.md)
 - [A made-up `rationOnlyFrom` gave another chain, with no error](bug-made-up-ration-position.md)
+- [A transaction that had its hash waited for as long as the gateway's pass had lapsed](bug-lapsed-pass-held-a-nonce.md)
+- [An executor waited for reports to learn what its certificates say](bug-replay-waited-for-reports.md)
+- [Sudden junk got a first transaction skipped (partly open)](bug-sudden-junk-skipped-a-first-transaction.md)
 
 ## Running a node
 
@@ -443,6 +464,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An operator never set its clock while round trips took over a second](bug-slow-probes-set-no-clock.md)
 - [A start froze for a minute](bug-start-froze-for-a-minute.md)
 - [A lost issuers file opened a network, and a shared group could read a key](bug-issuers-file-and-shared-group.md)
+- [An operator with less memory than its peers passed it, because of the unexpired IDs](bug-unexpired-ids-overran-memory.md)
 
 ## Tests and the lab
 
@@ -468,3 +490,5 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [In solo, calls that 20 lanes listed got no position and no answer](bug-solo-calls-with-no-answer.md)
 - [BenchmarkLanes failed in about half of its runs](bug-benchmark-of-lanes-failed-by-chance.md)
 - [Stand-ins confused two held frames, and solo called a chain lost](bug-stand-ins-confused-short-names.md)
+- [The simulator's judge called a current disk stale](bug-judge-asked-twice-about-a-disk.md)
+- [The simulator's judge blamed a lane for a report that it had signed in time](bug-judge-missed-a-chain-that-never-left.md)

@@ -1,5 +1,7 @@
 # Spells that recur
 
+> **Replaced** by [one wait for makers](one-wait-for-makers.md).
+
 This mends [short stalls that hold takers for good](bug-short-stalls-hold-takers-for-good.md), and two cases that [cancels through any stall](cancels-through-any-stall.md) left open. Makers have since got [an unbroken time](bug-stalls-cut-a-makers-way-back.md) too, which changes the results below.
 
 ## The problem
