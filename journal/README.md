@@ -25,7 +25,7 @@ Entries name releases by their commits: 87afc58 is 0.3.0, 5c5849b is 0.4.0, 5e0f
 
 | Decision | Entries | Replaced or not used |
 |---|---|---|
-| In an overload operators agree on a budget, and tell each connection its allowance before it signs. | [Allowances](allowances.md), [one window](one-window.md) | [A governor](a-steady-governor.md), [its test](testing-the-governor.md), [a bound beside it](a-bound-through-stalls.md), [shedding alike](overload.md), [shedding by queues](shedding-by-queues.md), [reopening](reopening-the-door.md), [one level](level.md), [full processors](full-processors.md), [late doors' level](one-level-for-late-doors.md), [a limit on the backlog](one-limit-on-the-backlog.md), [limited growth](no-operator-to-spare.md), [pacing chains](admitting-bundles.md), [cutting chains](cutting-chains.md), [lots for chains](lots-for-chains.md), [purses](keeping-promise-4.md) |
+| In an overload operators agree on a budget, and tell each connection its allowance before it signs. | [Allowances](allowances.md), [one window](one-window.md), [a deep window](a-deep-window.md), [a door that is late alone](late-alone.md) | [A governor](a-steady-governor.md), [its test](testing-the-governor.md), [a bound beside it](a-bound-through-stalls.md), [shedding alike](overload.md), [shedding by queues](shedding-by-queues.md), [reopening](reopening-the-door.md), [one level](level.md), [full processors](full-processors.md), [late doors' level](one-level-for-late-doors.md), [a limit on the backlog](one-limit-on-the-backlog.md), [limited growth](no-operator-to-spare.md), [pacing chains](admitting-bundles.md), [cutting chains](cutting-chains.md), [lots for chains](lots-for-chains.md), [purses](keeping-promise-4.md) |
 | Each client keeps to its allowance with one token bucket. | [Allowances in the clients](client-allowances.md) | [Advice](advice.md), [a window](client-window.md), [cutting back](cutting-back.md) |
 | A refused bundle holds up its Stream for about a round trip, and floods get a bounded part of a door. | [Cheap holes](cheap-holes.md), [sends to few operators](sends-to-few-operators.md), [floods](floods-at-a-door.md) | [Getting past holes](getting-past-holes.md) |
 | Issuers' passes keep spam out of the feed, and a free part stays open to all. | [Passes](passes.md), [lanes that list spam](lanes-that-list-spam.md), [their tests](passes-tested.md) | |

@@ -1,6 +1,6 @@
 # The window did worse than the governor in seven cases
 
-**Found** by model testers, and in runs at full size. These came with [the window](one-window.md), and were never released. [Another entry](no-operator-to-spare.md) has the design, and the measurements in the simulator.
+**Found** by model testers, and in runs at full size. These came with [the window](one-window.md), and were never released. [Another entry](a-deep-window.md) has the design, and the measurements in the simulator.
 
 The fixes are in c540c591. The figures are the queue model's, unless a row says otherwise.
 

@@ -171,6 +171,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The gate held a quote and refused its cancel](bug-a-held-quote-lost-its-cancel.md)
 - [After a stall that left a longer wait, a load that fitted stayed limited](bug-a-limit-outlasted-a-stall.md)
 - [An issuers file that stayed cut shut the later issuers' holders out](bug-a-cut-issuers-file-shut-holders-out.md)
+- [After a slow spell at an almost idle load, calls were still refused](bug-a-slow-spell-with-nothing-to-do-left-a-limit.md)
+- [The window did worse than the governor in seven cases](bug-the-window-did-worse-than-the-governor.md)
 
 ## Doors
 

@@ -1,69 +1,58 @@
-# With no operator to spare, the window stays deep and is bounded by size
+# When the quorum has no operator to spare
+
+> **Replaced** by [Allowances](allowances.md).
 
 ## The problem
 
-[The window](one-window.md) had not beaten the governor, and [did worse in seven cases](bug-the-window-did-worse-than-the-governor.md). The choice was to mend it or to go back.
+[The window](one-limit-on-the-backlog.md) ended the collapse with [one operator dead and one slow](bug-one-dead-one-slow.md), but most runs still broke promise 4 by a second or two. Traces of five real operators, 20 times a second, showed three causes.
 
-**It was mended. It now orders a little more in trouble, and a long straggle lags as it did with the governor. Promise 4 still breaks in some runs, and the window has no fewer constants.**
+1. **The burst was listed before anyone knew.** The usual backlog was 7,000 in cost. It had reached 22,000 to 28,000 when acknowledgements showed the slowdown, and the slow operator clears about 5,000 a second.
+2. **Relays stopped.** An operator relayed nothing once it had seen no block for 2 s. The slow operator listed some bundles only then, as their second lane. The others relayed those after the next block, and they needed another round of 2 s. In one run the feed never trailed by over 4.3 s, yet 470 bundles were late.
+3. **It began again.** Whenever the slow operator had caught up, it no longer counted as a straggler, and up to 14,000 were listed at once.
 
-The governor, put back on 2dc86d12, lagged 4.3 to 7.4 s in the straggle, and had late frames on two seeds of five. At full size both designs collapsed alike. So to go back would have mended little, and reopened six of the model's failures.
-
-## What the traces showed
-
-- **At full size the needed machine was not idle.** In the retail burst with five dead, its voter or its order was 80 to 100% busy while the budget was low. Each collapse began when its door was 0.2 s late, and it then fetched 60,000 to 100,000 runs a second. That waste is the door's, and was mended there.
-- **The narrow window cost more than the first cut.** It aimed at a wait 0.3 s over the path's, where a slow machine's fits move the wait by a second. So it took each fit for an overload.
-- **A stall had no bound in size.** A step of four times left 6 s of the rate that had been carried.
-- **The window widened while the doors were shut,** so they reopened into a second wave as large as the first.
+A profile of the slow operator was flat: a fifth each for peers' messages and for checking frames, an eighth for the replica, and nothing else over a tenth. So no one saving would do.
 
 ## The design
 
-[The manual](../docs/overload.md#when-limits-begin) states it. With f operators out, the window is full at 1.5 s or at 3 s of the pace, and a limit keeps it at 1.2 s. It widens only once calls come back in time. One operator's wish no longer sets the width for the others. The poll's message is unchanged.
+- While f operators are out, the load may grow by only half in one usual wait. That needs no news of a slowdown. Only the doors keep to this limit, since what one has admitted must be relayed anyway.
+- An operator that hears 2f+1 lanes on time relays what f+1 list for 4 s after its last block. One that was paused hears old segments first, and so still waits.
+- A straggler goes on counting for as long as it trailed, up to 2.5 s.
+- Its queue soon passes for the usual wait, so that wait is doubled only up to 0.8 s. Before this, one run of three listed 15,000 again, 14 s into the burst, and broke the promise by 80 ms. With it, no bundle was late in six runs.
 
-The 3 s leaves a machine room to slow further within promise 4. The 1.5 s is what a machine at a third can finish in time, with 0.3 s for clients to hear. It was chosen over 1.8 s on seeds 301 to 305, where 786 calls were late against 9,594. That comparison changed one other rule too.
+## What was tried
 
-## The result
+These are runs of the tester's check, three or four side by side on 32 cores. A run holds if no bundle is late.
 
-`go test ./lab/sim -run 'StudyThePace|StudyAStraggle' -study -story-seed 501` gives this. Nothing was chosen on those five seeds. Both columns are c0e05002, and the first has the `window.go`, `path.go` and `poll.go` of 2dc86d12. A cell has the late calls of all five runs, the mean ordered a second, and the longest wait.
-
-| Case | Before | After |
+| Design | Runs that held | Without it, on the same machine |
 |---|---|---|
-| The step, with one dead and one at three quarters | 0; 99.0%; 1.6 s | 0; all; 1.5 s |
-| A third, in short fits | 0; 2,854; 4.8 s | 0; 2,818; 4.8 s |
-| A third, in long fits | 48; 2,227; 5.2 s | 42; 2,349; 5.5 s |
-| A third, from the step's start | 120; 2,782; 5.5 s | 0; 2,860; 4.5 s |
-| A half, in fits of up to 3 s, with forwarders | 0; 2,996; 4.9 s | 0; 3,176; 4.8 s |
-| The straggle: its longest lag | 7.5 to 10.5 s | 5.3 to 6.7 s |
-| The straggle: late frames once the slowdown is known | 496 | 789 |
+| The load may double, and a steady load outlasts any stall | 2 of 9 | 2 of 9 |
+| **It may grow by half, only a change of leader adds to that, and relays go on** | 4 of 4 | 0 of 4 |
 
-Only the straggle's lag is clearly outside the noise. On seeds 401 to 405 it was 5.7 to 6.7 s on four, and 9.3 s on one, a little before the last change. In that run the slow operator's own feed was 10 s behind, and no block came for 5 s. The straggle's machine carries less than the least budget, so frames that are admitted at that budget are late too.
+The first design cut the late bundles to about a third. With the second, the longest blocks took 3.2 to 4.2 s. On a disturbed host, the second without its relays gave the run with 470 late bundles.
 
-At full size, with c540c591 and other changes beside it, the retail burst with five dead went from 89 to 97% in one pair of runs. In another it went from 72 to 56%, but hosts then took 46% of a needed machine, against 29% of the worst before.
+More failed.
 
-On real operators, `overload-collapses-goodput` held with 82% of the peak, and `slow-syncs-shed-for-good` held. `needed-operator-slows-at-peak` ran on five cores at half its rate. It held once, and once a block took 5.6 s.
+- A model tester saw a light load that came in pulses lose a fifth for good, since the limit went only by a whole second's rate. A pulse that was final in time may now come again, half as large again. Counting any deep backlog as a pulse raised the limit from 14,000 to over 19,000 on a disturbed host, and all three runs broke the promise. So a pulse is only what the mean rate does not explain. Three of five runs still broke the promise then. The host was slower, so that the network ordered only 1,100 to 2,000 calls a second, but the limit reached 20,000 in two runs.
+- At first an operator counted as out once it trailed by 120 ms. One of five often does on a disturbed host, and healthy networks then refused up to two thirds of a light load. Now its connections must have ended, or its lane be 2 s behind the watermark. The table's runs came before that change.
+- A straggler's limit of one usual wait and 0.4 s, in place of two and 0.4 s, shed at every hiccup. With one dead it ordered 26,000 and 31,000 of 57,000 calls a second, against 39,000 and 43,000 without any change.
 
-## What failed
+## Cost
 
-1. **The needed operator says that it is slow** (aea4ada9). It set one bit of its wish when its own doors were late, and the others kept to 2.2 s of that wish. A real operator at a ninth did not get to look at its load for 1.3 s, so it said nothing in time. In the simulator a step that fits lost up to 14%.
-2. **A pace from each entry's own wait** (aea4ada9, `XP`), which is what became final while it waited, over that time. Worked out by hand from one trace, it was right from the first block. But it is far too low after a stall, and swings where doors and the order share processors. About 14 more of the model's tests failed.
-3. **Doors that reopen by the backlog, not by the lag** (a690bc94, `XO`). With a deeper window beside it, that ordered 4 to 7% more, which is about what the deeper window gave alone. A late operator's own backlog is empty, so it would admit calls that wait long.
-4. **Measuring the path by the first entries after a cut,** in place of the rule for a load that fitted. The pace had fallen before they came back.
-5. **Excusing a wait of 1.7 s with no operator to spare.** It took a slow machine's queue for the path, and put off the limit by 0.7 s.
+With one of five dead, a step from 21,000 to 57,000 calls a second took 6 to 8 s to be ordered in full, where it took about 4. In the first 4 s only 14,000 to 23,000 a second were ordered, against 42,000, because refusals put holes in chains. A steady 70,000 with one dead gave 52,000 to 68,000, against 66,000.
 
-## The machine at a ninth
+So f liars that fall silent can have part of a steep burst refused. Loads that leave under 10,000 waiting never meet this limit.
 
-`one-dead-one-slow-stalls-burst` still fails. We think that no design can hold it and also order 99% of a step in which f operators die. Nobody else has checked this version of the argument. Its figures are from one traced run.
+## What no limit can do
 
-1. The load steps from 15,000 to 40,000 a second. The slow machine then finished 59,000 calls in 11 s, which is 5,400 a second. So at most 27,000 may wait.
-2. A limit took 0.2 s or more to hold, which is 8,000 calls. So it must be decided by a backlog of 19,000.
-3. The backlog was there 0.4 s after the step, when the feed trailed by 0.6 s. That is 1.3 s of the rate that had been carried.
-4. A step that all machines can carry looks the same if the leader dies as it begins, since to replace one takes 0.65 s. Healthy steps at full size reach that lag and that backlog with no fault at all.
-5. So the design must cut every such step until blocks come again and prove the new rate. That takes 0.6 s or more, or 4% of a burst of 14 s. That is over the 1% allowed.
+Suppose that a needed operator uses a share u of its processors, and then becomes k times slower. One usual wait of load is listed already, which is 0.35 s here. Another 0.3 s is listed before the news can go round. The operator may have all of that to do, which takes up to 0.65 × u × k seconds, and about 1 s goes on its other work and on votes.
+So 5 s is sure only if u × k is under about 6: at any load for a quarter, and up to two thirds of the peak for a ninth. To cover a ninth always, the network would have to refuse a third of its peak whenever f are out, and some larger k would still break it. This is an estimate, and nobody else has checked it.
 
-Step 4 assumes that nothing else tells the two apart by then. The slow operator might, but it had not been run yet. If that machine could finish 12,000 a second, the present window would hold the check.
+The limit on growth therefore helps only if the slowdown comes within a second or so of the burst's start. Nor does it apply for the first 2 s after a host has vanished without ending its connections. On full processors [the floor for chains](bug-ignored-advice-holes-every-chain.md) also lets more in.
 
-## What is left
+## Tests
 
-- **The budget is still an estimate and a correction,** with floors, and not a pure count of completions. The pure forms lost, here and [before](a-bound-through-stalls.md).
-- **With a needed machine half stolen, the budget still swings** between 100,000 and 550,000. The feed catches up in a leap, and the pace rises to that.
-- **Shut doors cost a slow machine about 1.5 s of work,** since chains must first close their holes.
-- **A slow leader that is replaced late** looks like a slight overload. At full size one step lost 4.5%, as the budget fell to 91,000. `TestAStepLosesNothingThoughASlowLeaderIsReplacedLate` shows it.
+`TestABurstIsFinalInTimeThoughFDieAndAnotherSlowsUnseen` fails without the limit. The other parts have `TestWhatTheOrderNeedsIsRelayedThroughALongWaitForABlock`, `TestAStragglerThatHasJustCaughtUpIsGivenNoBurst` and `TestGrowthIsLimitedOnlyWhileTheQuorumHasNoOperatorToSpare`.
+
+## With no quorum
+
+At first the limit also held with more than f out. The outside check `restarted-lane-drops-backlog` then saw two survivors admit 12,000 calls of 150,000, where the release admits all and orders them on the others' return. It now holds only while exactly f are out.

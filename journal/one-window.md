@@ -1,6 +1,6 @@
 # One window in place of the governor and the bound
 
-[A later entry](no-operator-to-spare.md) changes what it does with f operators out.
+[A later entry](a-deep-window.md) changes what it does with f operators out.
 
 ## The problem
 

@@ -55,7 +55,7 @@ func TestNoLimitOutlastsAStallThatLeavesAMuchLongerWait(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
-// For its first 1.3 s it cannot be told from a new network's slow start: see journal/no-operator-to-spare.md.
+// For its first 1.3 s it cannot be told from a new network's slow start: see journal/a-deep-window.md.
 func TestAnOverloadOfFiveTimesIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
 	knownbug.Always(t, newNetwork(t).overloadFirst(5))
 }
