@@ -15,6 +15,6 @@
 
 It is written once, so it is among the oldest. If it went just as the disk was replaced, the loss passed for pruning again.
 Each volume now begins with a label, which is a copy of the origin. A new disk that finds no origin takes the lowest that the four oldest volumes name.
-`TestANewDiskKnowsThatThePlaceHasLostItsOldestVolumeAndItsOrigin` fails without that. It costs 50 bytes a volume. No summary names the record, so 0.7.0 never reads it, and the format's version stays.
+`TestANewDiskKnowsThatThePlaceHasLostItsOldestVolumeAndItsOrigin` fails without that. It costs 50 bytes a volume. No summary names the record, so 0.7.0 never reads it, and the format's version stays (c587dff9).
 
 Taking a missing origin for a loss was rejected: no bucket of 0.7.0 has one, so each that began late would raise a false alarm. A gap that was accepted is reported again if the origin and the disk are then both lost.

@@ -9,4 +9,4 @@
 | Test | `TestAnOperatorGetsReportsThatFillItsMemoryBetweenTwoCertificates` fails without the fix. |
 | Rejected | Keeping the unproven part on disk. A bundle is read whole, so that would only move the peak. |
 | Cost | Each further request costs a peer seconds of reading. No message changed, so a peer of 0.7.0 serves them too. |
-| Left | One block's reports must still fit in a quarter of `memory`. A follower's copy and a bucket's parcel are not cut up in this way. |
+| Left | One block's reports must still fit in a quarter of `memory`: `TestAnOperatorGetsABlockWhoseReportsFillItsMemory` is expected to fail. A follower's copy and a bucket's parcel are not cut up in this way. |

@@ -3,6 +3,7 @@ package catchup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/history"
 )
 
@@ -84,6 +86,24 @@ func TestAnOperatorGetsReportsThatFillItsMemoryBetweenTwoCertificates(t *testing
 			t.Error("a peer was blamed")
 		}
 	})
+}
+
+func TestAnOperatorGetsABlockWhoseReportsFillItsMemory(t *testing.T) {
+	g, blocks := certifiedChain(t, 20, pool.MaxRun)
+	var seen error
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks[15:])}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks))
+		}
+		holders[0].tune = func(x *Exchange) { x.memory.room, x.memory.largest = pool.MaxRun, pool.MaxRun }
+		exchangeAmong(t, holders...)
+		time.Sleep(time.Minute)
+		if missing := holders[0].missing(); len(missing) > 0 {
+			seen = fmt.Errorf("it lacks the reports of %v", missing)
+		}
+	})
+	knownbug.Always(t, seen)
 }
 
 func TestBackfillHoldsNoMoreAnswersThanFitInItsMemory(t *testing.T) {
