@@ -184,7 +184,8 @@ func (d *Desk) wakeDecided() {
 
 // resolve carries out a lookup in memory and on the disk, for a client that may take statements. It returns
 // the receipt, or else denied, or the refusal to send, which may be zero. See worthSeeking for what comes next.
-func (d *Desk) resolve(l lookup, statements bool) (*protocol.Proven, protocol.Code) {
+// near, unless nil, keeps what is read beside the receipt.
+func (d *Desk) resolve(l lookup, statements bool, near *neighbours) (*protocol.Proven, protocol.Code) {
 	var before State
 	if l.orElse != 0 {
 		before = d.state()
@@ -203,7 +204,7 @@ func (d *Desk) resolve(l lookup, statements bool) (*protocol.Proven, protocol.Co
 	}
 	switch {
 	case err == nil:
-		if found, err = d.widen(found); err != nil && l.orElse != 0 {
+		if found, err = near.widen(d, found); err != nil && l.orElse != 0 {
 			return nil, protocol.CodeNotHeld
 		}
 		return found, 0

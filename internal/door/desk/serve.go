@@ -86,11 +86,16 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	var refusals []protocol.Refusal
 	var sought []Fate
 	var ended, unplaced []protocol.ID
+	var near neighbours
 	for _, l := range lookups {
 		if d.config.Delivers != nil && !d.config.Delivers(l.id) {
 			continue
 		}
-		switch found, code := d.resolve(l, c.never); {
+		found, code := near.receipt(l.id), protocol.Code(0)
+		if found == nil {
+			found, code = d.resolve(l, c.never, &near)
+		}
+		switch {
 		case found != nil:
 			out.receipt(c, found)
 			ended = append(ended, l.id)
