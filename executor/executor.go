@@ -185,7 +185,7 @@ func New(config Config) *Executor {
 	x.sound, x.fail = context.WithCancelCause(context.Background())
 	c.KeepBytes = cmp.Or(c.KeepBytes, defaultKeep)
 	x.log.file = parts{files: c.files, path: x.path(logFile), keep: c.KeepBytes}
-	x.mail.file = parts{files: c.files, path: x.path(mailFile), keep: c.KeepBytes, uncached: true}
+	x.mail.file = parts{files: c.files, path: x.path(mailFile), keep: c.KeepBytes, block: blockBytes, uncached: true}
 	x.mail.init()
 	return x
 }

@@ -27,6 +27,7 @@ type parts struct {
 	files    disk.FS
 	path     string
 	keep     int64
+	block    int64 // what it grows by, or zero for any amount
 	uncached bool
 
 	mu   sync.RWMutex
@@ -114,10 +115,16 @@ func (p *parts) roll() error {
 	return p.closeNewest(p.newest().end)
 }
 
-// prune removes the parts that are not needed to keep enough, or that make it over an eighth too much. The last full one says where the newest begins.
-func (p *parts) prune() error {
+// isSpare reports whether the oldest part is not needed to keep enough. One of a single block also gives way if it makes
+// the file over an eighth too large. A longer one, from before keep was lowered, may hold nearly all that must stay.
+func (p *parts) isSpare(oldest part) bool {
 	end := p.newest().end
-	for oldest := p.list[0]; len(p.list) > 2 && (end-oldest.end >= p.keep || end-oldest.start-p.keep > p.keep/8); oldest = p.list[0] {
+	return end-oldest.end >= p.keep || p.block > 0 && oldest.end-oldest.start <= p.block && end-oldest.start-p.keep > p.keep/8
+}
+
+// prune removes the spare parts. The last full one stays, to say where the newest begins.
+func (p *parts) prune() error {
+	for oldest := p.list[0]; len(p.list) > 2 && p.isSpare(oldest); oldest = p.list[0] {
 		p.mu.Lock()
 		p.list = p.list[1:]
 		p.mu.Unlock()

@@ -130,3 +130,21 @@ func TestNoFileKeepsOverAnEighthMore(t *testing.T) {
 		t.Errorf("it keeps only %d bytes of the log", size)
 	}
 }
+
+func TestALowerKeepStillKeepsThatMuch(t *testing.T) {
+	t.Parallel()
+	const keep, line = partsKept * 10, 5
+	for _, block := range []int64{0, line} {
+		files := disk.NewMemory(0)
+		must(0, files.MkdirAll("venue"))
+		for _, limit := range []int64{100 * keep, keep} {
+			p := &parts{files: files, path: "venue/log", keep: limit, block: block}
+			for end, written := must(p.open()), int64(0); written < 3*keep; end, written = end+line, written+line {
+				must(0, p.write(make([]byte, line), end))
+				if kept := end + line - p.start(); kept < min(end, keep) || limit == keep && written > keep && kept > keep+keep/8 {
+					t.Fatalf("with blocks of %d, it keeps %d bytes after %d more", block, kept, written)
+				}
+			}
+		}
+	}
+}
