@@ -3,12 +3,20 @@ package main
 import (
 	"fmt"
 	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"tidewater/evm/gateway"
+	"tidewater/evm/rollup"
+	settings "tidewater/internal/config"
 )
 
 func TestAnIndexerAndAWalletGetWhatTheyNeed(t *testing.T) {
@@ -46,5 +54,47 @@ func TestAnIndexerAndAWalletGetWhatTheyNeed(t *testing.T) {
 	if len(receipts) != 1 || receipts[0].TxHash != receipt.TxHash || must(p.TransactionCount(ctx, receipt.BlockHash)) != 1 ||
 		must(p.TransactionInBlock(ctx, receipt.BlockHash, 0)).Hash() != receipt.TxHash {
 		t.Error("a block does not give its one transaction and receipt")
+	}
+}
+
+// stalledReader takes no answer until its test ends.
+type stalledReader struct {
+	*httptest.ResponseRecorder
+	t      *testing.T
+	status chan int
+}
+
+func (r stalledReader) Write(answer []byte) (int, error) {
+	r.status <- r.Code
+	<-r.t.Context().Done()
+	return len(answer), nil
+}
+
+// The logs of a range are in memory several times over while they become an answer.
+func TestARangeOfLogsIsChargedForItsCopies(t *testing.T) {
+	const logs, logBytes, copies, roomOfAnAddress = 8, 1 << 20, 4, 512 << 20
+	dir := t.TempDir()
+	p, key := startLocalnet(t, dir), must(crypto.HexToECDSA(testKeys[0][2:]))
+	for nonce := range uint64(logs) {
+		must(0, p.SendTransaction(t.Context(), types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(1337)),
+			&types.DynamicFeeTx{Nonce: nonce, Data: common.FromHex(fmt.Sprintf("62%06x5fa0", logBytes)), Gas: 14e6, GasFeeCap: big.NewInt(1e6)})))
+	}
+	for must(p.NonceAt(t.Context(), crypto.PubkeyToAddress(key.PublicKey), nil)) < logs { // a slow send returns before its block
+		time.Sleep(100 * time.Millisecond)
+	}
+	p.stop()
+	chain := must(rollup.Open(dir+"/evm", must(readRollup(dir+"/rollup.json")), must(settings.ReadGenesis(dir+"/genesis.json")).Network()))
+	defer chain.Close()
+	handler := must(must(gateway.New(t.Context(), gateway.Config{Chain: chain, Queue: chain.Queue(), Clock: chain.Time})).Handler())
+	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_getLogs","params":[{"fromBlock":"0x1","toBlock":"%#x"}]}`, chain.CurrentHeader().Number)
+	for held, statuses := 0, make(chan int); ; held++ {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body))
+		request.Header.Set("Content-Type", "application/json")
+		go handler.ServeHTTP(stalledReader{httptest.NewRecorder(), t, statuses}, request)
+		if status := <-statuses; status == http.StatusTooManyRequests && held > 0 {
+			return
+		} else if status != http.StatusOK || held >= roomOfAnAddress/(copies*logs*2*logBytes) {
+			t.Fatalf("beside %d answers, one more gets the status %d", held, status)
+		}
 	}
 }

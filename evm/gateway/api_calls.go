@@ -136,6 +136,9 @@ func (s *simulation) execute(ctx context.Context, db *state.StateDB, tracer *tra
 func (a callAPI) Call(ctx context.Context, call callArgs, at *rpc.BlockNumberOrHash, accounts *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
 	return simulate(ctx, a, question{call, at, accounts, block, isPending(at)}, func(ctx context.Context, s *simulation) (hexutil.Bytes, error) {
 		result, err := s.execute(ctx, s.db, nil)
+		if err == nil { // now, since the result may have to wait for its turn
+			err = coverAnswer(ctx, 2*len(result.ReturnData))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -147,6 +150,9 @@ func (a callAPI) EstimateGas(ctx context.Context, call callArgs, at *rpc.BlockNu
 	return simulate(ctx, a, question{call, at, accounts, block, true}, func(ctx context.Context, s *simulation) (hexutil.Uint64, error) {
 		options := &gasestimator.Options{Config: s.chain.Config(), Chain: s.ancestors(), Header: s.header, State: s.db, BlobBaseFee: s.blobBaseFee, ErrorRatio: 0.015}
 		gas, revert, err := gasestimator.Estimate(ctx, s.message, options, maxCallGas)
+		if err := coverAnswer(ctx, 2*len(revert)); err != nil {
+			return 0, err
+		}
 		return hexutil.Uint64(gas), explain(err, revert)
 	})
 }

@@ -87,7 +87,7 @@ func (a logAPI) GetFilterChanges(ctx context.Context, id rpc.ID) (any, error) {
 	if w.filter == nil {
 		return a.newBlocks(w)
 	}
-	return a.newLogs(w, w.next+maxLogBlocks-1)
+	return a.newLogs(ctx, w, w.next+maxLogBlocks-1)
 }
 
 func (a logAPI) newBlocks(w *watch) ([]common.Hash, error) {
@@ -102,9 +102,9 @@ func (a logAPI) newBlocks(w *watch) ([]common.Hash, error) {
 	return hashes, nil
 }
 
-func (a logAPI) newLogs(w *watch, last uint64) (logs []*types.Log, err error) {
+func (a logAPI) newLogs(ctx context.Context, w *watch, last uint64) (logs []*types.Log, err error) {
 	head := a.chain.CurrentHeader().Number.Uint64()
-	logs, w.next, err = a.scan(w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, last))
+	logs, w.next, err = a.scan(ctx, w.filter, w.next, min(numberOr(w.filter.ToBlock, head), head, last))
 	return slices.DeleteFunc(logs, func(log *types.Log) bool { return int64(log.BlockTimestamp) < w.since }), err
 }
 
@@ -114,12 +114,12 @@ func (w *watch) rewind(to uint64) {
 	w.next = min(w.next, to)
 }
 
-func (a logAPI) GetFilterLogs(id rpc.ID) ([]*types.Log, error) {
+func (a logAPI) GetFilterLogs(ctx context.Context, id rpc.ID) ([]*types.Log, error) {
 	w, ok := a.watches.Get(id)
 	if !ok || w.filter == nil {
 		return nil, errNoFilter
 	}
-	return a.GetLogs(*w.filter)
+	return a.GetLogs(ctx, *w.filter)
 }
 
 func (a logAPI) UninstallFilter(id rpc.ID) bool { return a.watches.Remove(id) }

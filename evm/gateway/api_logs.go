@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 const (
 	maxLogBlocks, maxLogs = 10_000, 10_000
 	maxTopics, maxValues  = 4, 1000 // of a filter
+	logBytes              = 512     // of JSON, besides the data
 	maxWatches            = 4096    // of up to 40 KiB each
 )
 
@@ -119,7 +121,7 @@ func (a logAPI) head(filter *logFilter) (uint64, error) {
 }
 
 // scan returns the matching logs of blocks first to next-1. It stops after the block in which they pass a limit.
-func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, next uint64, err error) {
+func (a logAPI) scan(ctx context.Context, filter *logFilter, first, last uint64) (logs []*types.Log, next uint64, err error) {
 	logs, size := []*types.Log{}, 0
 	for next = first; next <= last && len(logs) <= maxLogs && size <= maxResponseBytes; next++ {
 		header, err := a.chain.Header(next)
@@ -139,6 +141,9 @@ func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, 
 					logs, size = append(logs, log), size+2*len(log.Data)
 				}
 			}
+		}
+		if err := coverAnswer(ctx, size+len(logs)*logBytes); err != nil {
+			return nil, first, err
 		}
 	}
 	return logs, next, nil
@@ -167,7 +172,7 @@ func (a logAPI) blocks(filter *logFilter) (first, last uint64, err error) {
 }
 
 // GetLogs gives all the logs of a range, or an error. One block is always given, since its gas limits its logs.
-func (a logAPI) GetLogs(filter logFilter) ([]*types.Log, error) {
+func (a logAPI) GetLogs(ctx context.Context, filter logFilter) ([]*types.Log, error) {
 	if err := filter.check(); err != nil {
 		return nil, err
 	}
@@ -175,7 +180,7 @@ func (a logAPI) GetLogs(filter logFilter) ([]*types.Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	logs, next, err := a.scan(&filter, first, last)
+	logs, next, err := a.scan(ctx, &filter, first, last)
 	if err == nil && next <= last {
 		return nil, fmt.Errorf("over %d logs or %d bytes match: ask for fewer blocks", maxLogs, maxResponseBytes)
 	}

@@ -1,22 +1,87 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // batch runs the sends of one JSON-RPC batch side by side. go-ethereum makes a batch's
 // calls in turn, and each send waits for its block, so the first send starts them all.
 type batch struct {
 	*request
+	ctx   context.Context                        //nolint:containedctx // The sends outlast the call that starts them.
 	sends map[string]func() (common.Hash, error) // by the transaction's bytes; nil until the first send
 }
 
 type batchKey struct{}
+
+// These have go-ethereum's words.
+var (
+	timedOut = object{"code": -32002, "message": "request timed out"}
+	tooLarge = object{"code": -32003, "message": "response too large"}
+)
+
+// serve gives server each call as a batch of its own, and holds room for the answers so far.
+// go-ethereum would keep them unseen until the last, also while the request rests.
+func (b *batch) serve(server http.Handler, head *http.Request) *reply {
+	var calls []json.RawMessage
+	if json.Unmarshal(b.body, &calls) != nil || len(calls) < 2 || len(calls) > maxBatch {
+		return ask(server, head, b.body)
+	}
+	if timeout, limited := rpc.ContextRequestTimeout(head.Context()); limited {
+		ctx, cancel := context.WithTimeout(head.Context(), timeout)
+		defer cancel()
+		head = head.WithContext(ctx)
+	}
+	all, separator := &reply{status: http.StatusOK}, "["
+	for _, call := range calls {
+		var text []byte
+		alone, refusal := slices.Concat([]byte("["), call, []byte("]")), tooLarge
+		// A send that has begun may execute, so it always gets its outcome.
+		if head.Context().Err() == nil && (all.Len() <= maxResponseBytes || b.sends != nil && len(sendsIn(alone)) > 0) {
+			one := ask(server, head, alone)
+			if one.status != http.StatusOK {
+				return one
+			}
+			all.header, text, refusal = one.header, bytes.Trim(one.Bytes(), "[]\n"), nil
+		}
+		if head.Context().Err() != nil {
+			refusal = timedOut
+		}
+		var named struct{ ID json.RawMessage }
+		if len(text) == 0 && refusal != nil && json.Unmarshal(call, &named) == nil && named.ID != nil {
+			text = encode(object{"id": named.ID, "error": refusal})
+		}
+		if b.cover(all.Len()+len(text)) != nil {
+			return all
+		}
+		if len(text) > 0 {
+			all.WriteString(separator)
+			all.Write(text)
+			separator = ","
+		}
+	}
+	if all.Len() > 0 {
+		all.WriteString("]\n")
+	}
+	return all
+}
+
+// coverAnswer holds room for an answer of so many bytes that is still being made, and for its copies.
+func coverAnswer(ctx context.Context, bytes int) error {
+	if b, ok := ctx.Value(batchKey{}).(*batch); ok {
+		return b.cover(copiesKept * bytes)
+	}
+	return nil
+}
 
 // sendParams has the methods that send, and how many parameters each takes at most.
 var sendParams = map[string]int{"eth_sendRawTransaction": 1, "eth_sendRawTransactionSync": 2}
@@ -53,7 +118,7 @@ func inBatch(ctx context.Context, raw []byte, send func(context.Context, []byte)
 			var hash common.Hash
 			var err error
 			var sending sync.WaitGroup
-			sending.Go(func() { hash, err = send(ctx, other) })
+			sending.Go(func() { hash, err = send(b.ctx, other) })
 			b.sends[string(other)] = func() (common.Hash, error) {
 				sending.Wait()
 				return hash, err

@@ -1,11 +1,19 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
 func TestTheSendsOfABatchWaitSideBySide(t *testing.T) {
@@ -53,5 +61,93 @@ func FuzzABatchSendsNoMoreThanItHolds(f *testing.F) {
 		if size > len(body) {
 			t.Fatalf("%d bytes gave %d", len(body), size)
 		}
+	})
+}
+
+// longCall returns 3 MiB, so the fifth passes the limit of a batch's answer.
+var longCall = rpcCall(fmt.Sprintf(`eth_call {"to":"0x%040d"},"latest",{"0x%040[1]d":{"code":"0x623000006000f3"}}`, 1111))
+
+func TestABatchHoldsRoomForItsAnswersWhileItWaits(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		send := rpcCall(fmt.Sprintf(`eth_sendRawTransaction "0x%x"`, must(r.transfer(alice, 0).MarshalBinary())))
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { r.post("[" + longCall + "," + send + "]") })
+		synctest.Wait()
+		r.callers.mu.Lock()
+		defer r.callers.mu.Unlock()
+		if r.callers.bytes < 6<<20 {
+			t.Errorf("it has an answer of 6 MiB, and holds %d bytes", r.callers.bytes)
+		}
+	})
+}
+
+func TestASendHasItsOutcomeThoughItsBatchsAnswerIsTooLarge(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		send := func(nonce uint64) string {
+			return rpcCall(fmt.Sprintf(`eth_sendRawTransaction "0x%x"`, must(r.transfer(alice, nonce).MarshalBinary())))
+		}
+		var answers []struct {
+			Result string
+			Error  struct{ Code int }
+		}
+		must(0, json.NewDecoder(r.post("["+send(0)+strings.Repeat(","+longCall, 6)+","+send(1)+"]").Body).Decode(&answers))
+		if len(r.sent) != 2 || answers[6].Error.Code != -32003 || answers[7].Result != r.transfer(alice, 1).Hash().Hex() {
+			t.Errorf("%d were sent, and the last answers are %v", len(r.sent), answers[6:])
+		}
+	})
+}
+
+func TestABatchGetsTheAnswersThatGoEthereumGives(t *testing.T) {
+	r, whole := newRig(t), rpc.NewServer()
+	must(0, whole.RegisterName("web3", web3API{}))
+	const notice, response = `{"jsonrpc":"2.0","method":"web3_clientVersion"}`, `{"jsonrpc":"2.0","id":1,"result":[]}`
+	call := rpcCall("web3_clientVersion")
+	for _, body := range []string{"[]", "[null,7,[],{}]", "[" + notice + "," + notice + "]", "[" + response + "," + call + "," + notice + ",[" + call + "]]",
+		" [" + call + " , " + call + "]\n", "[" + call + "," + call + "] x", "[" + call + "," + call} {
+		head := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body))
+		head.Header.Set("Content-Type", "application/json")
+		if got, want := r.post(body).Body.String(), ask(whole, head, []byte(body)).String(); strings.TrimSpace(got) != strings.TrimSpace(want) {
+			t.Errorf("%s gets %q, and not %q", body, got, want)
+		}
+	}
+}
+
+func TestABatchThatRunsOutOfTimeAnswersEachCall(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		for r.simulating.TryAcquire(1) {
+			continue
+		}
+		const timeout = 30 * time.Second
+		ctx, began := context.WithValue(t.Context(), http.ServerContextKey, &http.Server{WriteTimeout: timeout}), time.Now()
+		head := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader("["+strings.Repeat(longCall+",", 9)+longCall+"]"))
+		head.Header.Set("Content-Type", "application/json")
+		answer := httptest.NewRecorder()
+		must(r.Handler()).ServeHTTP(answer, head)
+		if text := answer.Body.String(); time.Since(began) > timeout || strings.Count(text, `"error"`) != 10 || strings.Count(text, "timed out") < 6 {
+			t.Errorf("after %v it gives %s", time.Since(began), text)
+		}
+	})
+}
+
+func TestAResultHoldsRoomWhileItWaitsForItsTurn(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		permits := int64(0)
+		for ; r.simulating.TryAcquire(1); permits++ {
+			continue
+		}
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { r.post(longCall) })
+		synctest.Wait()
+		turns := r.callers.bySource[netip.MustParseAddr("192.0.2.1")].turns
+		for range turnsOfCaller {
+			turns <- struct{}{}
+		}
+		r.simulating.Release(permits)
+		if synctest.Wait(); r.callers.bytes < 3<<20 {
+			t.Errorf("it has a result of 3 MiB, and holds %d bytes", r.callers.bytes)
+		}
+		<-turns
 	})
 }

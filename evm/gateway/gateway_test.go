@@ -292,7 +292,7 @@ func TestChecksAndSimulationsEachHaveACapOfTheirOwn(t *testing.T) {
 func TestFiltersHaveLimits(t *testing.T) {
 	r := newRig(t)
 	api, wide := newLogAPI(r.view), logFilter{Address: make([]common.Address, maxValues+1)}
-	_, err := api.GetLogs(wide)
+	_, err := api.GetLogs(t.Context(), wide)
 	r.wantError(err, "1000 values")
 	_, err = api.NewFilter(t.Context(), wide)
 	r.wantError(err, "1000 values")

@@ -23,6 +23,16 @@ type request struct {
 	patience <-chan struct{}
 	// outlasted says that it waited that long in vain.
 	outlasted bool
+	// crowdedOut is why its answer got no room.
+	crowdedOut error
+}
+
+// cover holds room for so many bytes of answers. Short ones fit in the request's own.
+func (r *request) cover(bytes int) error {
+	if bytes > r.bytes && r.crowdedOut == nil {
+		r.crowdedOut = r.grow(bytes)
+	}
+	return r.crowdedOut
 }
 
 func (r *request) Write(more []byte) (int, error) {
@@ -77,19 +87,23 @@ type reply struct {
 func (r *reply) Header() http.Header    { return r.header }
 func (r *reply) WriteHeader(status int) { r.status = status }
 
-// run gives the request to server, as the body of head. It leaves every check of both to that.
-func (r *request) run(server http.Handler, head *http.Request) (*reply, error) {
-	b := &batch{request: r}
-	head = head.WithContext(context.WithValue(head.Context(), batchKey{}, b))
-	head.Body = io.NopCloser(bytes.NewReader(r.body))
+// ask gives a body to server, which makes every check of that and of head.
+func ask(server http.Handler, head *http.Request, body []byte) *reply {
+	head.Body = io.NopCloser(bytes.NewReader(body))
 	answer := &reply{header: http.Header{}, status: http.StatusOK}
-	return answer, r.inTurn(head.Context(), func() error {
-		server.ServeHTTP(answer, head)
-		var err error
-		if r.outlasted && b.sends == nil { // neither refusal may hide the outcomes of sends
+	server.ServeHTTP(answer, head)
+	return answer
+}
+
+// run gives the request to server, as the body of head.
+func (r *request) run(server http.Handler, head *http.Request) (answer *reply, err error) {
+	b := &batch{request: r, ctx: head.Context()}
+	head = head.WithContext(context.WithValue(head.Context(), batchKey{}, b))
+	err = r.inTurn(head.Context(), func() error {
+		answer = b.serve(server, head)
+		err := r.cover(answer.Len())
+		if r.outlasted && b.sends == nil { // that refusal must not hide the outcomes of sends
 			err = errBehind
-		} else if answer.Len() > r.bytes {
-			err = r.grow(answer.Len())
 		}
 		if err != nil {
 			for _, undo := range r.undo {
@@ -98,6 +112,7 @@ func (r *request) run(server http.Handler, head *http.Request) (*reply, error) {
 		}
 		return err
 	})
+	return answer, err
 }
 
 func (g *Gateway) servePost(server http.Handler, w http.ResponseWriter, head *http.Request) {

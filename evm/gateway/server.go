@@ -24,7 +24,7 @@ const (
 // Handler serves JSON-RPC over HTTP and WebSocket. It holds no user's key, so pages of any origin may call it.
 func (g *Gateway) Handler() (http.Handler, error) {
 	server := rpc.NewServer()
-	server.SetBatchLimits(maxBatch, maxResponseBytes)
+	server.SetBatchLimits(1, 0) // see batch.serve
 	server.SetHTTPBodyLimit(maxRequestBytes)
 	server.SetWebsocketReadLimit(maxRequestBytes)
 	err := errors.Join(

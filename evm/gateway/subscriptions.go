@@ -50,7 +50,7 @@ func (s *subscriptions) serve(ctx context.Context, r *request) bool {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		id := rpc.NewID()
-		news, refusal := s.source(first, call.Params[1:])
+		news, refusal := s.source(ctx, first, call.Params[1:])
 		if refusal == nil {
 			refusal = s.add(id, cancel)
 		}
@@ -75,7 +75,7 @@ func (s *subscriptions) serve(ctx context.Context, r *request) bool {
 }
 
 // source returns what gives a subscription its next results up to a block, and none once it has given all.
-func (s *subscriptions) source(kind string, params []json.RawMessage) (func(last uint64) ([]any, error), error) {
+func (s *subscriptions) source(ctx context.Context, kind string, params []json.RawMessage) (func(last uint64) ([]any, error), error) {
 	switch kind {
 	case "newHeads":
 		// An idle chain makes no further block, so a wallet must not miss its own. Hence this begins with the latest, and not the one after.
@@ -106,7 +106,7 @@ func (s *subscriptions) source(kind string, params []json.RawMessage) (func(last
 		return func(last uint64) (results []any, err error) {
 			for w.next <= min(last, numberOr(filter.ToBlock, last)) && len(results) == 0 && err == nil {
 				var found []*types.Log
-				found, err = logs.newLogs(w, w.next)
+				found, err = logs.newLogs(ctx, w, w.next)
 				for _, log := range found {
 					results = append(results, log)
 				}
