@@ -102,11 +102,16 @@ const stopGrace = 250 * time.Millisecond
 // clientsFiles leaves the process what it needs, since a node that cannot open its next log file stops.
 func (c *Config) clientsFiles(files int) int { return min(max(files-c.OwnFiles, files/4), files*3/4) }
 
-func (c *Config) fill() {
+// OpenFiles returns how many files the process may have open. Clients leave it at least a quarter of them.
+func OpenFiles() int {
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // on failure, assume the traditional limit
+	return int(min(files.Cur, 1<<28))
+}
+
+func (c *Config) fill() {
 	c.MaxStreams = cmp.Or(c.MaxStreams, defaultMaxStreams)
-	c.MaxConns = min(cmp.Or(c.MaxConns, c.MaxStreams+maxCallers), c.clientsFiles(int(min(files.Cur, 1<<28))))
+	c.MaxConns = min(cmp.Or(c.MaxConns, c.MaxStreams+maxCallers), c.clientsFiles(OpenFiles()))
 	c.MaxStreams = min(c.MaxStreams, c.MaxConns-max(1, min(c.MaxConns/callersShare, maxCallers)))
 	c.Room = cmp.Or(c.Room, c.MaxStreams+callerWeight*maxCallers)
 	c.MaxMessage = cmp.Or(c.MaxMessage, defaultMaxMessage)

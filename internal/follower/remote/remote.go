@@ -14,12 +14,16 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/door/socket"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
 // The download of one copy of reports may take from leastCopyTime to copyTime: see patience.
 const leastCopyTime, copyTime = copyTime / 32, time.Minute
+
+// Requests for sections take at most one part in sectionsShare of the open files, and wait their turn past that.
+const sectionsShare = 16
 
 var errNoNode = errors.New("no other node has a door")
 
@@ -29,6 +33,7 @@ type Nodes struct {
 	urls     func() []string
 	web      http.Client
 	brief    http.Client // keeps its connections, for frequent short answers
+	sections http.Client // the same, but for as many requests as strangers cause
 	turn     atomic.Uint64
 	hung     sync.Map // by URL: whether its last download ran out of time
 	patience patience
@@ -37,8 +42,9 @@ type Nodes struct {
 // New connects to nobody. It calls urls for each fetch, since the committee may change.
 func New(genesis *protocol.Genesis, urls func() []string) *Nodes {
 	return &Nodes{genesis: genesis, urls: urls,
-		web:   newWeb(&http.Transport{DisableKeepAlives: true}),
-		brief: newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16})}
+		web:      newWeb(&http.Transport{DisableKeepAlives: true}),
+		brief:    newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16}),
+		sections: newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16, MaxConnsPerHost: max(socket.OpenFiles()/sectionsShare/genesis.N(), 2)})}
 }
 
 func newWeb(transport *http.Transport) http.Client {

@@ -22,7 +22,7 @@ func (n *Nodes) Sections(relays bool) section.Nodes {
 }
 
 func (n *Nodes) signedSection(ctx context.Context, node string, r archive.Range, hops int) (*protocol.SignedSection, error) {
-	response, err := get(ctx, &n.brief, strings.TrimSuffix(node, "/")+protocol.SectionCall(r.From, r.To, hops))
+	response, err := get(ctx, &n.sections, strings.TrimSuffix(node, "/")+protocol.SectionCall(r.From, r.To, hops))
 	if err != nil {
 		return nil, err
 	}
