@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestAReaderThatStopsHoldsLittleOfTheKernelsMemory(t *testing.T) {
@@ -31,4 +33,26 @@ func TestReadersLeaveFilesForTheFolder(t *testing.T) {
 	if _, connections := readerLimits(); connections > files-ownFiles || New(Config{}).mail.room >= connections {
 		t.Errorf("it takes %d connections, and %d streams", connections, New(Config{}).mail.room)
 	}
+}
+
+// It changes the process's limit, so it is not parallel.
+func TestIdleCallersKeepNoReaderWaiting(t *testing.T) {
+	var limit syscall.Rlimit
+	must(0, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	defer func() { must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }()
+	must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: ownFiles, Max: limit.Max}))
+	listener := must(Listen("127.0.0.1:0"))
+	defer listener.Close()
+	_, connections := readerLimits()
+	for range connections {
+		defer must(net.Dial("tcp", listener.Addr().String())).Close()
+		defer must(listener.Accept()).Close()
+	}
+	defer must(net.Dial("tcp", listener.Addr().String())).Close()
+	time.AfterFunc(200*time.Millisecond, func() { listener.Close() })
+	reader, unanswered := listener.Accept()
+	if unanswered == nil {
+		reader.Close()
+	}
+	knownbug.Always(t, unanswered)
 }
