@@ -95,7 +95,7 @@ func (s *Stream) metered(f *frame, submit protocol.PackedSubmit) bool {
 		a.meter = admit.NewMeter(f.read)
 	}
 	var backlog time.Duration
-	if !s.session.state.Load().trails { // or else other doors are prompt, and admit what this one would refuse for it
+	if !s.session.state.Load().peersAdmit {
 		backlog = s.conn.Behind() + s.session.door.batches.wait(s, f.read)
 	}
 	if a.meter.SetBacklog(backlog); f.bundled {
@@ -113,7 +113,7 @@ func (s *Stream) rateAsSent(read time.Duration) float32 {
 		a.applied, a.keptUntil = a.next, 0
 	}
 	switch cut := rate != 0 && (a.applied == 0 || rate < a.applied); {
-	case !cut || s.conn.Behind() == 0 || a.limit.Load() != 0 || !s.session.state.Load().trails:
+	case !cut || s.conn.Behind() == 0 || a.limit.Load() != 0 || !s.session.state.Load().peersAdmit:
 		a.applied, a.keptUntil = rate, 0
 	case a.keptUntil != 0:
 	case s.session.door.batches.wait(s, read) > deskapi.MaxTrail:

@@ -255,19 +255,19 @@ func TestAMakerKeepsItsUsualRateThroughARestart(t *testing.T) {
 	}
 }
 
-func TestALateDoorKeepsToTheAllowanceAloneWhileItsOperatorTrails(t *testing.T) {
+func TestALateDoorKeepsToTheAllowanceAloneWhileItsPeersAdmit(t *testing.T) {
 	const sent = 40
-	for _, trails := range []bool{false, true} {
+	for _, peersAdmit := range []bool{false, true} {
 		s := newShedder(t, sharing)
-		s.trails = trails
+		s.peersAdmit = peersAdmit
 		w := s.granted(1)
 		w.unread = time.Second
 		for range sent {
 			w.send(s.sign(0, 1, nil))
 			s.pass(admit.Interval)
 		}
-		if listed, _ := s.taken(); len(listed) == sent != trails {
-			t.Errorf("trailing is %t, and it took %d of %d", trails, len(listed), sent)
+		if listed, _ := s.taken(); len(listed) == sent != peersAdmit {
+			t.Errorf("that peers admit it is %t, and it took %d of %d", peersAdmit, len(listed), sent)
 		}
 	}
 }

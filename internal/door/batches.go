@@ -117,8 +117,8 @@ func (b *batches) keeps(s *Stream, now time.Duration) float64 {
 	if b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
 		work = 0
 	}
-	switch peersAdmit := s.session.state.Load().trails; {
-	case peersAdmit && work <= maxNeededWork:
+	switch {
+	case s.session.state.Load().peersAdmit && work <= maxNeededWork:
 		return 1
 	case work > maxWork:
 		return 0

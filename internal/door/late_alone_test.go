@@ -12,7 +12,7 @@ import (
 func TestALateDoorThinsNothingThatOtherOperatorsAdmit(t *testing.T) {
 	for _, peersAdmit := range []bool{false, true} {
 		r := newRig(t, nil)
-		r.trails = peersAdmit
+		r.peersAdmit = peersAdmit
 		r.wait(admit.Interval)
 		w := r.dial(1)
 		r.prove(w)
@@ -38,7 +38,7 @@ func TestWhatALateDoorLeftInASocketIsHeldToTheAllowanceOfThatTime(t *testing.T) 
 		"the socket is never caught": {2 * deskapi.MaxTrail, deskapi.MaxHold, false},
 	} {
 		s := newShedder(t, admit.Level{Usual: 1, Share: 2000})
-		s.trails = true
+		s.peersAdmit = true
 		w := s.granted(1)
 		last := s.sign(0, 10, nil)
 		w.send(last)
@@ -60,7 +60,7 @@ func TestWhatALateDoorLeftInASocketIsHeldToTheAllowanceOfThatTime(t *testing.T) 
 // The budget falls a little, and nearly a second later by far more.
 func TestALaterCutWaitsForALateDoorToo(t *testing.T) {
 	s := newShedder(t, admit.Level{Usual: 1, Share: 2400})
-	s.trails = true
+	s.peersAdmit = true
 	w := s.granted(1)
 	var last protocol.Bundle
 	sendLate := func(bundles int) {

@@ -23,7 +23,7 @@ type rig struct {
 	now           time.Duration
 	began         protocol.Stamp
 	behind        string
-	trails        bool
+	peersAdmit    bool
 	needlessUntil protocol.Stamp
 	lag           time.Duration
 	archiveLag    time.Duration
@@ -68,7 +68,7 @@ func newRigOn(network *sequencer, t testing.TB, configure func(*door.Config, *de
 
 func (r *rig) clock() protocol.Stamp { return r.began + protocol.SpanOf(r.now) }
 func (r *rig) State() desk.State {
-	return desk.State{Clock: r.clock(), Behind: r.behind, NeedlessUntil: r.needlessUntil, Trails: r.trails, Lag: r.lag, ArchiveLag: r.archiveLag}
+	return desk.State{Clock: r.clock(), Behind: r.behind, NeedlessUntil: r.needlessUntil, PeersAdmit: r.peersAdmit, Lag: r.lag, ArchiveLag: r.archiveLag}
 }
 
 func (r *rig) Positions(ids []protocol.ID, positions []uint64) {

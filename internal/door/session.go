@@ -50,7 +50,7 @@ type state struct {
 	// For these, see deskapi.State.
 	unheard       time.Duration
 	needlessUntil protocol.Stamp
-	trails        bool
+	peersAdmit    bool
 }
 
 // headAt returns the Head to send now. A desk that has fallen silent is not ready.
@@ -138,7 +138,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 	}
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sheds: news.Advice > 0, moved: news.Moved, several: len(news.Doors) > 1,
-			came: d.config.Now(), unheard: news.Unheard, needlessUntil: news.NeedlessUntil, trails: news.Trails, issuers: news.Issuers}
+			came: d.config.Now(), unheard: news.Unheard, needlessUntil: news.NeedlessUntil, peersAdmit: news.PeersAdmit, issuers: news.Issuers}
 		if s.crowdWaits(news) && next.advice == 0 {
 			next.advice = admit.AccountLimit
 		}

@@ -33,7 +33,7 @@ func StateOf(status *replica.Status, feed *archive.Archive, own *clock.Clock) de
 		archived = head.Result.Time
 	}
 	return desk.State{Notary: &status.Notary, Clock: now, Behind: behind, NeedlessUntil: status.NeedlessUntil, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration(),
-		Trails: status.PeersAdmit, Excused: status.Excuse.At(now), Lingering: (*desk.Lingering)(status.Lingering),
+		PeersAdmit: status.PeersAdmit, Excused: status.Excuse.At(now), Lingering: (*desk.Lingering)(status.Lingering),
 		Horizon: status.Horizon, Crossover: status.Crossover}
 }
 

@@ -51,8 +51,8 @@ type State struct {
 	Behind string
 	// NeedlessUntil is the time until which doors refuse frames unchecked, since the node is to take a checkpoint that covers them.
 	NeedlessUntil protocol.Stamp
-	// Trails says that most operators are ahead of the node. It will have to fetch whatever its doors drop for being late.
-	Trails bool
+	// PeersAdmit says that other operators are likely to admit whatever the node's doors would refuse for being late. It would have to fetch that.
+	PeersAdmit bool
 	// Advice and Allowance are what a follower hears from upstream. They are zero if there is none.
 	Advice, Allowance float32
 	// Lag is how far the final watermark trails Clock.

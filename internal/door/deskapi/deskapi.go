@@ -219,8 +219,8 @@ type State struct {
 	Issuers *protocol.Issuers
 	// NeedlessUntil is the time by Head.Clock until which the node has no use for frames: see desk.State.
 	NeedlessUntil protocol.Stamp
-	// Trails is desk.State's.
-	Trails bool
+	// PeersAdmit is desk.State's.
+	PeersAdmit bool
 	// Unheard is how long it is since the desk's end of a link has heard from the door. The link sets it.
 	Unheard time.Duration
 	// Beat is set on the regular ones, and Waiting then lists this door's streams

@@ -37,8 +37,8 @@ const (
 	kindIssuers = kindUndecided + 9
 	// kindFull comes before a batch that is Full, and has no fields.
 	kindFull = kindUndecided + 10
-	// kindTrails comes before a delivery whose State Trails, and has no fields.
-	kindTrails = kindUndecided + 11
+	// kindPeersAdmit comes before a delivery whose State has PeersAdmit, and has no fields.
+	kindPeersAdmit = kindUndecided + 11
 )
 
 const (
@@ -164,8 +164,8 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		before, start := begin(b, kindNeedless)
 		b = end(appendNumbers(before, uint64(d.State.NeedlessUntil)), start)
 	}
-	if d.State != nil && d.State.Trails {
-		b = end(begin(b, kindTrails))
+	if d.State != nil && d.State.PeersAdmit {
+		b = end(begin(b, kindPeersAdmit))
 	}
 	if d.State != nil && d.State.Issuers != nil {
 		before, start := begin(b, kindIssuers)
@@ -242,12 +242,12 @@ type decoder struct {
 	delivery deskapi.Delivery
 	state    deskapi.State
 	// These are what optional messages have said of the next batch or delivery.
-	undecided                      uint64
-	needlessUntil                  protocol.Stamp
-	lapsed, full, granting, trails bool
-	grants                         []deskapi.Grant
-	passes                         []protocol.Pass
-	issuers                        *protocol.Issuers
+	undecided                          uint64
+	needlessUntil                      protocol.Stamp
+	lapsed, full, granting, peersAdmit bool
+	grants                             []deskapi.Grant
+	passes                             []protocol.Pass
+	issuers                            *protocol.Issuers
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -296,8 +296,8 @@ func (d *decoder) readOptional(k kind) error {
 		d.lapsed = true
 	case kindFull:
 		d.full = true
-	case kindTrails:
-		d.trails = true
+	case kindPeersAdmit:
+		d.peersAdmit = true
 	case kindUndecided:
 		if len(d.fields) == 8 {
 			d.undecided = r.Uint64()
@@ -492,7 +492,7 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s := &d.state
 	s.Granting, s.Grants, d.granting, d.grants = d.granting, d.grants, false, nil
 	s.NeedlessUntil, s.Issuers, d.needlessUntil, d.issuers = d.needlessUntil, d.issuers, 0, nil
-	s.Trails, d.trails = d.trails, false
+	s.PeersAdmit, d.peersAdmit = d.peersAdmit, false
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}

@@ -67,7 +67,7 @@ func bundled(t testing.TB, genesis *protocol.Genesis, b *deskapi.Batch) *deskapi
 
 func deliveryOf(sizes ...int) *deskapi.Delivery {
 	d := &deskapi.Delivery{Undecided: 7, Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
-		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, NeedlessUntil: 5, Trails: true, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
+		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, NeedlessUntil: 5, PeersAdmit: true, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
 		Waiting: []deskapi.Stream{8, 9}, Granting: true, Grants: []deskapi.Grant{{Stream: 8, Rate: 100, Limit: protocol.CodeOverPass}},
 		Issuers: &protocol.Issuers{Free: protocol.LeastFree, List: []protocol.Issuer{{Key: protocol.PublicKey{1}, Total: protocol.LeastFree, URL: "u"}}},
 	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
