@@ -59,6 +59,8 @@ On real operators, `overload-collapses-goodput` held with 82% of the peak, and `
 4. A step that all machines can carry looks the same if the leader dies as it begins, since to replace one takes 0.65 s. Healthy steps at full size reach that lag and that backlog with no fault at all.
 5. So the design must cut every such step until blocks come again and prove the new rate. That takes 0.6 s or more, or 4% of a burst of 14 s. That is over the 1% allowed.
 
+[An earlier design](no-operator-to-spare.md) did hold a check of this kind, by letting the load grow only by half in one wait while f were out. That is the cut of step 5.
+
 Step 4 assumes that nothing else tells the two apart by then. The slow operator might, but it had not been run yet. If that machine could finish 12,000 a second, the present window would hold the check.
 
 ## What is left
