@@ -114,7 +114,7 @@ func BenchmarkImport(b *testing.B) {
 		for _, way := range []struct {
 			name string
 			keep func(*protocol.Proven) error
-		}{{"Import", r.Import}, {"ImportVerified", r.ImportVerified}} {
+		}{{"Import", func(p *protocol.Proven) error { return r.Import(p) }}, {"ImportVerified", r.ImportVerified}} {
 			b.Run(fmt.Sprintf("calls=%d/%s", calls, way.name), func(b *testing.B) {
 				for b.Loop() {
 					check(b, way.keep(page))

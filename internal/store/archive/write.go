@@ -54,23 +54,30 @@ func (p *Page) complete() error {
 	return nil
 }
 
-// Import verifies a run of entries with their bodies, from anywhere in the
+// Import verifies runs of entries with their bodies, from anywhere in the
 // feed and from any source, and stores the part that is neither held nor
-// pruned. It keeps p's entries. It hashes for about a microsecond an entry, and
+// pruned. It keeps their entries. It hashes for about a microsecond an entry, and
 // waits for the disk if it fills a hole. It also checks the signatures of bundles. Any error is the
 // source's fault, and leaves no trace, so another source may give the same positions.
-func (a *Archive) Import(p *protocol.Proven) error {
-	if err := a.verifyBodies(p); err != nil {
-		return err
+func (a *Archive) Import(pages ...*protocol.Proven) error {
+	var sound []Proved
+	for _, p := range pages {
+		if err := a.verifyBodies(p); err != nil {
+			return err
+		}
+		proved, err := a.Prove(p)
+		if err == nil {
+			err = proved.VerifySignatures() // last, since it costs the most
+		}
+		if err != nil {
+			return err
+		}
+		sound = append(sound, proved)
 	}
-	proved, err := a.Prove(p)
-	if err == nil {
-		err = proved.VerifySignatures() // last, since it costs the most
-	}
-	if err == nil {
+	for _, proved := range sound {
 		proved.Keep()
 	}
-	return err
+	return nil
 }
 
 // ImportVerified is Import for a page whose bodies and signatures the caller has verified, as a client's Follow does.

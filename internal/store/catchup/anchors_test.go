@@ -67,6 +67,26 @@ func TestBackfillTakesNoPageThatRetiredKeysForged(t *testing.T) {
 	}
 }
 
+func TestAPageThatFailsVouchesForNoForgedOne(t *testing.T) {
+	for _, bundleCalls := range []int{0, 6} {
+		t.Run(fmt.Sprint(bundleCalls), func(t *testing.T) {
+			w, spoiled := retiredNetwork(t, bundleCalls), false
+			w.nodes[1].tamper = func(_ int, m message) (message, time.Duration) {
+				switch answer := m.(type) { // a certificate with no votes raises no doubt
+				case *entries:
+					answer.pages[len(answer.pages)-1].Certificate.Votes, spoiled = nil, spoiled || len(answer.pages) > 1
+				case *bundlePages:
+					answer.pages[len(answer.pages)-1].Certificate.Votes, spoiled = nil, spoiled || len(answer.pages) > 1
+				}
+				return m, 0
+			}
+			if w.backfill(20 * time.Second); !spoiled {
+				t.Error("the forger sent no answer of several pages")
+			}
+		})
+	}
+}
+
 func TestATrueAnswerOutlastsFalseReceiptsOnItsWayToTheSeam(t *testing.T) {
 	w := retiredNetwork(t, 0)
 	w.nodes[1].tamper = func(_ int, m message) (message, time.Duration) {

@@ -68,10 +68,8 @@ func (b *backfill) check(asked span, answer message) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, p := range m.pages {
-		if err := b.archive.Import(p); err != nil {
-			return 0, err
-		}
+	if err := b.archive.Import(m.pages...); err != nil { // all or none, since later pages have vouched for earlier ones
+		return 0, err
 	}
 	return m.span().To, nil
 }
