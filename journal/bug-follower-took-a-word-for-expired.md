@@ -20,7 +20,7 @@
 
 **Cost.**
 
-- Each follower asks 2f+1 operators for one statement and one clock a second. It used to ask all of them for their periods twice a second. One whose `--via` names at most f operators takes one of an operator's eight searches a second for the others' statements.
+- Each follower asks 2f+1 operators for one statement and one clock a second. It used to ask all of them for their periods twice a second. One whose `--via` names at most f operators also has an operator [search for the others' statements](bug-followers-used-up-the-searches.md).
 - A follower's `/v1/expiries` begins at the crossover. So under edition 7, a follower of 0.7.0 that reads only from upgraded ones says `timeout` in place of `expired`.
 - A follower's `timeout` for a call that lingers from edition 7 comes when its search for a proof ends, and not at once.
 

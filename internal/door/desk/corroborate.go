@@ -19,8 +19,10 @@ const (
 	// Each search for the others' statements opens connections to them, so all streams share a few a second.
 	searchesPerSecond = 8
 	searchTime        = 3 * time.Second
-	// So many streams may wait for a search, each with up to protocol.MaxFrameItems IDs. Others ask again.
-	maxSearchers = 16
+	// So many searches' worth may wait, and each stream with up to protocol.MaxFrameItems IDs. Others ask again.
+	maxSearches = 16
+	// Up to so many streams share a search, while their IDs fit in one statement. Each follower wants one ID a second.
+	maxSharers = 64
 )
 
 // corroboration belongs to the tick of denials.
@@ -36,8 +38,13 @@ type search struct {
 	ids    []protocol.ID
 }
 
+// shareOf returns how much of a search so many IDs take. A whole one is protocol.MaxNeverIDs.
+func shareOf(ids int) int {
+	return min(max(ids, protocol.MaxNeverIDs/maxSharers), protocol.MaxNeverIDs)
+}
+
 func newCorroboration() *corroboration {
-	return &corroboration{seed: maphash.MakeSeed(), stated: make([]uint32, maxStated), limiter: rate.NewLimiter(searchesPerSecond, maxSearchers)}
+	return &corroboration{seed: maphash.MakeSeed(), stated: make([]uint32, maxStated), limiter: rate.NewLimiter(searchesPerSecond, maxSearches)}
 }
 
 // restates notes a statement, and reports whether the client has lately had the same.
@@ -69,21 +76,52 @@ func (c *Client) corroborate(ids []protocol.ID) {
 	}
 	k := d.corroboration
 	again := slices.DeleteFunc(slices.Clone(ids), func(id protocol.ID) bool { return !k.restates(c, id) })
-	if at := slices.IndexFunc(k.wanted, func(s search) bool { return s.client == c }); at >= 0 {
-		s := &k.wanted[at]
-		s.ids = append(s.ids, again[:min(len(again), protocol.MaxFrameItems-len(s.ids))]...)
-	} else if len(again) > 0 && len(k.wanted) < maxSearchers {
-		k.wanted = append(k.wanted, search{c, again})
+	if len(again) > 0 {
+		k.want(c, again)
 	}
 }
 
+// want has a client wait for a search, with as many more IDs as there is room for.
+func (k *corroboration) want(c *Client, ids []protocol.ID) {
+	room := maxSearches * protocol.MaxNeverIDs
+	for _, s := range k.wanted {
+		if s.client != c {
+			room -= shareOf(len(s.ids))
+		}
+	}
+	if at := slices.IndexFunc(k.wanted, func(s search) bool { return s.client == c }); at < 0 {
+		if shareOf(len(ids)) <= room {
+			k.wanted = append(k.wanted, search{c, ids})
+		}
+	} else if s := &k.wanted[at]; shareOf(len(s.ids)+len(ids)) <= room {
+		s.ids = append(s.ids, ids[:min(len(ids), protocol.MaxFrameItems-len(s.ids))]...)
+	}
+}
+
+// next takes the oldest that fit in one search.
+func (k *corroboration) next() (clients []*Client, ids []protocol.ID) {
+	room := protocol.MaxNeverIDs
+	for _, s := range k.wanted {
+		if room -= shareOf(len(s.ids)); room < 0 {
+			break
+		}
+		clients, ids = append(clients, s.client), append(ids, s.ids...)
+	}
+	k.wanted = slices.Delete(k.wanted, 0, len(clients))
+	return clients, ids
+}
+
 func (d *Desk) startSearches() {
-	for k := d.corroboration; k != nil && len(k.wanted) > 0 && k.limiter.Allow(); k.wanted = slices.Delete(k.wanted, 0, 1) {
-		s := k.wanted[0]
+	for k := d.corroboration; k != nil && len(k.wanted) > 0 && k.limiter.Allow(); {
+		clients, ids := k.next()
 		d.searching.Go(func() {
 			ctx, cancel := context.WithTimeout(d.life, searchTime)
 			defer cancel()
-			d.config.Corroborate(ctx, s.ids, func(part *protocol.NeverProof) { d.relay(s.client, part) })
+			d.config.Corroborate(ctx, ids, func(part *protocol.NeverProof) {
+				for _, c := range clients {
+					d.relay(c, part)
+				}
+			})
 		})
 	}
 }
