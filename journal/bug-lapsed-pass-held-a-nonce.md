@@ -1,15 +1,21 @@
-# A transaction that had its hash waited for as long as the gateway's pass had lapsed
+# A transaction that no pass covered held its nonce for as long as the pass had lapsed
 
 | | |
 |---|---|
 | Found by | What [the fix for a lapsed pass](bug-gateway-trusted-a-lapsed-pass.md) left open. |
-| How it showed | One that was too large for the free part stayed pending. Its nonce could not be replaced, so its account could send nothing through that gateway. |
-| Cause | The gateway gave up only for a missing nonce. |
-| Fix | The same 10 minutes now run while no pass covers it. Its status then says so, and its nonce is free. It is sent meanwhile, and ends only when no copy is on its way. |
-| Test | `TestATransactionThatHasItsHashOutlastsOnlyAShortLapseOfThePass` |
-| Cost | A pass that is renewed later than that no longer executes it, and the wallet must send it again. Every common wallet has thrown by then. |
+| How it showed | One that had its hash, and was too large for the free part, stayed pending. Its nonce could not be replaced, so its account could send nothing through that gateway. |
+| Cause | The gateway refused every replacement. |
+| Fix | It keeps the transaction until the pass returns. Meanwhile the wallet may replace it, at any price, by one that is covered. That takes its place in the queue on disk, so a crash leaves one of the two. |
+| Test | `TestWhatHasItsHashOutlastsAnyLapseOfThePass`, `TestWhatNoPassCoversIsReplacedOnceItsCopyIsLost` and `TestAReplacementThatIsRefusedLeavesTheOldOneToBeSent` |
+| Cost | The gateway goes on sending copies, since it may have a reserved rate. So one is mostly on its way, and a replacement waits for its outcome, while no other is sent. After 8 s it is refused. |
 
-Nothing can execute it sooner: its parts count only at consecutive positions, so the free part cannot carry them one by one.
+**The design that lost** (71a17651) gave the transaction up after 10 minutes with no pass. That took back a hash that the gateway had given, and the wallet could not be told. The account was still shut out for those minutes.
+
+After a restart, the last process's copy may still be on its way. Either of the two can then execute, as on Ethereum, and the old one's status is `unknown`.
+
+**On real processes,** four transactions of 60 kB got their hashes during an outage that outlasted the pass. Transfers replaced three in 0.3 to 4.5 s, one of them after the gateway was killed. The fourth executed once the pass was renewed.
+
+Nothing can execute it without a pass: its parts count only at consecutive positions, so the free part cannot carry them one by one.
 
 ## A wallet that throws for a payment that executes later
 

@@ -106,9 +106,11 @@ type submission struct {
 	err  error // set before done closes
 
 	// These are under the user's lock.
-	adopted   bool      // it is sent again if it is lost
-	queued    bool      // also after a restart
-	stuckFrom time.Time // since when it lacks a lower nonce or a pass, or zero
+	adopted bool      // it is sent again if it is lost
+	queued  bool      // also after a restart
+	gapFrom time.Time // since when a lower nonce is missing, or zero
+	// recalled, unless nil, tells a replacement that its copy is lost. No other is sent meanwhile.
+	recalled context.CancelFunc
 }
 
 // failure is why a transaction was not executed.
@@ -250,6 +252,9 @@ func (g *Gateway) sendInTurn(s *submission) error {
 	u, nonce := s.user, s.tx.Nonce()
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if old := u.sent[nonce]; old != nil && g.recall(old, s) {
+		return g.replace(old, s)
+	}
 	if err := g.resend(u, s.from); err != nil {
 		return err
 	}
@@ -290,6 +295,9 @@ func (g *Gateway) checkBesideSent(s *submission) error {
 	}
 	return g.chain.WithState(g.chain.CurrentHeader(), func(db *state.StateDB) error {
 		balance, queued := db.GetBalance(s.from).ToBig(), s.user.costFrom(db.GetNonce(s.from))
+		if replaced := s.user.sent[s.tx.Nonce()]; replaced != nil {
+			queued.Sub(queued, replaced.cost)
+		}
 		if over := new(big.Int).Add(queued, s.cost); over.Sub(over, balance).Sign() > 0 {
 			return fmt.Errorf("%w: balance %v, queued cost %v, tx cost %v, overshot %v", core.ErrInsufficientFunds, balance, queued, s.cost, over)
 		}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,16 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"tidewater/client"
 	"tidewater/internal/wait"
 )
 
 // A wallet that has been given a hash only polls for the receipt, and can be told of no failure. So the gateway sends
-// such a transaction again whenever its copy is lost, as Ethereum's pools do. It gives up only
-// after longestGap in which a lower nonce is missing, or no pass covers it. That frees its nonce.
+// such a transaction again whenever its copy is lost, as Ethereum's pools do. It gives up only if a lower nonce stays missing.
 const resendEvery, longestGap = time.Second, 10 * time.Minute
-
-var errUncovered = errors.New("is too large for the free part, and the gateway has no valid pass that covers it")
 
 // Queue is what a gateway needs of a rollup.Queue. All that is in it holds room, so it has at most roomBytes/copiesKept.
 type Queue interface {
@@ -64,7 +59,7 @@ func (g *Gateway) putWithLower(s *submission) error {
 			continue
 		}
 		if !g.covered(lower) {
-			return fmt.Errorf("nonce %d %w", nonce, errUncovered)
+			return fmt.Errorf("nonce %d is too large for the free part, and the gateway has no valid pass that covers it", nonce)
 		}
 		unqueued = append(unqueued, lower)
 	}
@@ -119,6 +114,9 @@ func (g *Gateway) lose(s *submission, why *failure) {
 		g.endLocked(s, why)
 		return
 	}
+	if s.recalled != nil {
+		s.recalled()
+	}
 	if u.lost[s.tx.Nonce()] = why; !u.resending {
 		u.resending = true
 		go g.keepResending(u, s.from)
@@ -151,31 +149,20 @@ func (g *Gateway) resend(u *user, from common.Address) error {
 	}
 	for _, nonce := range slices.Sorted(maps.Keys(u.lost)) {
 		switch s := u.sent[nonce]; {
-		case err != nil:
+		case err != nil || s.recalled != nil:
 		case nonce < unused:
 			err = g.endUsed(s)
-		case !s.outwaits(nonce >= gap || !g.covered(s)):
-			if nonce < gap { // even with no pass, since the gateway may have a reserved rate
-				err = g.send(s)
-			}
-		case nonce < gap:
-			gap = nonce
-			g.endLocked(s, unordered(fmt.Errorf("%w: it %w", client.ErrNotSent, errUncovered)))
+		case nonce < gap: // even with no pass, since the gateway may have a reserved rate
+			s.gapFrom = time.Time{}
+			err = g.send(s)
 		default:
-			g.endLocked(s, u.lost[nonce])
+			s.gapFrom = cmp.Or(s.gapFrom, time.Now())
+			if time.Since(s.gapFrom) > longestGap {
+				g.endLocked(s, u.lost[nonce])
+			}
 		}
 	}
 	return err
-}
-
-// outwaits is told whether s is stuck, and reports whether it has been for longestGap. The caller holds the user's lock.
-func (s *submission) outwaits(stuck bool) bool {
-	if !stuck {
-		s.stuckFrom = time.Time{}
-		return false
-	}
-	s.stuckFrom = cmp.Or(s.stuckFrom, time.Now())
-	return time.Since(s.stuckFrom) > longestGap
 }
 
 // endUsed ends a submission whose nonce is in a block. The caller holds the user's lock.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,32 +113,6 @@ func TestWhatWasNotCheckedIsSentAgainInMoreCopies(t *testing.T) {
 		}
 		if time.Sleep(2 * resendEvery); errors.Join(<-answers[0], <-answers[1]) != nil || len(r.sent) > 0 {
 			t.Fatal("what was executed failed, or was sent again")
-		}
-	})
-}
-
-func TestATransactionThatHasItsHashOutlastsOnlyAShortLapseOfThePass(t *testing.T) {
-	withFakeTime(t, func(t *testing.T, r *rig) {
-		var lapsed atomic.Bool
-		r.covers = func(_, _ int) bool { return !lapsed.Load() }
-		s := r.hashGiven(0)
-		for _, lapse := range []time.Duration{longestGap - time.Minute, longestGap - time.Minute, longestGap + time.Minute} {
-			lapsed.Store(true)
-			for began := time.Now(); time.Since(began) < lapse && r.Pending() > 0; {
-				s.done([]client.Outcome{{Err: client.ErrNever}})
-				if time.Sleep(2 * resendEvery); len(r.sent) > 0 {
-					s = <-r.sent
-				}
-			}
-			if lapsed.Store(false); lapse < longestGap {
-				s.done([]client.Outcome{{Err: client.ErrNever}})
-				s = <-r.sent
-				r.wantStatus(s.tx, "pending")
-			}
-		}
-		r.wantStatus(s.tx, "no valid pass")
-		if r.hashGiven(0); r.Pending() != 1 {
-			t.Errorf("once it is sent again, %d are pending", r.Pending())
 		}
 	})
 }
