@@ -54,6 +54,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [With long lifetimes a joiner never came back, since each join fetched the whole window again](bug-a-second-join-fetched-the-window-again.md)
 - [A voter jumped over the last copy of blocks with receipts, because its peers had holes there](bug-a-voter-gave-up-the-last-copy.md)
 - [Joiners fetched old data while the quorum waited for their votes](bug-joiners-fetched-old-data-in-a-halt.md)
+- [Liars could halt the network for good by keeping a needed operator behind](bug-a-needed-laggard-could-not-catch-up.md)
 
 ## Clients and their outcomes
 
@@ -131,6 +132,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A call that was sent again could lose its `ReachedTooFew` mark](bug-a-repeat-hid-a-mark.md)
 - [A late repeat lifted the mark of a call that refusals had ended](bug-a-late-repeat-lent-its-reach.md)
 - [The Go client tripled a slow operator's load as it caught up](bug-a-replay-tripled-a-slow-nodes-load.md)
+- [After a short cut on a busy network, receipts trickled in for half a minute](bug-old-receipts-trickled-in.md)
 
 ## Overload and admission
 
@@ -241,6 +243,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A follower took its upstreams' word that a call had expired](bug-follower-took-a-word-for-expired.md)
 - [A faulty upstream delayed a follower's reports by a minute at each of its turns](bug-slow-upstream-held-reports.md)
 - [A follower that was frozen with its stopwatch ignored the time that it then heard (partly open)](bug-woken-follower-ignored-the-time.md)
+- [Followers of one operator used up its searches for proofs of never](bug-followers-used-up-the-searches.md)
 
 ## Disks, history and buckets
 
@@ -343,6 +346,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Every epoch pinned the tables of all its keys](bug-epochs-pinned-their-keys-tables.md)
 - [A node took pages that retired keys forged, from a peer or its bucket](bug-nodes-took-pages-of-retired-keys.md)
 - [One staying operator's false word let the only copy of old history leave](bug-one-stayers-word-let-history-leave.md)
+- [A page that failed its check vouched for forged ones before it](bug-failed-page-vouched-for-forged-ones.md)
 
 ## Audits and reports
 
@@ -409,6 +413,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A hung connection kept a cancel waiting while a large bundle was open](bug-large-bundle-kept-a-cancel-waiting.md)
 - [A later key's old nonce was refused once another old one had passed it](bug-later-keys-forgot-their-nonces.md)
 - [A flood that had left could come back and evict an older order](bug-spare-orders-stayed-spare.md)
+- [Idle callers keep a venue's new readers waiting, with no refusal](bug-idle-callers-fill-a-venues-listener.md)
+- [Lowering a venue's KeepBytes deleted events that it had to keep](bug-lower-keep-deleted-new-events.md)
 
 ## The rollup
 
@@ -440,6 +446,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A transaction that had its hash waited for as long as the gateway's pass had lapsed](bug-lapsed-pass-held-a-nonce.md)
 - [An executor waited for reports to learn what its certificates say](bug-replay-waited-for-reports.md)
 - [Sudden junk got a first transaction skipped (partly open)](bug-sudden-junk-skipped-a-first-transaction.md)
+- [Small requests with long answers took the rollup's gateway to 15 GB](bug-gateway-answers-took-no-room.md)
 
 ## Running a node
 
@@ -467,6 +474,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A start froze for a minute](bug-start-froze-for-a-minute.md)
 - [A lost issuers file opened a network, and a shared group could read a key](bug-issuers-file-and-shared-group.md)
 - [An operator with less memory than its peers passed it, because of the unexpired IDs](bug-unexpired-ids-overran-memory.md)
+- [A crowd at the admin port stopped an operator](bug-admin-callers-stopped-a-node.md)
+- [Readers of sections used up an operator's open files](bug-sections-used-up-open-files.md)
 
 ## Tests and the lab
 

@@ -24,3 +24,17 @@ Each row is one run, on one set of machines. All but one were checked, and kept 
 - **The equivocators cost no more than five deaths.** All five were caught within a second. One needed machine then had 2.3 of its 8 cores, and the network waited for its lane. Even at 150,000 the p99 was 2 s.
 - **With the censors,** one silence of 1.6 s held back 635,000 calls, which is all that the burst sent in that time. The silence was not traced.
 - **Machines differ more than commits do.** The product code that ordered 96% of `retail-five-dead` here is the one that ordered 49% on the set before. So no single run on a new set can judge a change.
+
+## Late doors and a deep window (d120102a)
+
+The question was whether [a door that is late alone](late-alone.md) and [a deep window](a-deep-window.md) help where five are dead. The builds took turns on one set of machines, and all eight runs kept every promise. The second figure is the most that a host took.
+
+| Ordered, of the step | 2dc86d12 | d120102a |
+|---|---|---|
+| `retail-five-dead` | 89%; 18% | 97%; 16% |
+| The same again | 72%; 29% | 56%; 46% |
+| `panic-five-dead` | 63%; 14% | 71%; 16% |
+| `five-dead` | | All, at a p99 of 1,262 ms; 43% |
+| `retail` | | 95.5%; 34% |
+
+So the new code gained 8 points in both pairs whose hosts were alike. The third pair says nothing of the code. In `retail`, a slow leader was replaced as the step began.
