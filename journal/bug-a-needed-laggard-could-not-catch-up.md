@@ -23,10 +23,11 @@ By reading, release 0.7.0 has the code behind the first three. Its one run of th
 - A voter refuses a view's first block if it follows more blocks of earlier views than an honest leader inherits. Liars could otherwise add 1,024 blocks to a halt each time that one led.
 - A start counts the checkpoints since the last certified one, and keeps the blocks from there.
 - Agreement takes the certificate of every checkpoint that is being fetched, and so passes it on to peers that are stalled.
+- By reading: a liar that had failed fewer rounds than the honest peers could hold a joiner on a checkpoint whose window was pruned. One that f or fewer offer is now left if its window stalls, and the next round is chosen afresh.
 
 **Tests.** These fail without the fix: `TestALaggardFetchesBlocksOutOfReachOnceNothingBecomesFinal`, `TestAViewBeginsWithNoMoreBlocksThanALeaderInherits`,
-`TestALaggardIsNeededAfterRestartsAmongCheckpointsWithoutCertificates` and `TestALaggardThatIsNeededPassesOnTheCertificateOfALiarsCheckpoint`.
-On real operators, each case then resumed within 4 s, in one to three runs. Case 1 was not played with the first fix alone.
+`TestALaggardIsNeededAfterRestartsAmongCheckpointsWithoutCertificates`, `TestALaggardThatIsNeededPassesOnTheCertificateOfALiarsCheckpoint` and `TestAJoinLeavesACheckpointThatFewOfferIfItsWindowDoesNotCome`.
+On real operators, each case then resumed within 4.3 s, in one to four runs. Case 1 was not played with the first fix alone.
 
 **Cost.** A laggard in a halt fetches blocks that a checkpoint may make needless. After a restart, up to eight checkpoints' blocks stay in memory, as they do without one.
 

@@ -189,7 +189,10 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 		return []job{j.window}
 	}
 	if j.checkpoint != nil {
-		j.review(now, s, best, trusted)
+		if j.review(now, s, best, trusted); j.checkpoint == nil { // that may have counted against the best offer's makers
+			best, support = j.best(now, s)
+			trusted = support > j.config.Genesis.F()
+		}
 	}
 	if j.checkpoint == nil && best != nil && (trusted || now-j.started >= awaitSupport) {
 		j.checkpoint, j.started = newCheckpoint(best, len(j.peers), now), now
@@ -294,6 +297,8 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 		idle := now - j.window.progress
 		if newer && idle >= patience || idle >= stallAfter && best != nil && best.height() > c.height() {
 			j.endRound()
+		} else if idle >= stallAfter && c.makers() <= j.config.Genesis.F() {
+			j.failRound()
 		}
 	case newer && j.rounds+1 < maxRounds:
 		j.rounds++
@@ -315,13 +320,18 @@ func (j *join) reviewChunks(now time.Duration, best *offer, trusted bool) {
 	doubtful := c.makers() <= j.config.Genesis.F()
 	rival := best != nil && best.claim != c.claim
 	if now-c.progress >= stallAfter || doubtful && (rival && trusted || now-j.started >= patience<<min(failures, 6)) {
-		for peer, made := range c.peers {
-			if made {
-				j.peers[peer].failures++
-			}
-		}
-		j.endRound()
+		j.failRound()
 	}
+}
+
+// failRound ends the round, and counts that against the peers that made its offer.
+func (j *join) failRound() {
+	for peer, made := range j.checkpoint.peers {
+		if made {
+			j.peers[peer].failures++
+		}
+	}
+	j.endRound()
 }
 
 func (j *join) endRound() { j.checkpoint, j.decoded, j.finished = nil, nil, false }

@@ -172,3 +172,38 @@ func TestAHoleIsDeniedOnlyBelowTheCheckpointThatTheNodeGoesOnFrom(t *testing.T) 
 		}
 	}
 }
+
+// A liar that had failed fewer rounds than the honest peers could hold a joiner on a checkpoint whose window all had pruned.
+func TestAJoinLeavesACheckpointThatFewOfferIfItsWindowDoesNotCome(t *testing.T) {
+	const liar, honest = 1, 2
+	s := small
+	s.n, s.windowSteps = 5, 20
+	w := newNetwork(t, s, 1, archive.Options{})
+	w.pass(15 * time.Second)
+	kept := slices.Clone(w.nodes[liar].server.kept)
+	old, newest := kept[len(kept)-maxOffers], kept[len(kept)-1]
+	pruned, err := old.window()
+	check(t, err)
+	for peer, n := range w.nodes {
+		n.tamper = func(_ int, m message) (message, time.Duration) {
+			switch m := m.(type) {
+			case *offers:
+				return &offers{map[int][]*offer{liar: {old.offer()}, honest: {newest.offer()}}[peer]}, 0
+			case *entries:
+				if m.span().From <= pruned.From {
+					return &refusal{m.id, protocol.CodePruned, span{To: pruned.From + 1}}, 0
+				}
+			}
+			return m, 0
+		}
+	}
+	joiner := w.nodes[0]
+	joiner.Join(w.now, 1)
+	joiner.join.peers[honest].failures = 1
+	w.run(2*stallAfter, func() bool {
+		for _, n := range w.nodes[1:] {
+			n.server.kept = slices.Clone(kept) // as in a halt
+		}
+		return joiner.Target(w.now).Whole
+	})
+}
