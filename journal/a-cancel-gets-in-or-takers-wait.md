@@ -11,7 +11,7 @@ An account with a place left may have something to cancel. **Its urgent bundle i
 | A maker cancels more at once than its allowance | The door refused them unchecked, and knew only of orders that the same stream had forwarded. | It checks them, and the desk decides by the feed. The desk reports those that had nothing to cancel, and the door stops once that waste passes the stream's allowance. | `TestAMakerCancelsAllItsOrdersFarBeyondItsAllowance` |
 | A maker only replaces, or its cancel is long | Its places ran out, or did not apply. | Such bundles are **owed** room, and share a quarter of the budget. Past that, takers wait. Several calls never take the last place. | `TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom`, `TestTakersWaitOnceReplacementsPassTheirPartOfTheBudget` |
 | The same through a flooded follower | It refused them, and can hold no taker. | It forwards all that is owed. A copy of a paid cancel passes too. | `TestAnUrgentFloodThroughAFollowerCostsItsMakersNoCancel` |
-| An account with no pass | Its cancel shared a class with fresh keys. | A cancel with places goes before all classes. If the free part cannot hold even that, takers wait. | `TestAFloodOfFreshKeysShutsOutNoCancelThatLacksAPass`, `TestTakersWaitForCancelsThatTheFreePartCannotHold` |
+| An account with no pass | Its cancel shared a class with fresh keys. | A cancel with places goes before all classes. At first takers waited if the free part could not hold it, but [any stranger could then hold them](bug-a-stranger-held-takers-with-one-bundle.md). | `TestAFloodOfFreshKeysShutsOutNoCancelThatLacksAPass` |
 
 `TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom` used to demand that the second replacement be refused. It now demands the opposite.
 
@@ -19,7 +19,7 @@ On five real operators, beside an urgent flood of fresh keys from its own addres
 
 ## Cost
 
-- A flood from accounts with ordered calls can hold takers: in an overload, by replacements past a quarter of the budget; with passes, by spending hoarded places faster than the free part. Either is just what makers in a panic would send, so no rule tells them apart, and the cancel wins.
+- A flood from accounts with ordered calls can hold takers in an overload, by replacements past a quarter of the budget. That is just what makers in a panic would send, so no rule tells them apart, and the cancel wins.
 - Through a follower, such a flood of replacements is all forwarded, and uses the allowance of its other clients.
 - A door checks up to twice the allowance of an urgent flood.
 - The free part's classes run 200 ms further ahead each, where it was 250 ms, so that its bound of 2 s stands.
@@ -35,5 +35,5 @@ On five real operators, beside an urgent flood of fresh keys from its own addres
 ## What is left
 
 - A node that starts knows only the last 262,144 positions, and the table holds about a million accounts. An account that it does not know is a stranger.
-- With no pass, a replacement beyond its account's places can be refused while takers go on. To hold them for it would let any account do so at the rate of the free part. Its cancel alone has room.
+- With no pass, a cancel or replacement that the free part cannot hold is refused while takers go on. To hold them for it would let any account do so at the rate of the free part.
 - A forwarded cancel that one operator refuses goes to the next, and only those that have refused it hold takers.

@@ -288,17 +288,34 @@ func TestAFloodOfOrdersAndCancelsWithNoPassHoldsTakersOnlyAsItBegins(t *testing.
 	}
 }
 
-func TestTakersWaitForCancelsThatTheFreePartCannotHold(t *testing.T) {
-	s, _ := newGuarded(t)
-	s.rest(s.sign(1000, 1000, nil))
-	for i := range 1000 {
-		if admitted := s.admits(s.dial(1), s.urgent(1000, 1, nil)); admitted == s.holdsTakers() {
-			t.Fatalf("cancel %d is admitted, and takers wait: %v", i, admitted)
-		} else if !admitted {
-			return
+// A refusal spends no place, so a stranger could repeat it for ever.
+func TestAStrangerHoldsNoTakerWithCancelsThatTheFreePartCannotHold(t *testing.T) {
+	for _, calls := range []int{1, 50, 1000} {
+		s, _ := newGuarded(t)
+		s.rest(s.sign(1000, 1000, nil))
+		admitted := 0
+		for range 1000 / calls {
+			if s.admits(s.dial(1), s.urgent(1000, calls, nil)) {
+				admitted += calls
+			}
+		}
+		if admitted > 200 || s.holdsTakers() {
+			t.Errorf("in bundles of %d, %d calls are admitted at once, at 100 a second, and takers wait: %v", calls, admitted, s.holdsTakers())
 		}
 	}
-	t.Error("ten seconds of the free part are admitted at once")
+}
+
+func TestHoardedPlacesShutNoLightSenderOutOfTheFreePart(t *testing.T) {
+	s, _ := newGuarded(t)
+	s.rest(s.sign(1000, 1000, nil))
+	hoarder, light := s.dial(1), s.dial(2)
+	for step := range 200 {
+		s.admits(hoarder, s.urgent(1000, 8, nil))
+		if step >= 60 && step%10 == 0 && !s.admits(light, s.sign(0, 1, nil)) {
+			t.Fatalf("a light sender is refused after %v", time.Duration(step)*admit.Interval)
+		}
+		s.pass(admit.Interval)
+	}
 }
 
 func TestTheDeskLearnsThatAConnectionHasEndedThoughItSentNothing(t *testing.T) {

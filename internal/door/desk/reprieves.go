@@ -13,7 +13,7 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// An urgent bundle whose account may have something to cancel is admitted, or else takers wait for it.
+// An urgent bundle whose account may have something to cancel is not refused for load, or else takers wait for it.
 // See journal/a-cancel-gets-in-or-takers-wait.md.
 
 // owedPart is how much of the budget may go to the urgent bundles that their accounts' places do not pay for.
@@ -70,16 +70,13 @@ func isUrgent(item *deskapi.Item) bool {
 	return item.Body.Bundle() != nil && advice.Urgent(item.Expiry())
 }
 
-// honour admits a bundle that has a claim, or returns why not. No taker waits for one that is over its own pass, or
-// whose new orders need a pass that it lacks.
+// honour admits a bundle that has a claim, or returns why not. No taker waits for one that passes refuse. The
+// free part is so small that any stranger could earn the places to fill it.
 func (j *judge) honour(item *deskapi.Item, from *admit.Frame, claim reprieve.Claim) protocol.Code {
 	d, paid := j.desk, claim == reprieve.Paid
 	offer := pass.Offer{Body: item.Body, Ref: item.Ref, From: &from.From.Source, Forwarded: from.Forwarded, Repeat: true, Paid: paid}
 	switch code := d.passes.Take(offer).Code; {
 	case code != 0:
-		if paid && code != protocol.CodeOverPass {
-			d.opening.noteFull(j.now)
-		}
 		return code
 	case paid:
 		d.reprieves.Spend(0, item.Body.Bundle(), &item.ID)

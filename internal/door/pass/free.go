@@ -33,6 +33,8 @@ const (
 	urgentCalls = 16
 	// The lots give out only so much, which leaves room for chance.
 	drawnPart = 0.85
+	// Paid cancels may take so much of that. Places can be hoarded, so the classes keep the rest.
+	paidPart = drawnPart / 2
 	// Each class may run further ahead than the one before, so a flood's first moments leave room for cancels.
 	freeBurst, classBurst = time.Second, time.Second / 5
 	addressSlots          = 1 << 12
@@ -137,7 +139,7 @@ func (f *free) take(now time.Duration, o Offer, c class, v *Verdict) (won bool) 
 // takePaid is take for an Offer that is Paid. It draws no lot and may run furthest ahead, so only its like can keep it out.
 func (f *free) takePaid(now time.Duration, body protocol.Unit) bool {
 	cost := f.costOf(body)
-	if !f.meter.affords(now, cost, freeBurst+time.Duration(classes)*classBurst) {
+	if f.paid.add(now, 0)+cost.Seconds() > paidPart || !f.meter.affords(now, cost, freeBurst+time.Duration(classes)*classBurst) {
 		return false
 	}
 	f.meter.taken += cost
@@ -156,7 +158,7 @@ func (f *free) classShare(now time.Duration) float64 {
 		offered[c] = f.offered[c].add(now, 0)
 	}
 	slices.Sort(offered[:])
-	left := max(drawnPart-f.paid.add(now, 0), drawnPart/float64(classes)) / (1 + f.spurned.add(now/spurnedFades, 0))
+	left := (drawnPart - f.paid.add(now, 0)) / (1 + f.spurned.add(now/spurnedFades, 0))
 	for i, wanted := range offered[:classes-1] {
 		if each := left / float64(len(offered)-i); wanted > each {
 			return each
