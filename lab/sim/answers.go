@@ -26,20 +26,24 @@ func (j *judge) unanswered(m *machine) string {
 // watchedAuthor shows the judge what an honest lane signs.
 type watchedAuthor struct {
 	replica.Faithful
-	inTime map[report]bool // not the judge, which a census of the replica would count
+	signs func(*lane.Segment) // a function, so that a census of the replica does not count the judge
 }
 
 // Seal implements replica.Author.
 func (a watchedAuthor) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
 	s := a.Faithful.Seal(w, now, acks)
+	a.signs(s)
+	return s
+}
+
+func (j *judge) noteSigned(s *lane.Segment) {
 	for _, e := range s.Entries.All() {
 		for i, tx := range e.Run.Txs {
 			if e.Stamp+protocol.Stamp(i) <= tx.ID.UnitExpiry() {
-				a.inTime[report{s.Lane, tx.ID}] = true
+				j.signedInTime[report{s.Lane, tx.ID}] = true
 			}
 		}
 	}
-	return s
 }
 
 // checkListedInTime demands that a running operator stamped by its expiry all that it admitted. Promise 4 counts no later report.

@@ -124,7 +124,7 @@ func (p *process) open() (err error) {
 	config.Shrink, config.BusyCalls, config.UnprovenCalls = uint64(p.Scale.Shrink), p.Scale.BusyCalls, p.Scale.UnprovenCalls
 	config.RetainTxs, config.UnsyncedBytes, config.LingerBytes = p.Scale.RetainTxs, p.Scale.UnsyncedBytes, p.Scale.LingerBytes
 	config.NamesBytes = p.Scale.NamesBytes
-	config.Author = watchedAuthor{inTime: p.judge.signedInTime}
+	config.Author = watchedAuthor{signs: p.judge.noteSigned}
 	if p.liar != nil {
 		config.Author = p.liar
 	}
