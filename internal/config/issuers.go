@@ -27,26 +27,29 @@ const (
 type IssuersFile struct {
 	path  string
 	named bool // by a setting, so it must exist
-	// note has the text of the last list, which so stands through a restart.
+	// note has a line with lastFile, and then the text of the last list, which so stands through a restart.
 	note        note
 	last, noted []byte
-	lastFile    fs.FileInfo // of which last is the text, or nil after a start
+	lastFile    string // the inode and birth of the file that had last
 }
 
 // Read returns the list. If the file has gone or is wrong, it returns an error and also the last list, if there was one.
 func (f *IssuersFile) Read() (*protocol.Issuers, error) {
 	issuers, err := f.read()
-	if f.note.path != "" && !bytes.Equal(f.last, f.noted) {
-		if noteErr := f.note.write(f.last); noteErr != nil {
+	if text := fmt.Appendf(nil, "%s\n%s", f.lastFile, f.last); f.note.path != "" && f.last != nil && !bytes.Equal(text, f.noted) {
+		if noteErr := f.note.write(text); noteErr != nil {
 			return issuers, errors.Join(err, noteErr)
 		}
-		f.noted = f.last
+		f.noted = text
 	}
 	return issuers, err
 }
 
 func (f *IssuersFile) read() (*protocol.Issuers, error) {
 	last, _ := parseIssuers(f.last)
+	// This comes first, so that a rename meanwhile cannot give the new file the old text. A file with no origin counts as another.
+	origin, originErr := originOf(f.path)
+	file := fmt.Sprint(origin.inode, origin.born.UnixNano())
 	text, err := ReadText(f.path)
 	if errors.Is(err, fs.ErrNotExist) && !f.named && (last == nil || len(last.List) == 0) {
 		return new(protocol.Issuers), nil
@@ -63,10 +66,10 @@ func (f *IssuersFile) read() (*protocol.Issuers, error) {
 		return last, fmt.Errorf("issuers: %w", err)
 	case last != nil && time.Since(info.ModTime()).Abs() < settleTime:
 		return last, nil
-	case last != nil && !issuers.Equal(last) && (f.lastFile == nil || os.SameFile(f.lastFile, info)) && seemsCut(text, f.last):
-		return last, fmt.Errorf("issuers: %s has lost its end, and may be half written; if you meant that, add a last line that says: %s", f.path, endMark)
+	case last != nil && !issuers.Equal(last) && originErr == nil && file == f.lastFile && seemsCut(text, f.last):
+		return last, fmt.Errorf("issuers: %s has lost its end, and may be half written, so no issuer is removed; if you meant that, add a last line that says: %s", f.path, endMark)
 	}
-	f.last, f.lastFile = text, info
+	f.last, f.lastFile = text, file
 	return issuers, nil
 }
 
@@ -89,7 +92,8 @@ func seemsCut(text, earlier []byte) bool {
 func (f *IssuersFile) recall(n note) error {
 	text, _, err := n.read()
 	if f.note = n; text != nil {
-		f.last, f.noted = text, text
+		file, last, _ := bytes.Cut(text, []byte("\n"))
+		f.lastFile, f.last, f.noted = string(file), last, text
 	}
 	return err
 }

@@ -31,8 +31,9 @@ func TestTheLastIssuersStandThroughARestartAndAHalfWrittenFile(t *testing.T) {
 	}
 	writeSettled(t, "issuers.toml", sampleIssuer+second)
 	wantAfterAStart(2, false)
-	must(t, os.Remove("issuers.toml"))
+	must(t, os.Rename("issuers.toml", "away"))
 	wantAfterAStart(2, true)
+	must(t, os.Rename("away", "issuers.toml"))
 
 	synctest.Test(t, func(t *testing.T) { // in which no time passes
 		must(t, os.WriteFile("issuers.toml", []byte(sampleIssuer), 0o600))
@@ -148,4 +149,56 @@ func TestHalfWrittenIssuersOpenNothingAndAHalfWrittenPassIsRefused(t *testing.T)
 		_, err := ReadPass(path, protocol.Hash{1})
 		wantError(t, err, path)
 	})
+}
+
+func TestAnIssuerThatARenamedFileLeavesOutIsRemoved(t *testing.T) {
+	later := testKey(2).Public()
+	whole := sampleIssuer + strings.ReplaceAll(sampleIssuer, testKey(1).Public().String(), later.String())
+	rename := func(t *testing.T, text string) {
+		writeSettled(t, "new", text)
+		must(t, os.Rename("new", "issuers.toml"))
+	}
+	start := func(t *testing.T) *IssuersFile {
+		file := &IssuersFile{path: "issuers.toml"}
+		must(t, file.recall(note{"note", "note"}))
+		return file
+	}
+	want := func(t *testing.T, file *IssuersFile, named, warns bool) {
+		t.Helper()
+		if got, err := file.Read(); got.Names(later) != named || (err != nil) != warns {
+			t.Fatalf("it gives %v: %v", got, err)
+		}
+	}
+	for name, change := range map[string]func(*testing.T, *IssuersFile){
+		"while it is stopped": func(t *testing.T, _ *IssuersFile) {
+			rename(t, sampleIssuer)
+			want(t, start(t), false, false)
+		},
+		"after a start with a cut file": func(t *testing.T, file *IssuersFile) {
+			rename(t, whole) // The note must follow, though the text is the same.
+			want(t, file, true, false)
+			writeSettled(t, "issuers.toml", sampleIssuer)
+			file = start(t)
+			want(t, file, true, true)
+			rename(t, sampleIssuer)
+			want(t, file, false, false)
+		},
+		"twice, so that the inode may be the same": func(t *testing.T, file *IssuersFile) {
+			if first, err := originOf("issuers.toml"); err != nil || first.born.Unix() == 0 {
+				t.Skip("the file system keeps no time of birth")
+			}
+			rename(t, whole)
+			rename(t, sampleIssuer)
+			want(t, file, false, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			rename(t, whole)
+			file := start(t)
+			want(t, file, true, false)
+			time.Sleep(50 * time.Millisecond) // Times of birth are coarse.
+			change(t, file)
+		})
+	}
 }
