@@ -36,4 +36,4 @@ On five real operators, beside an urgent flood of fresh keys from its own addres
 
 - A node that starts knows only the last 262,144 positions, and the table holds about a million accounts. An account that it does not know is a stranger.
 - With no pass, a cancel or replacement that the free part cannot hold is refused while takers go on. To hold them for it would let any account do so at the rate of the free part.
-- A forwarded cancel that one operator refuses goes to the next, and only those that have refused it hold takers.
+- A forwarded replacement that one operator refuses goes to the next. Only those that have refused it hold takers, and [only in an overload](bug-forwarded-replacements-held-takers.md).

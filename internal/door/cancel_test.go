@@ -225,6 +225,21 @@ func TestTakersWaitOnceReplacementsPassTheirPartOfTheBudget(t *testing.T) {
 	}
 }
 
+// A flood at just this operator can fill its lane's room for forwarded calls, while the network is at ease.
+func TestALaneThatRefusesAReplacementHoldsTakersOnlyInAnOverload(t *testing.T) {
+	for level, holds := range map[admit.Level]bool{calm: false, flooded: true} {
+		s := newShedder(t, level)
+		s.rest(s.sign(1000, 1, nil))
+		s.dial(1).send(s.urgent(1000, 2, nil))
+		if s.take(); len(s.drafted) != 1 || s.holdsTakers() {
+			t.Fatalf("%d frames reach the lane, and takers wait: %v", len(s.drafted), s.holdsTakers())
+		}
+		if s.drafted[0].Reprieve() || s.holdsTakers() != holds {
+			t.Errorf("at %+v it is reprieved, or takers wait: %v", level, s.holdsTakers())
+		}
+	}
+}
+
 // Its orders came by another connection, so only the desk knows of them.
 func TestAMakerCancelsAllItsOrdersFarBeyondItsAllowance(t *testing.T) {
 	s := newShedder(t, calm)

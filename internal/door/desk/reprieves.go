@@ -13,7 +13,7 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// An urgent bundle whose account may have something to cancel is not refused for load, or else takers wait for it.
+// An urgent bundle whose account may have something to cancel is admitted in an overload, or else takers wait for it.
 // See journal/a-cancel-gets-in-or-takers-wait.md.
 
 // owedPart is how much of the budget may go to the urgent bundles that their accounts' places do not pay for.
@@ -81,10 +81,18 @@ func (j *judge) honour(item *deskapi.Item, from *admit.Frame, claim reprieve.Cla
 	case paid:
 		d.reprieves.Spend(0, item.Body.Bundle(), &item.ID)
 	case !d.forwards() && !d.owed.take(j.now, d.admission.Status(), item.Body.Bundle()):
-		d.opening.noteFull(j.now)
+		d.noteUnpaid(j.now)
 		return protocol.CodeBusy
 	}
 	return 0
+}
+
+// noteUnpaid takes each refusal of what is owed. Takers wait for it only in an overload. An operator's own bounds, on calls
+// that the others were not sent, are cheap to fill, and a maker can send to all instead.
+func (d *Desk) noteUnpaid(now time.Duration) {
+	if d.admission.Status().Sheds() {
+		d.opening.noteFull(now)
+	}
 }
 
 // reprieveOf returns Frame.Reprieve for the frame that begins with an item.
@@ -102,7 +110,7 @@ func (j *judge) reprieveOf(i int) func() bool {
 			d.reprieves.Spend(0, bundle, &id)
 			return true
 		case reprieve.Owed:
-			d.opening.noteFull(d.config.Now())
+			d.noteUnpaid(d.config.Now())
 			return d.forwards()
 		default:
 			return false
