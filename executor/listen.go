@@ -1,12 +1,15 @@
 package executor
 
 import (
+	"bufio"
 	"context"
 	"net"
+	"net/http"
 	"syscall"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/net/lobby"
 )
 
 const (
@@ -27,6 +30,7 @@ func readerLimits() (streams, connections int) {
 }
 
 // Listen returns a listener for serving an Executor. It takes 12,000 connections at a time, or fewer if the process would run out of files.
+// Past that, the oldest that is no stream makes room.
 // With another listener, each reader that stops reading can hold megabytes of the kernel's memory.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
@@ -40,5 +44,21 @@ func Listen(address string) (net.Listener, error) {
 		return nil, err
 	}
 	_, connections := readerLimits()
-	return netutil.LimitListener(listener, connections), nil
+	return lobby.Limit(listener, connections), nil
+}
+
+// keeper has a connection hold its place at such a listener once it becomes a stream.
+type keeper struct{ http.ResponseWriter }
+
+// WriteHeaderNow is passed on for Gin, which otherwise never sends the upgrade's answer.
+func (k keeper) WriteHeaderNow() {
+	if lazy, ok := k.ResponseWriter.(interface{ WriteHeaderNow() }); ok {
+		lazy.WriteHeaderNow()
+	}
+}
+
+func (k keeper) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(k.ResponseWriter).Hijack()
+	lobby.Keep(conn)
+	return conn, buffers, err
 }

@@ -1,12 +1,18 @@
 package executor
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
+	"github.com/coder/websocket"
+
+	"tidewater/internal/store/disk"
 )
 
 func TestAReaderThatStopsHoldsLittleOfTheKernelsMemory(t *testing.T) {
@@ -41,18 +47,29 @@ func TestIdleCallersKeepNoReaderWaiting(t *testing.T) {
 	must(0, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	defer func() { must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }()
 	must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: ownFiles, Max: limit.Max}))
-	listener := must(Listen("127.0.0.1:0"))
+	listener, s := must(Listen("127.0.0.1:0")), openSums(t, t.TempDir(), disk.NewMemory(1))
 	defer listener.Close()
+	go http.Serve(listener, s) //nolint:errcheck,gosec // With no timeouts, as in the manual.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	_, connections := readerLimits()
-	for range connections {
+	open := func() *websocket.Conn {
+		socket, _, err := websocket.Dial(ctx, fmt.Sprintf("ws://%v?from=0&owner=%v", listener.Addr(), keyOf(0)), nil) //nolint:bodyclose // Dial closes it
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = socket.CloseNow() })
+		return socket
+	}
+	before := open()
+	for range 2 * connections {
 		defer must(net.Dial("tcp", listener.Addr().String())).Close()
-		defer must(listener.Accept()).Close()
 	}
-	defer must(net.Dial("tcp", listener.Addr().String())).Close()
-	time.AfterFunc(200*time.Millisecond, func() { listener.Close() })
-	reader, unanswered := listener.Accept()
-	if unanswered == nil {
-		reader.Close()
+	after := open()
+	must(0, errors.Join(s.feed(1, unevenCall), s.Sync()))
+	for _, socket := range []*websocket.Conn{before, after} {
+		for len(receive(t, socket).Events) == 0 {
+			continue
+		}
 	}
-	knownbug.Always(t, unanswered)
 }

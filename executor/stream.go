@@ -51,7 +51,7 @@ func (x *Executor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer x.mail.leave(r)
-	socket, err := websocket.Accept(w, request, &websocket.AcceptOptions{InsecureSkipVerify: true}) // any page may read what is public
+	socket, err := websocket.Accept(keeper{w}, request, &websocket.AcceptOptions{InsecureSkipVerify: true}) // any page may read what is public
 	if err != nil {
 		return // Accept has answered
 	}

@@ -1,9 +1,11 @@
-# Idle callers keep a venue's new readers waiting, with no refusal
+# Idle callers kept a venue's new readers waiting, with no refusal
 
 A model tester opened 3,000 idle connections to a book that could open 1,024 files. New streams then got no answer while those lasted. Callers that repeat a request each second hold their places for good.
 
-`executor.Listen` stops accepting at its limit. It leaves a sixth of the connections to refuse further streams with, but any caller can take those too. Execution and open streams go on.
+`executor.Listen` stopped accepting at its limit. It left a sixth of the connections to refuse further streams with, but any caller could take those too. Execution and open streams went on.
 
-**This is open.** The listener cannot tell a stream from an idle caller, so it has none that it may close. The cure is for the executor to mark a connection once it is a stream, and for the listener to close the oldest unmarked one, as a door does. A proxy that limits each address, which the manual asks for, narrows it.
+Now the executor marks a connection once it is a stream, and a full listener dismisses the oldest that has no mark. That is package `lobby`, which the admin port shares. Under 3,000 idle or repeating callers, new streams opened at once and the old ones stayed.
 
-`TestIdleCallersKeepNoReaderWaiting` shows it.
+**Cost.** When the listener is full, it also closes a venue's own long requests. The mark passes through TLS, but not through another wrapper that hides its connection. Behind one of those a flood can close streams, whose readers reconnect and lose nothing.
+
+`TestIdleCallersKeepNoReaderWaiting` now runs a server, with a stream from before the idle callers and one from after. As an expected failure it had only called `Accept`, with a limit of 200 ms.
