@@ -6,6 +6,6 @@ The admin port of operators, doors and followers took any number of connections,
 
 It now keeps 32 connections, and closes the oldest to make room, so idle callers keep no health check waiting. Past eight scrapes at once, it answers 503. Under the same crowd, an operator with 512 files used 75 of them and 135 MiB, and stayed ready.
 
-**Cost.** A profile that is being taken is cut off if 32 later connections are open at once. In a flood of thousands a second, so is an occasional health check: 2 of 39 were.
+**Cost.** A profile that is being taken is cut off if 32 later connections are open at once. In a flood of thousands a second, so is an occasional health check: 2 of 39 were. [A later fix](bug-admin-floods-cut-health-checks.md) spares those checks.
 
 The tests are `TestTheOldestCallersMakeRoomForAHealthCheck` and `TestScrapesPastTheLimitAreRefused`.

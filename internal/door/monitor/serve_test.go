@@ -64,3 +64,15 @@ func TestScrapesPastTheLimitAreRefused(t *testing.T) {
 	wantStatus(t, call("/metrics"), "503")
 	wantStatus(t, call("/health/live"), "200")
 }
+
+func TestProfilesPastTheLimitAreRefused(t *testing.T) {
+	call, statuses := serve(t, func(Scrape) {}), make(chan string, maxScrapes+1)
+	for range cap(statuses) {
+		conn := call("/debug/pprof/threadcreate?seconds=60")
+		go func() { line, _ := bufio.NewReader(conn).ReadString('\n'); statuses <- line }()
+	}
+	if first := <-statuses; !strings.Contains(first, "503") {
+		t.Errorf("the first answer is %q", first)
+	}
+	wantStatus(t, call("/metrics"), "200")
+}
