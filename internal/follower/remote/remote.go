@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -42,13 +43,15 @@ type Nodes struct {
 // New connects to nobody. It calls urls for each fetch, since the committee may change.
 func New(genesis *protocol.Genesis, urls func() []string) *Nodes {
 	return &Nodes{genesis: genesis, urls: urls,
-		web:      newWeb(&http.Transport{DisableKeepAlives: true}),
-		brief:    newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16}),
-		sections: newWeb(&http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16, MaxConnsPerHost: max(socket.OpenFiles()/sectionsShare/genesis.N(), 2)})}
+		web:      newWeb(copyTime, &http.Transport{DisableKeepAlives: true}),
+		brief:    newWeb(copyTime, &http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16}),
+		sections: newWeb(protocol.SelectionWait, &http.Transport{IdleConnTimeout: copyTime, MaxIdleConnsPerHost: 16, MaxConnsPerHost: max(socket.OpenFiles()/sectionsShare/genesis.N(), 2)})}
 }
 
-func newWeb(transport *http.Transport) http.Client {
-	transport.Proxy = http.ProxyFromEnvironment
+// newWeb gives a dial, and then its handshake, dialTime each. Those outlast their request, and hold a file and a host's place until they end.
+func newWeb(dialTime time.Duration, transport *http.Transport) http.Client {
+	transport.Proxy, transport.ForceAttemptHTTP2 = http.ProxyFromEnvironment, true
+	transport.DialContext, transport.TLSHandshakeTimeout = (&net.Dialer{Timeout: dialTime}).DialContext, dialTime
 	return http.Client{Transport: transport, Timeout: copyTime,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }

@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -44,5 +46,27 @@ func TestRequestsForSectionsKeepToTheLimitOnOpenFiles(t *testing.T) {
 	}
 	if group.Wait(); excess.Load() > 0 {
 		t.Errorf("%d requests had a connection beyond the share", excess.Load())
+	}
+}
+
+func TestHandshakesThatHangGiveUpTheirPlaces(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
+	defer server.Close()
+	nodes, url := New(feedtest.New(5, 1).Genesis, nil), "https://"+server.Listener.Addr().String()
+	transport := nodes.sections.Transport.(*http.Transport)
+	transport.MaxConnsPerHost, transport.TLSClientConfig = 1, &tls.Config{InsecureSkipVerify: true} //nolint:gosec // The server has no certificate yet.
+	first, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go nodes.signedSection(first, url, archive.Range{To: 1}, 0) //nolint:errcheck // It is given up.
+	hung, err := server.Listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hung.Close()
+	giveUp()
+	server.StartTLS()
+	if _, err := nodes.signedSection(t.Context(), url, archive.Range{To: 1}, 0); err != nil {
+		t.Error(err)
 	}
 }
