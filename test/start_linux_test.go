@@ -39,6 +39,16 @@ func TestAFollowerFitsItselfToItsLimits(t *testing.T) {
 	}
 }
 
+func TestAFollowerRefusesTooFewAddresses(t *testing.T) {
+	dir := t.TempDir()
+	_, err := localnet.Create(binary, dir, localnet.Options{Operators: 5})
+	must(t, err)
+	cramped := startBackground(t, dir, "sh", "-c", `ulimit -v 2900000 && GOMAXPROCS=2 exec "$0" follow --check`, binary)
+	if err := cramped.Wait(); err == nil || !strings.Contains(cramped.output(), "raise ulimit -v") {
+		t.Errorf("with no room for threads it gave %v", err)
+	}
+}
+
 func TestAnOperatorLeavesAddressesForItsThreads(t *testing.T) {
 	n := startNetwork(t)
 	must(t, n.Stop(0))

@@ -39,11 +39,11 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	g, genesisErr := c.load()
 	certificate, tlsErr := config.ReadCertificate(c.TLSCert, c.TLSKey)
 	retain, retainErr := config.ParseRetain(c.Retain)
-	memory := config.FollowerMemory()
+	memory, memoryErr := config.FollowerMemory()
 	place, bucketErr := c.Place(memory)
 	proxies, proxiesErr := config.ParseProxies(c.TrustedProxies)
 	logger, logErr := config.NewLogger(out.err, c.LogLevel, c.LogFormat)
-	if err := errors.Join(genesisErr, tlsErr, retainErr, bucketErr, proxiesErr, logErr); err != nil {
+	if err := errors.Join(genesisErr, tlsErr, retainErr, memoryErr, bucketErr, proxiesErr, logErr); err != nil {
 		return err
 	}
 	settings := func() ([]byte, error) {

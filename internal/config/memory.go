@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"math"
 
 	"tidewater/internal/tune"
 )
@@ -34,7 +35,10 @@ func parseMemory(text string, usual, least int64) (int64, error) {
 }
 
 // FollowerMemory returns what a follower may use. It has no setting for that.
-func FollowerMemory() int64 { return max(tune.Available(), minDoorMemory) }
+func FollowerMemory() (int64, error) {
+	size, err := parseMemory("", math.MaxInt64, minDoorMemory)
+	return max(size, minDoorMemory), err
+}
 
 // FormatSize writes a size as a setting takes it, rounded down to a MiB.
 func FormatSize(bytes int64) string {
