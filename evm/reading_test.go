@@ -70,7 +70,7 @@ func (r stalledReader) Write(answer []byte) (int, error) {
 	return len(answer), nil
 }
 
-// The logs of a range are in memory several times over while they become an answer.
+// Logs are in memory several times over while they become an answer.
 func TestARangeOfLogsIsChargedForItsCopies(t *testing.T) {
 	const logs, logBytes, copies, roomOfAnAddress = 8, 1 << 20, 4, 512 << 20
 	dir := t.TempDir()
@@ -85,16 +85,24 @@ func TestARangeOfLogsIsChargedForItsCopies(t *testing.T) {
 	p.stop()
 	chain := must(rollup.Open(dir+"/evm", must(readRollup(dir+"/rollup.json")), must(settings.ReadGenesis(dir+"/genesis.json")).Network()))
 	defer chain.Close()
-	handler := must(must(gateway.New(t.Context(), gateway.Config{Chain: chain, Queue: chain.Queue(), Clock: chain.Time})).Handler())
-	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_getLogs","params":[{"fromBlock":"0x1","toBlock":"%#x"}]}`, chain.CurrentHeader().Number)
-	for held, statuses := 0, make(chan int); ; held++ {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body))
-		request.Header.Set("Content-Type", "application/json")
-		go handler.ServeHTTP(stalledReader{httptest.NewRecorder(), t, statuses}, request)
-		if status := <-statuses; status == http.StatusTooManyRequests && held > 0 {
-			return
-		} else if status != http.StatusOK || held >= roomOfAnAddress/(copies*logs*2*logBytes) {
-			t.Fatalf("beside %d answers, one more gets the status %d", held, status)
+	head := chain.CurrentHeader()
+	last := must(chain.Block(head)).Transactions()
+	for call, logs := range map[string]int{
+		fmt.Sprintf(`"eth_getLogs","params":[{"fromBlock":"0x1","toBlock":"%#x"}]`, head.Number): logs,
+		fmt.Sprintf(`"eth_getBlockReceipts","params":["%#x"]`, head.Number):                      len(last),
+		fmt.Sprintf(`"eth_getTransactionReceipt","params":["%v"]`, last[0].Hash()):               1,
+	} {
+		handler := must(must(gateway.New(t.Context(), gateway.Config{Chain: chain, Queue: chain.Queue(), Clock: chain.Time})).Handler())
+		for held, statuses := 0, make(chan int); ; held++ {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":`+call+"}"))
+			request.Header.Set("Content-Type", "application/json")
+			go handler.ServeHTTP(stalledReader{httptest.NewRecorder(), t, statuses}, request)
+			if status := <-statuses; status == http.StatusTooManyRequests && held > 0 {
+				break
+			} else if status != http.StatusOK || held >= roomOfAnAddress/(copies*logs*2*logBytes) {
+				t.Errorf("beside %d answers, one more of %s gets the status %d", held, call, status)
+				break
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,12 +95,12 @@ func ofBlock[K, T any](a blockAPI, find func(K) (*types.Header, error), key K, a
 	return answer(block)
 }
 
-func (a blockAPI) GetBlockByNumber(number rpc.BlockNumber, full bool) (object, error) {
-	return ofBlock(a, a.byNumber, number, a.contents(full))
+func (a blockAPI) GetBlockByNumber(ctx context.Context, number rpc.BlockNumber, full bool) (object, error) {
+	return ofBlock(a, a.byNumber, number, a.contents(ctx, full))
 }
 
-func (a blockAPI) GetBlockByHash(hash common.Hash, full bool) (object, error) {
-	return ofBlock(a, a.byHash, hash, a.contents(full))
+func (a blockAPI) GetBlockByHash(ctx context.Context, hash common.Hash, full bool) (object, error) {
+	return ofBlock(a, a.byHash, hash, a.contents(ctx, full))
 }
 
 func (a blockAPI) GetHeaderByNumber(number rpc.BlockNumber) (object, error) {
@@ -126,8 +127,13 @@ func countUncles(*types.Block) (*hexutil.Uint, error) { return new(hexutil.Uint)
 func (blockAPI) GetUncleByBlockNumberAndIndex(rpc.BlockNumber, hexutil.Uint) object { return nil }
 func (blockAPI) GetUncleByBlockHashAndIndex(common.Hash, hexutil.Uint) object       { return nil }
 
-func (a blockAPI) contents(full bool) func(*types.Block) (object, error) {
+func (a blockAPI) contents(ctx context.Context, full bool) func(*types.Block) (object, error) {
 	return func(block *types.Block) (_ object, err error) {
+		if full {
+			if err := coverTransactions(ctx, block.Transactions()...); err != nil {
+				return nil, err
+			}
+		}
 		header, txs := block.Header(), make([]any, len(block.Transactions()))
 		for i, tx := range block.Transactions() {
 			if !full {
@@ -186,9 +192,10 @@ func bytesAt(index uint64) func(*types.Block) (hexutil.Bytes, error) {
 	}
 }
 
-func (a blockAPI) GetBlockReceipts(at rpc.BlockNumberOrHash) ([]object, error) {
+func (a blockAPI) GetBlockReceipts(ctx context.Context, at rpc.BlockNumberOrHash) ([]object, error) {
 	return ofBlock(a, a.byEither, &at, func(block *types.Block) ([]object, error) {
 		receipts, err := a.chain.Receipts(block.Header())
+		err = cmp.Or(err, coverReceipts(ctx, receipts...))
 		all := make([]object, len(receipts))
 		for i := 0; i < len(all) && err == nil; i++ {
 			all[i], err = describeReceipt(a.chain, block.Transactions()[i], receipts[i])

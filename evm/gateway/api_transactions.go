@@ -66,7 +66,18 @@ func (a transactionAPI) SendRawTransactionSync(ctx context.Context, raw hexutil.
 	if header == nil || err != nil {
 		return nil, cmp.Or[error](err, noOutcomeYet(hash))
 	}
-	return a.receipt(header, hash)
+	receipt, err := a.receipt(ctx, header, hash)
+	if errors.Is(err, errNoRoom) {
+		err = noRoomForReceipt{noOutcomeYet(hash)}
+	}
+	return receipt, err
+}
+
+// noRoomForReceipt has a wallet ask for the receipt later.
+type noRoomForReceipt struct{ noOutcomeYet }
+
+func (noRoomForReceipt) Error() string {
+	return "the transaction is executed, but the gateway has no room for its receipt now"
 }
 
 // noOutcomeYet gives a wallet the hash to wait for.
@@ -165,15 +176,18 @@ func (a transactionAPI) GetTransactionReceipt(ctx context.Context, hash common.H
 	if header == nil || err != nil {
 		return nil, err
 	}
-	return a.receipt(header, hash)
+	return a.receipt(ctx, header, hash)
 }
 
-func (a transactionAPI) receipt(header *types.Header, hash common.Hash) (object, error) {
+func (a transactionAPI) receipt(ctx context.Context, header *types.Header, hash common.Hash) (object, error) {
 	tx, index, err := a.g.chain.Transaction(header, hash)
 	if err != nil {
 		return nil, err
 	}
 	receipts, err := a.g.chain.Receipts(header)
+	if err == nil {
+		err = coverReceipts(ctx, receipts[index])
+	}
 	if err != nil {
 		return nil, err
 	}

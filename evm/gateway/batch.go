@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
@@ -19,15 +20,21 @@ type batch struct {
 	*request
 	ctx   context.Context                        //nolint:containedctx // The sends outlast the call that starts them.
 	sends map[string]func() (common.Hash, error) // by the transaction's bytes; nil until the first send
+	kept  int                                    // the room that the answers so far take
 }
 
 type batchKey struct{}
+
+// describedBytes is about what the JSON of a receipt or a transaction takes, besides its logs or data.
+const describedBytes = 1 << 10
 
 // These have go-ethereum's words.
 var (
 	timedOut = object{"code": -32002, "message": "request timed out"}
 	tooLarge = object{"code": -32003, "message": "response too large"}
 )
+
+var noRoom = object{"code": limitExceeded, "message": errNoRoom.Error()}
 
 // serve gives server each call as a batch of its own, and holds room for the answers so far.
 // go-ethereum would keep them unseen until the last, also while the request rests.
@@ -44,9 +51,10 @@ func (b *batch) serve(server http.Handler, head *http.Request) *reply {
 	all, separator := &reply{status: http.StatusOK}, "["
 	for _, call := range calls {
 		var text []byte
-		alone, refusal := slices.Concat([]byte("["), call, []byte("]")), tooLarge
+		alone, refusal, taken := slices.Concat([]byte("["), call, []byte("]")), tooLarge, len(b.undo)
 		// A send that has begun may execute, so it always gets its outcome.
-		if head.Context().Err() == nil && (all.Len() <= maxResponseBytes || b.sends != nil && len(sendsIn(alone)) > 0) {
+		begun := b.sends != nil && len(sendsIn(alone)) > 0
+		if head.Context().Err() == nil && (begun || all.Len() <= maxResponseBytes && b.crowdedOut == nil) {
 			one := ask(server, head, alone)
 			if one.status != http.StatusOK {
 				return one
@@ -56,17 +64,23 @@ func (b *batch) serve(server http.Handler, head *http.Request) *reply {
 		if head.Context().Err() != nil {
 			refusal = timedOut
 		}
+		if b.cover(2*(all.Len()+len(text))) != nil { // a buffer grows by doubling
+			if b.sends == nil {
+				return all
+			}
+			if len(sendsIn(alone)) == 0 {
+				b.undoFrom(taken)
+				text, refusal = nil, noRoom
+			}
+		}
 		var named struct{ ID json.RawMessage }
 		if len(text) == 0 && refusal != nil && json.Unmarshal(call, &named) == nil && named.ID != nil {
 			text = encode(object{"id": named.ID, "error": refusal})
 		}
-		if b.cover(all.Len()+len(text)) != nil {
-			return all
-		}
 		if len(text) > 0 {
 			all.WriteString(separator)
 			all.Write(text)
-			separator = ","
+			separator, b.kept = ",", 2*all.Len()
 		}
 	}
 	if all.Len() > 0 {
@@ -78,9 +92,30 @@ func (b *batch) serve(server http.Handler, head *http.Request) *reply {
 // coverAnswer holds room for an answer of so many bytes that is still being made, and for its copies.
 func coverAnswer(ctx context.Context, bytes int) error {
 	if b, ok := ctx.Value(batchKey{}).(*batch); ok {
-		return b.cover(copiesKept * bytes)
+		return b.cover(b.kept + copiesKept*bytes)
 	}
 	return nil
+}
+
+// coverReceipts is coverAnswer for the JSON of receipts.
+func coverReceipts(ctx context.Context, receipts ...*types.Receipt) error {
+	size := 0
+	for _, receipt := range receipts {
+		size += describedBytes
+		for _, log := range receipt.Logs {
+			size += logBytes + 2*len(log.Data)
+		}
+	}
+	return coverAnswer(ctx, size)
+}
+
+// coverTransactions is coverAnswer for the JSON of transactions.
+func coverTransactions(ctx context.Context, txs ...*types.Transaction) error {
+	size := 0
+	for _, tx := range txs {
+		size += describedBytes + 2*int(tx.Size())
+	}
+	return coverAnswer(ctx, size)
 }
 
 // sendParams has the methods that send, and how many parameters each takes at most.

@@ -3,16 +3,19 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
@@ -98,6 +101,27 @@ func TestASendHasItsOutcomeThoughItsBatchsAnswerIsTooLarge(t *testing.T) {
 	})
 }
 
+func TestASendHasItsOutcomeThoughItsBatchsAnswerHasNoRoom(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		defer r.callers.reclaim(roomBytes - 1<<20).release()
+		send := func(nonce uint64) string {
+			return rpcCall(fmt.Sprintf(`eth_sendRawTransaction "0x%x"`, must(r.transfer(alice, nonce).MarshalBinary())))
+		}
+		if refused := r.post("[" + longCall + "," + send(0) + "]"); refused.Code != http.StatusTooManyRequests || len(r.sent) > 0 {
+			t.Fatalf("before any send it gives %d, and sends %d", refused.Code, len(r.sent))
+		}
+		answer := r.post("[" + send(0) + "," + longCall + "," + send(1) + "]")
+		var answers []struct {
+			Result string
+			Error  struct{ Code int }
+		}
+		if json.Unmarshal(answer.Body.Bytes(), &answers) != nil || answers[1].Error.Code != limitExceeded ||
+			answers[0].Result != r.transfer(alice, 0).Hash().Hex() || answers[2].Result != r.transfer(alice, 1).Hash().Hex() {
+			t.Errorf("%d were sent, and it gives %d: %s", len(r.sent), answer.Code, answer.Body)
+		}
+	})
+}
+
 func TestABatchGetsTheAnswersThatGoEthereumGives(t *testing.T) {
 	r, whole := newRig(t), rpc.NewServer()
 	must(0, whole.RegisterName("web3", web3API{}))
@@ -150,4 +174,27 @@ func TestAResultHoldsRoomWhileItWaitsForItsTurn(t *testing.T) {
 		}
 		<-turns
 	})
+}
+
+func TestABlocksTransactionsAreChargedBeforeTheyAreEncoded(t *testing.T) {
+	r := newRig(t)
+	held := &request{claim: must(r.callers.claim(t.Context(), baseBytes))}
+	defer held.release()
+	block := types.NewBlockWithHeader(r.chain.CurrentHeader()).WithBody(types.Body{Transactions: slices.Repeat(types.Transactions{r.transfer(alice, 0)}, 100)})
+	text := encode(must(blockAPI{r.view}.contents(context.WithValue(t.Context(), batchKey{}, &batch{request: held}), true)(block)))
+	if held.bytes < copiesKept*len(text) {
+		t.Errorf("an answer of %d bytes holds %d", len(text), held.bytes)
+	}
+}
+
+func TestASubscriptionsResultsAreChargedBeforeTheyAreEncoded(t *testing.T) {
+	r := newRig(t)
+	held := must(r.callers.claim(t.Context(), baseBytes))
+	defer held.release()
+	_, err := new(subscriptions).sendNext(t.Context(), held, "", func(ctx context.Context, _ uint64) ([]any, error) {
+		return nil, coverAnswer(ctx, roomBytes)
+	}, 0)
+	if !errors.Is(err, errNoRoom) || r.callers.bytes != baseBytes {
+		t.Errorf("it gives %v, and leaves %d bytes held", err, r.callers.bytes)
+	}
 }

@@ -23,6 +23,8 @@ type request struct {
 	patience <-chan struct{}
 	// outlasted says that it waited that long in vain.
 	outlasted bool
+	// covered is the part of its room that was taken for answers.
+	covered int
 	// crowdedOut is why its answer got no room.
 	crowdedOut error
 }
@@ -30,9 +32,16 @@ type request struct {
 // cover holds room for so many bytes of answers. Short ones fit in the request's own.
 func (r *request) cover(bytes int) error {
 	if bytes > r.bytes && r.crowdedOut == nil {
-		r.crowdedOut = r.grow(bytes)
+		r.crowdedOut, r.covered = r.grow(bytes-r.covered), bytes
 	}
 	return r.crowdedOut
+}
+
+// undoFrom puts back what its calls took, but for the first so many things.
+func (r *request) undoFrom(first int) {
+	for _, undo := range r.undo[first:] {
+		undo()
+	}
 }
 
 func (r *request) Write(more []byte) (int, error) {
@@ -102,13 +111,14 @@ func (r *request) run(server http.Handler, head *http.Request) (answer *reply, e
 	err = r.inTurn(head.Context(), func() error {
 		answer = b.serve(server, head)
 		err := r.cover(answer.Len())
-		if r.outlasted && b.sends == nil { // that refusal must not hide the outcomes of sends
+		if b.sends != nil { // no refusal may hide the outcomes of sends
+			return nil
+		}
+		if r.outlasted {
 			err = errBehind
 		}
 		if err != nil {
-			for _, undo := range r.undo {
-				undo()
-			}
+			r.undoFrom(0)
 		}
 		return err
 	})

@@ -50,7 +50,7 @@ func (s *subscriptions) serve(ctx context.Context, r *request) bool {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		id := rpc.NewID()
-		news, refusal := s.source(ctx, first, call.Params[1:])
+		news, refusal := s.source(first, call.Params[1:])
 		if refusal == nil {
 			refusal = s.add(id, cancel)
 		}
@@ -74,13 +74,15 @@ func (s *subscriptions) serve(ctx context.Context, r *request) bool {
 	return true
 }
 
-// source returns what gives a subscription its next results up to a block, and none once it has given all.
-func (s *subscriptions) source(ctx context.Context, kind string, params []json.RawMessage) (func(last uint64) ([]any, error), error) {
+// newsSource gives a subscription its next results up to a block, and none once it has given all.
+type newsSource func(ctx context.Context, last uint64) ([]any, error)
+
+func (s *subscriptions) source(kind string, params []json.RawMessage) (newsSource, error) {
 	switch kind {
 	case "newHeads":
 		// An idle chain makes no further block, so a wallet must not miss its own. Hence this begins with the latest, and not the one after.
 		next := s.view.chain.CurrentHeader().Number.Uint64()
-		return func(last uint64) ([]any, error) {
+		return func(_ context.Context, last uint64) ([]any, error) {
 			if next > last {
 				return nil, nil
 			}
@@ -103,7 +105,7 @@ func (s *subscriptions) source(ctx context.Context, kind string, params []json.R
 		if err != nil {
 			return nil, err
 		}
-		return func(last uint64) (results []any, err error) {
+		return func(ctx context.Context, last uint64) (results []any, err error) {
 			for w.next <= min(last, numberOr(filter.ToBlock, last)) && len(results) == 0 && err == nil {
 				var found []*types.Log
 				found, err = logs.newLogs(ctx, w, w.next)
@@ -139,7 +141,7 @@ func (s *subscriptions) end(id rpc.ID) bool {
 }
 
 // notify gives the news while the gateway is current. Each block waits until ethers has dropped a null receipt from its cache.
-func (s *subscriptions) notify(ctx context.Context, held *claim, id rpc.ID, news func(last uint64) ([]any, error)) error {
+func (s *subscriptions) notify(ctx context.Context, held *claim, id rpc.ID, news newsSource) error {
 	for {
 		latest, behind := s.view.latest()
 		if !wait.Sleep(ctx, shortestSend) {
@@ -147,19 +149,21 @@ func (s *subscriptions) notify(ctx context.Context, held *claim, id rpc.ID, news
 		}
 		for more := behind == nil; more && ctx.Err() == nil; {
 			var err error
-			if more, err = s.sendNext(ctx, held, id, func() ([]any, error) { return news(latest.Number.Uint64()) }); err != nil {
+			if more, err = s.sendNext(ctx, held, id, news, latest.Number.Uint64()); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// sendNext reports whether next gave any results. They hold room until the wallet has taken them.
-func (s *subscriptions) sendNext(ctx context.Context, held *claim, id rpc.ID, next func() ([]any, error)) (bool, error) {
+// sendNext reports whether there were any results. They hold room from when they are found until the wallet has taken them.
+func (s *subscriptions) sendNext(ctx context.Context, held *claim, id rpc.ID, news newsSource, last uint64) (bool, error) {
+	room := &request{claim: &claim{callers: held.callers, source: held.source, caller: held.caller}}
+	defer room.release()
 	var messages [][]byte
 	size := 0
 	err := held.inTurn(ctx, func() error {
-		results, err := next()
+		results, err := news(context.WithValue(ctx, batchKey{}, &batch{request: room}), last)
 		for _, result := range results {
 			message := encode(object{"method": "eth_subscription", "params": object{"subscription": id, "result": result}})
 			messages, size = append(messages, message), size+len(message)
@@ -169,11 +173,9 @@ func (s *subscriptions) sendNext(ctx context.Context, held *claim, id rpc.ID, ne
 	if err != nil || len(messages) == 0 {
 		return false, err
 	}
-	room, err := held.callers.claim(ctx, size)
-	if err != nil {
+	if err := room.cover(size); err != nil {
 		return false, err
 	}
-	defer room.release()
 	for i := 0; i < len(messages) && ctx.Err() == nil; i++ {
 		s.socket.send(ctx, messages[i])
 	}
