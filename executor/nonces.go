@@ -189,15 +189,16 @@ func (n *nonces) admit(key *protocol.PublicKey, owner protocol.PublicKey, until 
 }
 
 // isAboveForgotten reports whether a stale nonce is above all that dropStale may have taken from a key. Those
-// are below the window's second default nonce. A window of one has lost none, unless it may have been split.
+// are below the window's second default nonce. A window of one has lost none, unless it was once full, or may have been split.
 func (n *nonces) isAboveForgotten(key flat.Ref, nonce uint64, split bool) bool {
 	if key == 0 || n.signers.Peek(key).Value.Count == 0 {
 		return true
 	}
-	spent := n.peekWindow(n.signers.Value(key))
+	s := n.signers.Value(key)
+	spent := n.peekWindow(s)
 	first, _ := slices.BinarySearch(spent, leastDefault)
 	at, found := slices.BinarySearch(spent, nonce)
-	return !found && (at >= first+2 || len(spent) == 1 && first == 0 && !split)
+	return !found && (at >= first+2 || len(spent) == 1 && first == 0 && !s.Filled && !split)
 }
 
 // peekWindow is window for a caller that must leave a ring as it is.

@@ -210,6 +210,20 @@ func TestANonceThatTheOldRulesForgotStaysSpent(t *testing.T) {
 	}
 }
 
+func TestANonceThatTheOldRulesForgotForARefusedCounterStaysSpent(t *testing.T) {
+	x := withKeys(2*firstKeys, firstKeys)
+	x.oldRules = &oldRules{Until: 1}
+	for i := range uint64(nonceWindow) {
+		must(0, spendFor(x, desk, nonceAt(today)+i))
+	}
+	if x.state.Time += 2 * freshTime; spendFor(x, desk, 1) == nil {
+		t.Fatal("the old rules take a counter below a full window")
+	}
+	if x.state.Next, x.cause.position = 1, 1; spendFor(x, desk, nonceAt(today)+2) == nil || !x.NewRules() || spendFor(x, desk, nonceAt(today)+3) == nil {
+		t.Error("it was spent twice")
+	}
+}
+
 // A key that the old rules have had gains this for the nonces that were not stale under them.
 func TestALaterKeysOldNonceIsTakenThoughOldOnesOvertakeIt(t *testing.T) {
 	for _, old := range []*oldRules{nil, {Until: 1}} {

@@ -11,6 +11,8 @@
 
 The earlier entries gave those 2 GB as the reason to leave it. But that is a price, and the limits already allowed for it: 2 million keys that share a million calls a second each make 30 a minute.
 
+**A first version spent a nonce twice after an upgrade.** It took a window of one nonce for whole. But under 0.7.0, a refused counter could leave a full window with only its lowest. A model that tested this fix made an order rest twice, on real processes. A window that was once full now vouches for nothing: `TestANonceThatTheOldRulesForgotForARefusedCounterStaysSpent`.
+
 The new rules gain a field in the snapshot, `old_time`. No release has had those rules.
 
 **On real processes,** three books read one feed of five operators, with 30,000 keys. Those of 0.7.0 and of before this fix rejected the late order, and the new one placed it.
