@@ -15,6 +15,11 @@ After a restart, the last process's copy may still be on its way. Either of the 
 
 **On real processes,** four transactions of 60 kB got their hashes during an outage that outlasted the pass. Transfers replaced three in 0.3 to 4.5 s, one of them after the gateway was killed. The fourth executed once the pass was renewed.
 
+**A model that tested it on real processes found two faults,** both mended.
+
+- The nonces behind the transaction could fill its account's room, and the replacement was then refused. It now needs none: `TestAnAccountAtItsLimitCanReplaceWhatHoldsItUp`.
+- The replacement was not synced at once. The old one, sent again, was told `not sent`, and executed after a kill. A replacement now holds its account's lock for one sync: `TestNoRestartSendsAReplacedTransactionThatHasBeenRefused`.
+
 Nothing can execute it without a pass: its parts count only at consecutive positions, so the free part cannot carry them one by one.
 
 ## A wallet that throws for a payment that executes later

@@ -222,12 +222,13 @@ func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
 }
 
 func (g *Gateway) admit(tx *types.Transaction, from common.Address, held *claim) (s *submission, fresh bool, err error) {
+	replaces := g.wouldReplace(from, tx)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s := g.open[tx.Hash()]; s != nil {
 		return s, false, nil
 	}
-	if u := g.users[from]; u != nil && (u.open >= maxOpenOfUser || u.openBytes+tx.Size() > maxOpenBytesOfUser) {
+	if u := g.users[from]; u != nil && !replaces && (u.open >= maxOpenOfUser || u.openBytes+tx.Size() > maxOpenBytesOfUser) {
 		return nil, false, fmt.Errorf("not sent: an account may have %d transactions pending, in %d bytes", maxOpenOfUser, maxOpenBytesOfUser)
 	}
 	return g.add(tx, from, held), true, nil

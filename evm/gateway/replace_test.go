@@ -89,3 +89,34 @@ func TestAReplacementThatIsRefusedLeavesTheOldOneToBeSent(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAccountAtItsLimitCanReplaceWhatHoldsItUp(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		old, _ := r.uncovered()
+		for nonce := uint64(1); nonce < maxOpenOfUser; nonce++ {
+			must(r.submit(t.Context(), r.transfer(alice, nonce)))
+			<-r.sent
+		}
+		old.lose()
+		synctest.Wait()
+		r.wantError(<-r.call(r.transfer(alice, maxOpenOfUser)), "1024 transactions pending")
+		r.wantError(<-r.call(r.large(1)), "1024 transactions pending")
+		must(0, <-r.call(r.transfer(alice, 0)))
+		if r.wantStatus(old.tx, "replaced by"); r.Pending() != maxOpenOfUser {
+			t.Errorf("%d are pending", r.Pending())
+		}
+	})
+}
+
+func TestNoRestartSendsAReplacedTransactionThatHasBeenRefused(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		old, _ := r.uncovered()
+		old.lose()
+		synctest.Wait()
+		must(r.submit(t.Context(), r.transfer(alice, 0)))
+		r.wantError(<-r.call(old.tx), "not sent")
+		if r.disk.synced[queueKey{address(alice), 0}].Hash() == old.tx.Hash() {
+			t.Error("it is still in the queue on disk")
+		}
+	})
+}

@@ -58,7 +58,7 @@ func (g *Gateway) putWithLower(s *submission) error {
 		if nonce > s.tx.Nonce() || lower.queued {
 			continue
 		}
-		if !g.covered(lower) {
+		if !g.covered(lower.tx) {
 			return fmt.Errorf("nonce %d is too large for the free part, and the gateway has no valid pass that covers it", nonce)
 		}
 		unqueued = append(unqueued, lower)
@@ -72,8 +72,8 @@ func (g *Gateway) putWithLower(s *submission) error {
 	return nil
 }
 
-func (g *Gateway) covered(s *submission) bool {
-	return g.covers == nil || g.covers(g.carriers.leastBundle(s.tx))
+func (g *Gateway) covered(tx *types.Transaction) bool {
+	return g.covers == nil || g.covers(g.carriers.leastBundle(tx))
 }
 
 // takeUp opens a submission for a transaction that was in the queue at the start.
@@ -110,7 +110,7 @@ func (g *Gateway) lose(s *submission, why *failure) {
 	u := s.user
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if s.ended() || !s.adopted || !s.queued && !g.covered(s) {
+	if s.ended() || !s.adopted || !s.queued && !g.covered(s.tx) {
 		g.endLocked(s, why)
 		return
 	}
