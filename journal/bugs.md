@@ -175,6 +175,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An issuers file that stayed cut shut the later issuers' holders out](bug-a-cut-issuers-file-shut-holders-out.md)
 - [After a slow spell at an almost idle load, calls were still refused](bug-a-slow-spell-with-nothing-to-do-left-a-limit.md)
 - [The window did worse than the governor in seven cases](bug-the-window-did-worse-than-the-governor.md)
+- [An issuer that was removed as the manual says stayed in force](bug-a-renamed-issuers-file-removed-nobody.md)
 
 ## Doors
 
@@ -415,6 +416,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A flood that had left could come back and evict an older order](bug-spare-orders-stayed-spare.md)
 - [Idle callers keep a venue's new readers waiting, with no refusal](bug-idle-callers-fill-a-venues-listener.md)
 - [Lowering a venue's KeepBytes deleted events that it had to keep](bug-lower-keep-deleted-new-events.md)
+- [Under passes, a stranger held every taker with one refused bundle every two seconds](bug-a-stranger-held-takers-with-one-bundle.md)
+- [A flood of forwarded replacements at two operators held every taker, with no overload](bug-forwarded-replacements-held-takers.md)
 
 ## The rollup
 
@@ -443,7 +446,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [The gateway gave a hash for a transaction that it had not kept](bug-hash-for-an-unkept-transaction.md)
 - [The gateway gave a hash under a pass that had lapsed](bug-gateway-trusted-a-lapsed-pass.md)
 - [A made-up `rationOnlyFrom` gave another chain, with no error](bug-made-up-ration-position.md)
-- [A transaction that had its hash waited for as long as the gateway's pass had lapsed](bug-lapsed-pass-held-a-nonce.md)
+- [A transaction that no pass covered held its nonce for as long as the pass had lapsed](bug-lapsed-pass-held-a-nonce.md)
 - [An executor waited for reports to learn what its certificates say](bug-replay-waited-for-reports.md)
 - [Sudden junk got a first transaction skipped (partly open)](bug-sudden-junk-skipped-a-first-transaction.md)
 - [Small requests with long answers took the rollup's gateway to 15 GB](bug-gateway-answers-took-no-room.md)
