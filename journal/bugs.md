@@ -245,6 +245,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A faulty upstream delayed a follower's reports by a minute at each of its turns](bug-slow-upstream-held-reports.md)
 - [A follower that was frozen with its stopwatch ignored the time that it then heard (partly open)](bug-woken-follower-ignored-the-time.md)
 - [Followers of one operator used up its searches for proofs of never](bug-followers-used-up-the-searches.md)
+- [A follower with too few addresses died without a reason](bug-cramped-follower-died-without-a-reason.md)
+- [Hung dials stopped a follower's sections for good](bug-hung-dials-stopped-sections.md)
 
 ## Disks, history and buckets
 
@@ -414,7 +416,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A hung connection kept a cancel waiting while a large bundle was open](bug-large-bundle-kept-a-cancel-waiting.md)
 - [A later key's old nonce was refused once another old one had passed it](bug-later-keys-forgot-their-nonces.md)
 - [A flood that had left could come back and evict an older order](bug-spare-orders-stayed-spare.md)
-- [Idle callers keep a venue's new readers waiting, with no refusal](bug-idle-callers-fill-a-venues-listener.md)
+- [Idle callers kept a venue's new readers waiting, with no refusal](bug-idle-callers-fill-a-venues-listener.md)
 - [Lowering a venue's KeepBytes deleted events that it had to keep](bug-lower-keep-deleted-new-events.md)
 - [Under passes, a stranger held every taker with one refused bundle every two seconds](bug-a-stranger-held-takers-with-one-bundle.md)
 - [A flood of forwarded replacements at two operators held every taker, with no overload](bug-forwarded-replacements-held-takers.md)
@@ -450,6 +452,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An executor waited for reports to learn what its certificates say](bug-replay-waited-for-reports.md)
 - [Sudden junk got a first transaction skipped (partly open)](bug-sudden-junk-skipped-a-first-transaction.md)
 - [Small requests with long answers took the rollup's gateway to 15 GB](bug-gateway-answers-took-no-room.md)
+- [Requests for a block's receipts killed the gateway](bug-gateway-receipts-took-no-room.md)
 
 ## Running a node
 
@@ -479,6 +482,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [An operator with less memory than its peers passed it, because of the unexpired IDs](bug-unexpired-ids-overran-memory.md)
 - [A crowd at the admin port stopped an operator](bug-admin-callers-stopped-a-node.md)
 - [Readers of sections used up an operator's open files](bug-sections-used-up-open-files.md)
+- [A flood at the admin port cut health checks, and profiles had no limit](bug-admin-floods-cut-health-checks.md)
 
 ## Tests and the lab
 
