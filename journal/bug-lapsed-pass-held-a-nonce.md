@@ -7,7 +7,7 @@
 | Cause | The gateway refused every replacement. |
 | Fix | It keeps the transaction until the pass returns. Meanwhile the wallet may replace it, at any price, by one that is covered. That takes its place in the queue on disk, so a crash leaves one of the two. |
 | Test | `TestWhatHasItsHashOutlastsAnyLapseOfThePass`, `TestWhatNoPassCoversIsReplacedOnceItsCopyIsLost` and `TestAReplacementThatIsRefusedLeavesTheOldOneToBeSent` |
-| Cost | The gateway goes on sending copies, since it may have a reserved rate. So one is mostly on its way, and a replacement waits for its outcome, while no other is sent. After 8 s it is refused. |
+| Cost | The gateway still sends [a few copies](bug-uncovered-copies-held-back-every-wallet.md), since it may have a reserved rate. If one is on its way, a replacement waits for its outcome, while no other is sent. After 8 s it is refused. |
 
 **The design that lost** (71a17651) gave the transaction up after 10 minutes with no pass. That took back a hash that the gateway had given, and the wallet could not be told. The account was still shut out for those minutes.
 

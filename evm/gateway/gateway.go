@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"tidewater/client"
 	"tidewater/evm/rollup"
@@ -75,6 +77,9 @@ type Gateway struct {
 	// so that sends never wait behind those calls.
 	simulating *semaphore.Weighted
 	callers    callers
+	// While probing, each copy that no pass covers needs one of the probes.
+	probing atomic.Bool
+	probes  *rate.Limiter
 
 	mu    sync.Mutex // taken after a user's
 	users map[common.Address]*user
@@ -145,6 +150,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		callers:    callers{bySource: map[netip.Addr]*caller{}},
+		probes:     rate.NewLimiter(rate.Every(probeEvery), 1),
 		users:      map[common.Address]*user{}, open: map[common.Hash]*submission{},
 	}
 	return g, g.queue.Each(g.takeUp)
@@ -428,6 +434,9 @@ func (g *Gateway) endLocked(s *submission, why *failure) {
 	}
 	if s.queued {
 		_ = g.queue.Delete(s.from, s.tx.Nonce()) // a failure stays, and Sync reports it
+		if why == nil && !g.covered(s.tx) {
+			g.probing.Store(false)
+		}
 	}
 	if why != nil {
 		if s.queued {

@@ -120,3 +120,26 @@ func TestNoRestartSendsAReplacedTransactionThatHasBeenRefused(t *testing.T) {
 		}
 	})
 }
+
+// Operators hold back a client whose bundles they refuse, and with it all the gateway's wallets.
+func TestWhatNoPassCoversIsSeldomSentUntilOneIsOrdered(t *testing.T) {
+	withFakeTime(t, func(t *testing.T, r *rig) {
+		first, lapsed := r.uncovered()
+		lapsed.Store(false)
+		must(0, <-r.call(types.MustSignNewTx(alice, r.chain.Signer, &types.DynamicFeeTx{Nonce: 1, To: &common.Address{}, Gas: 1e6, GasFeeCap: big.NewInt(10), Data: first.tx.Data()})))
+		second, third := <-r.sent, r.hashGiven(2)
+		lapsed.Store(true)
+		for _, s := range []sent{first, second, third} {
+			s.lose()
+		}
+		r.wantSent(0)
+		first.lose()
+		time.Sleep(probeEvery / 2)
+		r.wantSent()
+		time.Sleep(probeEvery / 2)
+		r.wantSent(0)
+		r.Saved(1, []rollup.Outcome{{Hash: first.tx.Hash()}}) // by a reserved rate
+		must(r.submit(t.Context(), r.transfer(alice, 0)))     // the rig's chain has not used that nonce
+		r.wantSent(0, 1, 2)
+	})
+}

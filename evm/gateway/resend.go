@@ -18,6 +18,10 @@ import (
 // such a transaction again whenever its copy is lost, as Ethereum's pools do. It gives up only if a lower nonce stays missing.
 const resendEvery, longestGap = time.Second, 10 * time.Minute
 
+// What no pass covers may still get in by a reserved rate. But operators hold back a client whose bundles they refuse, and
+// with it every wallet. So once such a copy is lost, the whole gateway sends one each probeEvery, until one is executed.
+const probeEvery = 30 * time.Second
+
 // Queue is what a gateway needs of a rollup.Queue. All that is in it holds room, so it has at most roomBytes/copiesKept.
 type Queue interface {
 	Put(from common.Address, tx *types.Transaction) error
@@ -114,6 +118,9 @@ func (g *Gateway) lose(s *submission, why *failure) {
 		g.endLocked(s, why)
 		return
 	}
+	if !g.covered(s.tx) {
+		g.probing.Store(true)
+	}
 	if s.recalled != nil {
 		s.recalled()
 	}
@@ -147,14 +154,17 @@ func (g *Gateway) resend(u *user, from common.Address) error {
 	for u.sent[gap] != nil {
 		gap++
 	}
+	withheld := false // the nonces behind one that is would only be skipped
 	for _, nonce := range slices.Sorted(maps.Keys(u.lost)) {
 		switch s := u.sent[nonce]; {
 		case err != nil || s.recalled != nil:
 		case nonce < unused:
 			err = g.endUsed(s)
-		case nonce < gap: // even with no pass, since the gateway may have a reserved rate
+		case nonce < gap:
 			s.gapFrom = time.Time{}
-			err = g.send(s)
+			if withheld = withheld || g.probing.Load() && !g.covered(s.tx) && !g.probes.Allow(); !withheld {
+				err = g.send(s)
+			}
 		default:
 			s.gapFrom = cmp.Or(s.gapFrom, time.Now())
 			if time.Since(s.gapFrom) > longestGap {
