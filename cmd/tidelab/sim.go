@@ -21,7 +21,7 @@ type simCommand struct {
 	Seeds   uint64 `default:"1" help:"How many seeds to run. One alone also prints all that happens."`
 	Workers int    `help:"How many seeds to run at once. The default is one for each core."`
 	Seams   bool   `help:"Also change the committee, up to three times in each run."`
-	Plain   bool   `help:"Scale no threshold and aim no crash, as in the tests that name a seed."`
+	Plain   bool   `help:"Scale no threshold, aim no crash and draw no plot, as in the tests that name a seed."`
 }
 
 // simTotals sums up runs.
@@ -46,7 +46,7 @@ func (c *simCommand) draw(seed uint64) sim.Scenario {
 	if c.Plain {
 		return draw(seed)
 	}
-	return sim.Stretch(draw(seed))
+	return sim.Conspire(sim.Stretch(draw(seed)))
 }
 
 func (c *simCommand) Run(ctx context.Context) error {

@@ -13,7 +13,7 @@ import (
 // Open rebuilds a replica from its log. Give Start to its first Pass.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{common: newCommon(config)}
-	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.seat.key, Standing: r.standing, Nonce: r.Nonce,
+	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.seat.key, Standing: r.standing, Nonce: r.Nonce, Shrink: r.ShrinkBlocks,
 		FirstEdition: r.Rules.Newest()}, host{r})
 	r.listing.open(&r.common, &r.exchange, &r.execution, r.machine)
 	r.exchange.open(&r.common, &r.listing, &r.execution)

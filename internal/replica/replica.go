@@ -103,6 +103,8 @@ type Config struct {
 	BusyCalls int
 	// Shrink is catchup.Config's.
 	Shrink uint64
+	// ShrinkBlocks is consensus.Config.Shrink.
+	ShrinkBlocks int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
 	// Current is catchup.Config's.

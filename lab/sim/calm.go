@@ -104,7 +104,7 @@ func (m *machine) lose() {
 	m.end(Kill, 0)
 }
 
-// calm ends the faults and demands progress. Twins carry on, unless one dies for good.
+// calm ends the faults and demands progress. Twins carry on, unless one dies for good. After a plot all liars do.
 func (w *world) calm() {
 	w.say("the storm is over")
 	for _, m := range w.machines {
@@ -126,7 +126,7 @@ func (w *world) calm() {
 		return ""
 	})
 	for _, m := range w.machines {
-		if m.twin && w.oneIn(3) {
+		if m.twin && (w.Plot != Plot{} || w.oneIn(3)) {
 			m.lose()
 		}
 	}

@@ -82,6 +82,8 @@ func (m *machine) suffer(f Fault, old *backup) {
 		m.cutOff(f)
 	case Sever:
 		m.sever(f.For)
+	case Cloister:
+		m.cloister(f.For)
 	case Tangle:
 		m.tangle(f.Who, m.now+f.For)
 	case Coup:
@@ -156,11 +158,23 @@ func (m *machine) sever(length time.Duration) {
 	class := peer.Class(m.random.IntN(peer.Classes))
 	for _, p := range m.pairsOf(m.operator) {
 		if !m.oneIn(3) {
-			p.links[class].downUntil = max(p.links[class].downUntil, m.now+length)
-			m.drop(p, class)
-			m.after(length, func() { m.drop(p, class) })
+			m.takeDown(p, class, length)
 		}
 	}
+}
+
+func (m *machine) cloister(length time.Duration) {
+	for other, p := range m.network.pairs[m.operator] {
+		if p != nil && m.machines[other].liar == nil {
+			m.takeDown(p, peer.Bulk, length)
+		}
+	}
+}
+
+func (w *world) takeDown(p *pair, class peer.Class, length time.Duration) {
+	p.links[class].downUntil = max(p.links[class].downUntil, w.now+length)
+	w.drop(p, class)
+	w.after(length, func() { w.drop(p, class) })
 }
 
 func (m *machine) tangle(among []int, until time.Duration) {
@@ -190,10 +204,7 @@ func (m *machine) coup(until time.Duration) {
 			m.after(lead, func() { m.block(leader, operator, exile) })
 		}
 		for _, other := range others[:place] {
-			p := m.network.pairs[operator][other]
-			p.links[peer.Urgent].downUntil = max(p.links[peer.Urgent].downUntil, m.now+2*lead)
-			m.drop(p, peer.Urgent)
-			m.after(2*lead, func() { m.drop(p, peer.Urgent) })
+			m.takeDown(m.network.pairs[operator][other], peer.Urgent, 2*lead)
 		}
 	}
 	m.after(lead+exile+m.upTo(time.Second), func() { m.coup(until) })

@@ -52,7 +52,7 @@ func FuzzDecode(f *testing.F) {
 		outcome := w.guard(func() {
 			w.begin()
 			w.runUntil(at)
-			w.machines[culprit].liar = &liarOfNothing
+			w.machines[culprit].liar = &liar{machine: w.machines[culprit]} // so that the judge expects no sense of its lane
 			p := w.machines[victim].process
 			event, _ := p.replica.Decode(culprit, message)
 			p.post(event)
@@ -69,6 +69,3 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
-
-// liarOfNothing tells the judge not to expect sense of a lane.
-var liarOfNothing liar

@@ -20,11 +20,12 @@ type liar struct {
 	bundleLies
 	// As leader it proposes only once in each dawdle, and last did at proposed.
 	dawdle, proposed time.Duration
+	padding          padding
 }
 
 func (m *machine) newLiar() *liar {
 	rate := func() int { return pick(dice{m.random}, 0, 0, 0, 1, 4, 30) }
-	l := &liar{m, rate(), rate(), rate(), rate(), rate(), rate(), rate(), rate(), 4 * rate(), bundleLies{}, 0, 0}
+	l := &liar{m, rate(), rate(), rate(), rate(), rate(), rate(), rate(), rate(), 4 * rate(), bundleLies{}, 0, 0, padding{}}
 	if m.Bundles {
 		l.bundleLies = m.drawBundleLies()
 	}

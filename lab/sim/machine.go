@@ -123,8 +123,8 @@ func (p *process) open() (err error) {
 		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Rules: p.book, HeldBytes: p.HeldBytes}
 	config.Shrink, config.BusyCalls, config.UnprovenCalls = uint64(p.Scale.Shrink), p.Scale.BusyCalls, p.Scale.UnprovenCalls
 	config.RetainTxs, config.UnsyncedBytes, config.LingerBytes = p.Scale.RetainTxs, p.Scale.UnsyncedBytes, p.Scale.LingerBytes
-	config.NamesBytes = p.Scale.NamesBytes
 	config.Author = watchedAuthor{signs: p.judge.noteSigned}
+	config.NamesBytes, config.ShrinkBlocks = p.Scale.NamesBytes, p.Scale.ShrinkBlocks
 	if p.liar != nil {
 		config.Author = p.liar
 	}

@@ -5,16 +5,11 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/replica"
 )
 
 // committing returns the commit that a message is, or nil.
 func committing(message []byte) *consensus.Commit {
-	if message[0] != replica.TagConsensus {
-		return nil
-	}
-	m, _ := consensus.Decode(message[1:])
-	commit, _ := m.(*consensus.Commit)
+	commit, _ := agreementIn(message).(*consensus.Commit)
 	return commit
 }
 

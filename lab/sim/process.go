@@ -168,6 +168,9 @@ func (p *process) receive(from *process, class peer.Class, message []byte) {
 }
 
 func (p *process) decode(from *process, class peer.Class, message []byte) {
+	if p.liar != nil && p.liar.intercepts(from, message) {
+		return
+	}
 	var event replica.Event
 	var err error
 	switch message[0] {
@@ -207,9 +210,12 @@ func (p *process) Send(to int, class peer.Class, message []byte) {
 	if p.dead {
 		return
 	}
+	if p.liar != nil && p.liar.replaces(message) {
+		return
+	}
 	sent := false
 	for operator := range p.Operators {
-		if operator == p.operator || to != operator && to != replica.Everyone {
+		if operator == p.operator || to != operator && to != replica.Everyone || p.liar != nil && p.liar.keepsFrom(operator, message) {
 			continue
 		}
 		if p.liar == nil {

@@ -53,6 +53,7 @@ type Scenario struct {
 	Changes []Change
 	Aims    []Aim
 	Scale   Scale
+	Plot    Plot
 }
 
 // Kind is a kind of fault.
@@ -70,6 +71,7 @@ const (
 	Deaf      Kind = "deaf"      // hears none of the others
 	Mute      Kind = "mute"      // is heard by none of the others
 	Sever     Kind = "sever"     // one class of link to some of the others is down
+	Cloister  Kind = "cloister"  // its bulk links are down, but for those to liars
 	Tangle    Kind = "tangle"    // among these, ever other links lose all one way
 	Coup      Kind = "coup"      // whoever leads is left alone with a certificate, again and again
 	Flaky     Kind = "flaky"     // connections drop, with what they carry
@@ -125,6 +127,9 @@ func (s Scenario) String() string {
 	}
 	for _, a := range s.Aims {
 		fmt.Fprintf(&b, "\n  %v", a)
+	}
+	if s.Plot != (Plot{}) {
+		fmt.Fprintf(&b, "\n  %v", s.Plot)
 	}
 	if s.Scale != (Scale{}) {
 		fmt.Fprintf(&b, "\n  %v", s.Scale)

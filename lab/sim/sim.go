@@ -95,7 +95,7 @@ func Run(s Scenario, trace io.Writer) Outcome {
 
 func newWorld(s Scenario, trace io.Writer) *world {
 	w := &world{Scenario: s, random: rand.New(rand.NewPCG(s.Seed, 1)), trace: trace, outcome: Outcome{Seen: map[string]int{}}}
-	draft := protocol.Genesis{Name: "simulation", Leaders: w.random.Perm(s.Operators),
+	draft := protocol.Genesis{Name: "simulation", Leaders: s.leaders(w.random.Perm(s.Operators)),
 		Params: protocol.Params{Tick: protocol.SpanOf(s.Tick), MaxExpiry: protocol.SpanOf(s.MaxExpiry), MaxPayload: s.Scale.Payload}}
 	for i := range s.Operators {
 		w.keys = append(w.keys, protocol.KeyFromSeed([32]byte{1, byte(i)}))
@@ -157,6 +157,7 @@ func (w *world) begin() {
 		m := w.machines[operator]
 		m.twin, m.liar = true, &liar{machine: m, omit: pick(dice{w.random}, 0, 0, 4), bundleLies: m.drawBundleLies()}
 	}
+	w.openPlot()
 	w.openNetwork()
 	w.openJudge()
 	w.aimer = aimer{world: w, left: w.Aims}

@@ -15,7 +15,7 @@ type Scale struct {
 	// Shrink is that of replica.Config and archive.Options.
 	Shrink int
 	// These are replica.Config's.
-	BusyCalls, UnprovenCalls, RetainTxs, UnsyncedBytes, LingerBytes, NamesBytes int
+	ShrinkBlocks, BusyCalls, UnprovenCalls, RetainTxs, UnsyncedBytes, LingerBytes, NamesBytes int
 	// RecentBytes is archive.Options's, in place of the simulator's usual 2 KiB.
 	RecentBytes int
 	// Payload is the most bytes in a call of the ordinary clients, in place of a few hundred.

@@ -61,18 +61,19 @@ type chain struct {
 	keep       int
 	checkpoint uint64
 	// reach is how far above the tip a block may be.
-	reach uint64
+	reach  uint64
+	limits limits
 }
 
-func newChain(tick time.Duration) chain {
-	c := chain{settled: map[protocol.Hash]*entry{}, open: map[protocol.Hash]*entry{}}
+func newChain(tick time.Duration, limits limits) chain {
+	c := chain{settled: map[protocol.Hash]*entry{}, open: map[protocol.Hash]*entry{}, limits: limits}
 	c.setTick(tick)
 	return c
 }
 
 // setTick sizes the chain for a block every tick.
 func (c *chain) setTick(tick time.Duration) {
-	c.keep = max(minKept, int(keepTime/tick))
+	c.keep = max(c.limits.kept, int(c.limits.keepTime/tick))
 	c.reach = uint64(c.keep)
 }
 
@@ -140,11 +141,11 @@ func (c *chain) trace(hash protocol.Hash, height uint64) (path []*entry, missing
 	return path, gap{}, true
 }
 
-// enqueue appends to a list of at most about maxAwaited+newest. A full list keeps its oldest items, which are the
+// enqueue appends to a list of at most about oldest+newest. A full list keeps its oldest items, which are the
 // nearest to complete, and its newest, which follow the checkpoint that the host will jump to.
-func enqueue[T any](list []T, item T, newest int) []T {
-	if len(list) >= maxAwaited+newest {
-		list = slices.Delete(list, maxAwaited, maxAwaited+1)
+func enqueue[T any](list []T, item T, oldest, newest int) []T {
+	if len(list) >= oldest+newest {
+		list = slices.Delete(list, oldest, oldest+1)
 	}
 	return append(list, item)
 }
@@ -164,7 +165,7 @@ func (m *Machine) adoptHigh(p *Prepared) {
 	}
 	m.setHigh(p)
 	m.host.Store(Encode(nil, p))
-	m.chain.awaited = enqueue(m.chain.awaited, p.Name, 1)
+	m.chain.awaited = enqueue(m.chain.awaited, p.Name, m.chain.limits.awaited, 1)
 	m.changed = true
 	if p.View > m.view.number {
 		m.enter(p.View)
@@ -178,7 +179,7 @@ func (m *Machine) adoptFinal(c *protocol.Certificate) {
 	}
 	m.chain.latest, m.repair.headAt = c, m.now
 	m.sharedFinal.Store(c.Result.Height)
-	m.chain.pending = enqueue(m.chain.pending, c, m.chain.keep) // the host holds a block in memory until one proves it
+	m.chain.pending = enqueue(m.chain.pending, c, m.chain.limits.awaited, m.chain.keep) // the host holds a block in memory until one proves it
 	m.changed = true
 }
 

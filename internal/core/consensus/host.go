@@ -95,6 +95,8 @@ type Config struct {
 	// Nonce tells answers and leases for this process from those for another, so it must
 	// differ at every start. Zero draws a random one.
 	Nonce uint64
+	// Shrink, unless zero, divides the limits on blocks. It is for the simulator, and must be the same at every operator.
+	Shrink int
 }
 
 // Status is a snapshot for monitoring.

@@ -20,3 +20,16 @@ const (
 	keepTime = 10 * time.Second
 	minKept  = 2 * maxUnfinal
 )
+
+// limits has the limits on blocks and certificates as one machine applies them: see Config.Shrink.
+type limits struct {
+	uncertified, awaited, kept int
+	unfinal                    uint64
+	keepTime                   time.Duration
+}
+
+func limitsShrunkBy(divisor int) limits {
+	divisor = max(divisor, 1)
+	return limits{uncertified: maxUncertified / divisor, awaited: maxAwaited / divisor, kept: minKept / divisor,
+		unfinal: uint64(maxUnfinal / divisor), keepTime: keepTime / time.Duration(divisor)}
+}

@@ -131,7 +131,7 @@ func New(config Config, host Host) *Machine {
 	m.firstEdition = config.FirstEdition
 	m.leases = leases{process: m.nonce}
 	m.begin(0)
-	m.chain = newChain(m.tick)
+	m.chain = newChain(m.tick, limitsShrunkBy(config.Shrink))
 	m.repair.wanted = map[protocol.Hash]bool{}
 	m.setHigh(&Prepared{Name: GenesisBlock(g.N()).Name()})
 	return m

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/protocol"
 )
@@ -76,8 +77,9 @@ func (m *Machine) prepare() {
 	if !m.mayVote() {
 		return
 	}
+	limits := &m.chain.limits
 	// Two blocks a tick, after a burst, is all the work that a leader can cause.
-	for m.view.voting.allows(m.now, maxUncertified*m.tick/2) {
+	for m.view.voting.allows(m.now, time.Duration(limits.uncertified)*m.tick/2) {
 		root, ok := m.root()
 		if !ok {
 			return
@@ -91,10 +93,10 @@ func (m *Machine) prepare() {
 			return
 		}
 		// The extra room is for a leader that learns of finality before this node.
-		if m.tooFarAhead(m.chain.find(e.Parent), maxUnfinal+maxUncertified) {
+		if m.tooFarAhead(m.chain.find(e.Parent), limits.unfinal+uint64(limits.uncertified)) {
 			return
 		}
-		if len(path) > maxUncertified && path[maxUncertified].View < e.View {
+		if len(path) > limits.uncertified && path[limits.uncertified].View < e.View {
 			return // no honest leader inherits so many
 		}
 		for _, step := range path {
@@ -184,7 +186,7 @@ func (m *Machine) propose() {
 		return
 	case parent.View < m.view.number:
 		parent = m.inherit(parent)
-	case m.tooFarAhead(parent, maxUnfinal) || parent.Height >= m.high.Height+maxUncertified:
+	case m.tooFarAhead(parent, m.chain.limits.unfinal) || parent.Height >= m.high.Height+uint64(m.chain.limits.uncertified):
 		return
 	}
 	m.view.mayPropose = false
@@ -218,7 +220,7 @@ func (m *Machine) inherit(parent *entry) *entry {
 			children[e.Parent] = e
 		}
 	}
-	for range maxUncertified {
+	for range m.chain.limits.uncertified {
 		child := children[parent.hash]
 		if child == nil || !follows(child.Block, parent.Block, parent.hash) || m.forsaken(child) || !m.valid(child) {
 			break
