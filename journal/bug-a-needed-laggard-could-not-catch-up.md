@@ -31,7 +31,6 @@ On real operators, each case then resumed within 4.3 s, in one to four runs. Cas
 
 **Cost.** A laggard in a halt fetches blocks that a checkpoint may make needless. After a restart, up to eight checkpoints' blocks stay in memory, as they do without one.
 
-**Why the simulator missed them.** Its story of withheld commits has about 200 blocks, and its seeds have ticks of 20 to 100 ms.
+**Why the simulator missed them.** Its story of withheld commits has about 200 blocks, and its seeds have ticks of 20 to 100 ms. [They now find the first four](seeds-that-keep-an-operator-behind.md).
 
-**What is left.** An operator that restores its own checkpoint with the peers' help still forgets the older one that it offered. The others that voted keep theirs.
-A laggard that runs 0.7.0 can still be left behind in these ways.
+**What is left.** A laggard that runs 0.7.0 can still be left behind in these ways. [One more way](bug-a-restored-checkpoint-stranded-a-laggard.md) was found later.

@@ -53,12 +53,15 @@ func (ex *execution) restoreJoined(joined *catchup.Joined) {
 
 // jump goes on from a checkpoint. Only the node's own may lack a certificate.
 func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) {
-	block, passed := state.checkpoint.Block, ex.chain.retained
+	block := state.checkpoint.Block
 	ex.markFolder(block)
 	ex.noteFinalRules(block)
-	ex.chain.retained = nil
 	ex.install(state)
-	ex.lanes.Prune(block)
+	var passed []retained
+	if certificate != nil { // otherwise peers must join from an older one, and need all since
+		passed, ex.chain.retained = ex.chain.retained, nil
+		ex.lanes.Prune(block)
+	}
 	ex.listing.forgetRelays()
 	ex.machine.Jump(ex.now.Since, block, certificate)
 	ex.handOver(block, certificate)

@@ -164,12 +164,13 @@ func (m *Machine) Start(now time.Duration, base *Block) {
 // Jump continues from b, a final block whose state the host has installed. Final
 // blocks above it are handed over, again if need be. The certificate, which may
 // be nil, is that of b or of a descendant, and the host has verified it.
+// Older blocks are kept for peers until Records says otherwise.
 func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
 	m.now = now
 	if c != nil {
 		m.adoptFinal(c)
 	}
-	m.rebase(b, b.Height)
+	m.rebase(b, m.chain.checkpoint)
 	m.advance()
 }
 
