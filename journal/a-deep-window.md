@@ -51,7 +51,7 @@ On real operators, `overload-collapses-goodput` held with 82% of the peak, and `
 
 ## The machine at a ninth
 
-`one-dead-one-slow-stalls-burst` still fails. We think that no design can hold it and also order 99% of a step in which f operators die. Nobody else has checked this version of the argument. Its figures are from one traced run.
+`one-dead-one-slow-stalls-burst` still fails. We thought that no design could hold it and also order 99% of a step in which f operators die. **A model tester checked the argument, and it does not show that.** Its figures are from one traced run.
 
 1. The load steps from 15,000 to 40,000 a second. The slow machine then finished 59,000 calls in 11 s, which is 5,400 a second. So at most 27,000 may wait.
 2. A limit took 0.2 s or more to hold, which is 8,000 calls. So it must be decided by a backlog of 19,000.
@@ -61,7 +61,11 @@ On real operators, `overload-collapses-goodput` held with 82% of the peak, and `
 
 [An earlier design](no-operator-to-spare.md) did hold a check of this kind, by letting the load grow only by half in one wait while f were out. That is the cut of step 5.
 
-Step 4 assumes that nothing else tells the two apart by then. The slow operator might, but it had not been run yet. If that machine could finish 12,000 a second, the present window would hold the check.
+The arithmetic is right. It binds only designs that go by the lag and the backlog, and that list or turn away each call at once.
+
+- **Step 5 fails,** since it counts as lost whatever is not listed at once. Promise 4 runs from a call's listing. A client or a door could keep the excess for that 0.6 s, pass it on if blocks prove the rate, and refuse it otherwise. A step that fits would then wait longer, and lose nothing. Nobody has built that, and [a door's hold](../internal/door/deskapi/deskapi.go) may last only 1 s today.
+- **Step 4 takes the wrong twin.** When only the leader dies, n-f lanes go on in time. The slow machine's lane does not, which others can see without a word from it. A needed machine that freezes for 0.6 s and then recovers would be a true twin.
+- **Step 1 measures this program,** with all that it spends on late and refused calls. If that machine could finish 12,000 a second, the present window would hold the check.
 
 ## What is left
 
@@ -69,3 +73,4 @@ Step 4 assumes that nothing else tells the two apart by then. The slow operator 
 - **With a needed machine half stolen, the budget still swings** between 100,000 and 550,000. The feed catches up in a leap, and the pace rises to that.
 - **Shut doors cost a slow machine about 1.5 s of work,** since chains must first close their holes.
 - **A slow leader that is replaced late** looks like a slight overload. At full size one step lost 4.5%, as the budget fell to 91,000. `TestAStepLosesNothingThoughASlowLeaderIsReplacedLate` shows it.
+- **The bound of 3 s goes by the rate before a step,** so it cuts a steep one that meets a short stall. With one of five dead, a step from 2,000 to 20,000 met a freeze of 0.6 s, and 17,792 calls were held back. From 500 to 30,000, with 0.4 s, it was 31,040. Both 0.7.0 and 2dc86d12 held back none. `TestASteepStepLosesNothingInAShortStallWithNoOperatorToSpare` shows it.

@@ -8,7 +8,7 @@ The fixes are in c540c591. The figures are the queue model's, unless a row says 
 |---|---|---|---|---|
 | A long straggle lagged up to 9.5 s, and `one-dead-one-slow-stalls-burst` took 19 s. | The window went by age alone in a stall. A step of four times so piled up 6 s of the rate that had been carried. | With no operator to spare, it holds at most 3 s of the pace. | 7.5, 11.0 and 13.7 s in that check, which still fails | `TestAStepThatMeetsAStallLeavesAShortBacklogWithNoOperatorToSpare` |
 | With f out, a step lost 19%. | The first honest operator to ask for a limit set off all the others, and the narrow window then took each waver for an overload. | Wishes of the others no longer count, and the window stays deep. | 1.6% | `TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare` |
-| Two of five paused for 1.6 s, and 15,909 calls were held back. | Silence counted as slowness. | If more than f fall silent together, the window stays 2.2 s. | Not run on real operators | `TestAWindowStaysWideWhileMoreThanFHaveJustFallenSilent` |
+| Two of five paused for 1.6 s, and 15,909 calls were held back. | Silence counted as slowness. | If more than f fall silent together, the window stays 2.2 s. | A limit [still began as they came back](bug-a-limit-began-as-paused-operators-came-back.md) | `TestAWindowStaysWideWhileMoreThanFHaveJustFallenSilent` |
 | At full size a healthy step lost 3.6% as a slow leader was replaced. | The step's own 0.1 s of longer wait had used up the 1.25 s of proof. | Time with a queue under the target counts for less. | Nothing, on the recorded lags | `TestAStepLosesNothingThoughItsLeaderIsReplaced` |
 | A first load of three times the capacity waited 7 s. | It was taken to fit until its oldest call had waited 2.2 s. | No load is taken to fit past 4 s of the best rate. | Under 5 s | `TestAnOverloadIsFinalInTimeThoughItIsTheFirstLoad` |
 | A stall left a wait of 1.5 s, and 16% of the next 12 s was lost. | Only 1.3 s could be the path's. | With operators to spare, 1.7 s can. A load that has once risen gets no such excuse, since a limit hides the rest of it. | 8 calls of 72,000 | `TestNoLimitOutlastsAStallThatLeavesAMuchLongerWait`, which still expects those 8 |

@@ -189,3 +189,19 @@ func TestAWindowWithNoOperatorToSpareWidensOnlyOnceCallsComeBackInTime(t *testin
 		t.Errorf("the budget is %.0f after a long wait, and %.0f after a short one", slow, quick)
 	}
 }
+
+// The first to come back leaves no operator to spare, and blocks come only a round later.
+func TestAWindowStaysWideUntilWhatWaitedForSilentOperatorsIsFinal(t *testing.T) {
+	const rate, wait = 20_000, 1800 * time.Millisecond
+	w := window{pace: pace{rate: rate, best: rate}, path: path{wait: 0.35, least: 0.35, delay: 0.35}}
+	s := backlog.State{Waiting: rate * wait.Seconds(), Rate: rate, Wait: wait, Stalled: true}
+	limits := func(quorum Quorum) bool {
+		return w.step(Interval, Load{Strain: Strain{Window: s, Quorum: quorum}}, traffic{offered: rate}) < unlimited
+	}
+	if limits(Quorum{NoSpare: true, Split: true}) || limits(Quorum{NoSpare: true}) {
+		t.Fatal("a limit begins as the stall ends")
+	}
+	if s.Final = s.Waiting; !limits(Quorum{NoSpare: true}) {
+		t.Error("the next stall is excused too")
+	}
+}

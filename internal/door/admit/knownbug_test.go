@@ -59,3 +59,24 @@ func TestNoLimitOutlastsAStallThatLeavesAMuchLongerWait(t *testing.T) {
 func TestAnOverloadOfFiveTimesIsFinalInTimeThoughItIsTheFirstLoad(t *testing.T) {
 	knownbug.Always(t, newNetwork(t).overloadFirst(5))
 }
+
+// The backlog is held to 3 s of the rate before the step, which a steep one passes in a moment.
+func TestASteepStepLosesNothingInAShortStallWithNoOperatorToSpare(t *testing.T) {
+	t.Parallel()
+	const before, step = 0.08, 0.8
+	lost := func(lie *Wish) int {
+		n := seededNetwork(t, 4)
+		n.heeding()
+		n.capacity, n.busy, n.operators[0].lie = 3*capacity, fullShare/3, lie
+		n.run(8*second, before)
+		return n.pause(400*time.Millisecond, step).lost() + n.run(5*second, step).lost()
+	}
+	if calls := lost(nil); calls > 0 {
+		t.Fatalf("%d calls are lost with an operator to spare", calls)
+	}
+	var seen error
+	if calls := lost(&Wish{Budget: minRate}); calls > 0 {
+		seen = fmt.Errorf("%d calls are lost", calls)
+	}
+	knownbug.Always(t, seen)
+}

@@ -147,3 +147,19 @@ func TestNoOperatorIsToSpareOnceFAreSilentOrWishForTheLeast(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedTroubleUsesNoSpareAndOldSilenceIsNoSplit(t *testing.T) {
+	const n = 5
+	p := NewPoll(n, 0)
+	_, message := p.Agree(0, 0, Wish{Budget: minRate})
+	for peer := 1; peer < n; peer++ {
+		if err := p.Hear(0, peer, message); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for at, want := range map[time.Duration]Quorum{0: {}, wishLasts: {true, true}, wishLasts + MaxLag: {NoSpare: true}} {
+		if got := p.Quorum(at); got != want {
+			t.Errorf("%v after all wished for the least, the quorum is %+v", at, got)
+		}
+	}
+}

@@ -65,6 +65,8 @@ type window struct {
 	narrowed, idle, slack float64
 	// fitted is the pace until a stall narrowed it. It is zero if a load did that, or has risen since.
 	fitted float64
+	// split is all that had been listed when the quorum was last split.
+	split float64
 }
 
 // standing is a wide window's queue. It has stood for age, stalls left out, and been growing for grown.
@@ -85,6 +87,10 @@ func (w *window) narrow() bool { return w.narrowed > 0 }
 func (w *window) step(elapsed time.Duration, load Load, in traffic) float64 {
 	dt, s := elapsed.Seconds(), load.Window
 	in.offered = max(in.offered, minRate)
+	if load.Quorum.Split {
+		w.split = s.Final + s.Waiting
+	}
+	load.Quorum.Split = s.Final < w.split // it explains the wait of all those, though some operators are back
 	w.looks.add(dt, s)
 	w.doors.observe(dt, in.doorWait, w.narrow())
 	if in.offered > usualRise*w.fitted { // for good, since a limit then hides the rest
