@@ -29,8 +29,8 @@ Five machines were near their limit. Each door began to refuse at a wait of abou
 | Question | Options | Choice |
 |---|---|---|
 | Is it late alone? | Assume so always; compare the lanes' frontiers; ask the peers | Ask. The first [lost three times](five-die-in-the-step.md#what-lost), since doors that are all late must refuse at once. A late door's links wait 100 ms for it, which hides the difference in frontiers. The message goes only at a change. An operator of 0.7.0 sends none, and so counts as prompt. |
-| A flood at one door | Ignore it; compare loads | Compare. Otherwise a flood could make a needed lane 750 ms late, where it now gets 300. |
-| What lies in the sockets | Count what peers list against what the doors hand over; go by the share of a segment that is lacking | The share. Retries spoil the count by more than a backlog's size. Neither rests on one client's socket. |
+| A flood at one door | Ignore it; compare loads | Compare. Otherwise a flood could make a needed lane 750 ms late, in place of 300. [Relays defeat that comparison](bug-a-stranger-put-off-fetches.md#what-is-left). |
+| What lies in the sockets | Count what peers list against what the doors hand over; go by the share of a segment that is lacking | The share. Retries spoil the count by more than a backlog's size. It applies only [if processors are short](bug-a-stranger-put-off-fetches.md). |
 
 **No promise rests on any of this.** A door may always admit, and an operator may always put off a fetch for a bounded time. The lane's patience and the lease are unchanged. Of f+1 prompt peers one is honest, so liars cannot stop a door from shedding. They can make it shed as before.
 

@@ -82,7 +82,7 @@ func (n *node) runReplica(ctx context.Context) {
 		now.Trail, now.OpenFor, now.CalmFor = n.clock.Now()-now.Clock, n.desk.OpenFor(), n.desk.CalmFor()
 		now.RoomFor = n.desk.RoomFor()
 		arrivals := n.intake.Arrivals
-		now.DoorWait, now.Checked = n.desk.DoorWait(), n.desk.Checked()
+		now.DoorWait, now.Checked, now.Ample = n.desk.DoorWait(), n.desk.Checked(), n.desk.Ample()
 		n.replica.Pass(now, arrivals, events)
 		if next := n.replica.NextTick(); tick || next < due {
 			due = next

@@ -73,10 +73,12 @@ func (xc *exchange) compareDoors() {
 func (xc *exchange) peersAdmit() bool { return xc.doors.shared || xc.state == Trailing }
 
 // atTheDoors reports whether much of what a segment lacks is likely to lie in the doors' sockets, or to have waited for longer than the lane
-// does. The doors will check it in any case, and to fetch it too would slow them further. No client's own socket can make them look so busy.
+// does. The doors will check it in any case, and to fetch it too would slow them further.
+//
+// One client can make its own socket look backlogged, and so raise DoorWait. An operator with ample processors therefore never waits.
 func (xc *exchange) atTheDoors(w *waiting) bool {
 	busy := xc.now.DoorWait > doorsLate || xc.now.Trail.Duration() > 2*doorsLate
-	if !busy || !xc.doors.shared || xc.hurriesAsLeader() || xc.now.Since-w.since > backlogPatience {
+	if !busy || xc.now.Ample || !xc.doors.shared || xc.hurriesAsLeader() || xc.now.Since-w.since > backlogPatience {
 		return false
 	}
 	lacking := w.Lacks() * len(w.Sample(xc.pool, sampled)) / max(min(w.Lacks(), sampled), 1)

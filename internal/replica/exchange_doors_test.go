@@ -2,11 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 )
@@ -44,6 +46,26 @@ func TestPeersAdmitWhatALateDoorRefusesOnlyIfOverFArePromptAndListItsLoad(t *tes
 	}
 }
 
+// Each peer has fetched here all that it lists.
+func TestAFloodThatPeersOnlyRelayIsNoSharedLoad(t *testing.T) {
+	b := newBench(t).ready()
+	b.now.Since, b.now.Clock = 5*time.Second, 100*protocol.Second
+	if b.playDoors(8, 1); !b.Status().PeersAdmit {
+		t.Fatal("the load is not shared to begin with")
+	}
+	names := []pool.Name{b.pool.Adopt(pool.Draft(b.frame)).Name()}
+	for range 50 {
+		for from := 1; from <= 8; from++ {
+			b.exchange.serveRuns(from, names, needBodies)
+		}
+	}
+	var seen error
+	if b.exchange.compareDoors(); b.Status().PeersAdmit {
+		seen = errors.New("it takes what they fetched from it for their own load")
+	}
+	knownbug.Always(t, seen)
+}
+
 // To fetch what its doors hold would not bring its next block forward, and would check it all twice.
 func TestALeaderWhoseLaneIsNeededWaitsForItsDoors(t *testing.T) {
 	for peers, want := range map[int]time.Duration{7: nearHead / 2, 6: 600 * time.Millisecond} {
@@ -62,16 +84,19 @@ func TestNothingIsFetchedThatLiesInTheSocketsOfBusyDoors(t *testing.T) {
 	for name, c := range map[string]struct {
 		doorWait time.Duration
 		flooded  bool
+		ample    bool
 		read     int
 		waits    bool
 	}{
-		"busy doors have read half":   {2 * doorsLate, false, 500, true},
-		"they have read all but some": {2 * doorsLate, false, 950, false},
-		"they alone are flooded":      {2 * doorsLate, true, 500, false},
-		"they are prompt":             {0, false, 500, false},
+		"busy doors have read half":   {2 * doorsLate, false, false, 500, true},
+		"the processors are ample":    {2 * doorsLate, false, true, 500, false},
+		"they have read all but some": {2 * doorsLate, false, false, 950, false},
+		"they alone are flooded":      {2 * doorsLate, true, false, 500, false},
+		"they are prompt":             {0, false, false, 500, false},
 	} {
 		b, runs := newBench(t), singles(1000)
 		b.now.DoorWait, b.exchange.doors.shared, b.exchange.detour.leader = c.doorWait, !c.flooded, 1
+		b.now.Ample = c.ample
 		b.hear(1, pool.Short, runs...)
 		for _, run := range runs[:c.read] {
 			b.pool.Adopt(run)

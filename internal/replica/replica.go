@@ -140,6 +140,8 @@ type Moment struct {
 	// DoorWait is how long frames have lately waited, in the doors' sockets too. Checked counts the units that they have handed over.
 	DoorWait time.Duration
 	Checked  uint64
+	// Ample says that the processors could do all their present work twice.
+	Ample bool
 	// InStep says that Clock agrees with the peers', and will never fall again.
 	InStep bool
 	// OpenFor is how long the doors have taken cancels without a break.

@@ -132,7 +132,7 @@ func (p *process) pass() {
 	p.events, p.intake.Arrivals, p.passDue = nil, nil, false
 	p.passWait = p.now - p.passAsked
 	before := p.replica.Counts()
-	now := replica.Moment{DoorWait: p.desk.DoorWait(), Checked: p.desk.Checked(),
+	now := replica.Moment{DoorWait: p.desk.DoorWait(), Checked: p.desk.Checked(), Ample: p.desk.Ample(),
 		Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep(), OpenFor: p.desk.OpenFor(), CalmFor: p.desk.CalmFor()}
 	now.RoomFor = p.desk.RoomFor()
 	p.replica.Pass(now, arrivals, events)

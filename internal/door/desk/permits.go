@@ -19,6 +19,8 @@ const (
 	crowdedShare, refusingShare = 1.0 / 8, 1.0 / 32
 	// sortingCores is the most that an operator's sections get while the processors are crowded.
 	sortingCores = 0.5
+	// A look that comes lateLook off its time has had to wait for a processor.
+	lateLook = 2 * time.Millisecond
 )
 
 // crowding tells whether reading the archive would take processors from traders.
@@ -37,18 +39,21 @@ type crowding struct {
 }
 
 func (c *crowding) observe(now time.Duration, busy float64, shedding bool) {
-	const late, full = 2 * time.Millisecond, 1 - keptIdle/2
-	c.lateness += (min((now-c.last-admit.Interval).Abs(), 4*late) - c.lateness) / 8
+	const full = 1 - keptIdle/2
+	c.lateness += (min((now-c.last-admit.Interval).Abs(), 4*lateLook) - c.lateness) / 8
 	c.busy += (min(busy, 1) - c.busy) / 4
 	c.last = now
 	if c.trading.Swap(false) {
 		c.traded = now
 	}
 	trading := c.real && c.traded > 0 && now-c.traded < time.Second
-	c.crowded.Store(trading && (shedding || c.lateness > late || c.busy > full))
+	c.crowded.Store(trading && (shedding || c.lateness > lateLook || c.busy > full))
 	c.overloaded.Store(trading && shedding)
 	c.traders.Store(trading)
 }
+
+// ample reports whether the processors could do all their present work twice.
+func (c *crowding) ample() bool { return c.busy < 0.5 && c.lateness <= lateLook }
 
 // Crowded reports whether work that can wait would take processors from traders.
 func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }
