@@ -38,3 +38,7 @@ The question was whether [a door that is late alone](late-alone.md) and [a deep 
 | `retail` | | 95.5%; 34% |
 
 So the new code gained 8 points in both pairs whose hosts were alike. The third pair says nothing of the code. In `retail`, a slow leader was replaced as the step began.
+
+## Beside 0.7.0
+
+Admission, the doors and the join have changed again since then. Do the healthy step, five deaths and the retail burst still do as well as 0.7.0 or better, on one set of machines?
