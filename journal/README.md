@@ -305,6 +305,7 @@ Most of these led to [allowances](allowances.md), which replaced them.
 | Restored tests of [the core](changed-tests-7.md) and [the clients](changed-tests-8.md) | What became of each test and checker that had been loosened. |
 | [Allowances](testing-allowances.md), [doors](doors-under-test.md), and [disks and strands](disks-and-strands-under-faults.md) under test | What testers found in the new admission, doors, log and readers. |
 | The tests that 0.7.0 changed, for [its fixes](changed-tests-12.md), [its speed](changed-tests-13.md) and [a steadier burst](changed-tests-14.md), and [the outside checks](adapted-checks.md) | A second reading of each, and the copies that replace some checks. |
+| [The tests that later fixes changed](changed-tests-15.md) | What is looser, and which rules no test guards. |
 | [Limits without a cure](limits-without-a-cure.md) | *Partly replaced.* A second reading of each argument that nothing can be done. |
 | [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |

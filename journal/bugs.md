@@ -176,6 +176,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [After a slow spell at an almost idle load, calls were still refused](bug-a-slow-spell-with-nothing-to-do-left-a-limit.md)
 - [The window did worse than the governor in seven cases](bug-the-window-did-worse-than-the-governor.md)
 - [An issuer that was removed as the manual says stayed in force](bug-a-renamed-issuers-file-removed-nobody.md)
+- [A limit began just as two paused operators came back](bug-a-limit-began-as-paused-operators-came-back.md)
+- [A stranger made a door look busy, and its operator fetched 2 s late](bug-a-stranger-put-off-fetches.md)
 
 ## Doors
 
