@@ -252,6 +252,7 @@ Most of these led to [allowances](allowances.md), which replaced them.
 | [A simulator that can collapse](finite-processors.md) | Charging for work, and three mistakes in the model. |
 | [Simulating bundles](simulating-bundles.md) | Liars that stay in, judges that can fail, and a restart that lost positions. |
 | [What more seeds found](simulator-findings.md) | Two halts, and the causes of slow resumption. |
+| [Seeds that keep an operator behind](seeds-that-keep-an-operator-behind.md) | Scaling the limits of agreement, and liars that plot a halt. |
 | [Three seeds](three-seeds.md) | Four causes of late resumption, and a halt that liars could cause. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [A generator for the crowd](crowd-generator.md) | Thousands of separate clients on a few event loops. |

@@ -55,6 +55,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [A voter jumped over the last copy of blocks with receipts, because its peers had holes there](bug-a-voter-gave-up-the-last-copy.md)
 - [Joiners fetched old data while the quorum waited for their votes](bug-joiners-fetched-old-data-in-a-halt.md)
 - [Liars could halt the network for good by keeping a needed operator behind](bug-a-needed-laggard-could-not-catch-up.md)
+- [Operators that restored their own checkpoints left a needed laggard behind for good](bug-a-restored-checkpoint-stranded-a-laggard.md)
 
 ## Clients and their outcomes
 
@@ -455,6 +456,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Sudden junk got a first transaction skipped (partly open)](bug-sudden-junk-skipped-a-first-transaction.md)
 - [Small requests with long answers took the rollup's gateway to 15 GB](bug-gateway-answers-took-no-room.md)
 - [Requests for a block's receipts killed the gateway](bug-gateway-receipts-took-no-room.md)
+- [Copies that no pass covered got all of a gateway's wallets held back](bug-uncovered-copies-held-back-every-wallet.md)
 
 ## Running a node
 
