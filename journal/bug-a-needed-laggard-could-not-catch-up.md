@@ -19,7 +19,7 @@ By reading, release 0.7.0 has the code behind the first three. Its one run of th
 
 **Fix.** No message, format or agreed rule changed.
 
-- Once nothing has become final for a resend interval, an operator fetches certified blocks at any distance. They chain to a certificate, so it takes no more than honest peers hold.
+- Once nothing has become final for a resend interval, an operator fetches certified blocks at any distance. They chain to a certificate, so it takes only real blocks, 256 at a time, until it joins. [A liar could get round that wait](bug-a-trickle-of-certificates-hid-a-halt.md).
 - A voter refuses a view's first block if it follows more blocks of earlier views than an honest leader inherits. Liars could otherwise add 1,024 blocks to a halt each time that one led.
 - A start counts the checkpoints since the last certified one, and keeps the blocks from there.
 - Agreement takes the certificate of every checkpoint that is being fetched, and so passes it on to peers that are stalled.

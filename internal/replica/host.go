@@ -66,6 +66,8 @@ func (h host) Acknowledged(b *consensus.Block) bool { return h.lanes.Acknowledge
 
 func (h host) SupportedBy(operator int) protocol.Stamp { return h.lanes.SupportedBy(operator) }
 
+func (h host) Clock() protocol.Stamp { return h.now.Clock }
+
 func (h host) Delay() time.Duration { return (h.now.Clock - h.lanes.Supported()).Duration() }
 
 func (h host) Rested() time.Duration { return h.lanes.Rested().Duration() }

@@ -177,7 +177,9 @@ func (m *Machine) adoptFinal(c *protocol.Certificate) {
 	if m.chain.latest != nil && c.Result.Height <= m.chain.latest.Result.Height {
 		return
 	}
-	m.chain.latest, m.repair.headAt = c, m.now
+	if m.chain.latest = c; m.recent(c) {
+		m.repair.headAt = m.now
+	}
 	m.sharedFinal.Store(c.Result.Height)
 	m.chain.pending = enqueue(m.chain.pending, c, m.chain.limits.awaited, m.chain.keep) // the host holds a block in memory until one proves it
 	m.changed = true
@@ -251,7 +253,9 @@ func (m *Machine) finalize(certificate *protocol.Certificate) {
 	c.ordered = c.ordered[len(blocks):]
 	c.final().certificate = certificate
 	m.prune()
-	m.repair.finalAt = m.now
+	if m.repair.finalAt = m.now; m.recent(certificate) {
+		m.repair.timelyAt = m.now
+	}
 	m.host.Store(Encode(nil, &Finalized{certificate}))
 	m.host.Final(blocks, certificate)
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/protocol"
 )
 
 // The host holds a block in memory until one with a certificate is sealed.
@@ -29,10 +31,7 @@ func TestALongJoinKeepsTheCertificatesThatFollowItsCheckpoint(t *testing.T) {
 // A lying leader once began a view with so many blocks that an operator which missed it could fetch none of them.
 func TestALaggardFetchesBlocksOutOfReachOnceNothingBecomesFinal(t *testing.T) {
 	s := newScript(t)
-	chain := []*Block{origin}
-	for range s.node.machine.chain.reach + 10 {
-		chain = append(chain, child(chain[len(chain)-1], 0, 1))
-	}
+	chain := chainOf(s.node.machine.chain.reach + 10)
 	s.node.joinsAgain = time.Hour
 	s.step(0, s.finalize(chain[len(chain)-1]))
 	fetches := func() (count int) {
@@ -74,4 +73,46 @@ func TestAViewBeginsWithNoMoreBlocksThanALeaderInherits(t *testing.T) {
 			t.Errorf("a first block after %d from the last view is prepared: %t", inherited, prepared)
 		}
 	}
+}
+
+// trickle has a liar let out the certificates of some blocks long after their time, too often for any wait to run out.
+func (s *script) trickle(blocks []*Block) {
+	s.run(protocol.MaxLag.Duration())
+	s.step(0, s.finalize(blocks[0]))
+	s.sent = nil
+	for _, b := range blocks[1:] {
+		s.run(baseSilence / 2)
+		s.step(0, s.finalize(b))
+	}
+}
+
+func TestATrickleOfOldCertificatesDoesNotKeepALaggardFromFetching(t *testing.T) {
+	s := newScript(t)
+	s.node.joinsAgain = time.Hour
+	s.trickle(chainOf(s.node.machine.chain.reach + 20)[s.node.machine.chain.reach+10:])
+	if !slices.ContainsFunc(s.sent, func(m Message) bool { _, is := m.(*Fetch); return is }) {
+		t.Error("it fetches nothing")
+	}
+}
+
+// A needed laggard may have a later one, and passes that on only when asked.
+func TestATrickleOfOldCertificatesDoesNotKeepAnOperatorFromAskingForLaterOnes(t *testing.T) {
+	s, blocks := newScript(t), chainOf(10)[1:]
+	for _, b := range blocks {
+		s.node.machine.chain.insert(b, b.Hash())
+	}
+	s.trickle(blocks)
+	asks := slices.ContainsFunc(s.sent, func(m Message) bool { _, is := m.(*Progress); return is })
+	if final := s.node.machine.Status().Final; final != 10 || !asks {
+		t.Errorf("with %d final blocks, it asks: %t", final, asks)
+	}
+}
+
+// chainOf returns the genesis block and so many after it.
+func chainOf(count uint64) []*Block {
+	chain := []*Block{origin}
+	for range count {
+		chain = append(chain, child(chain[len(chain)-1], 0, 1))
+	}
+	return chain
 }

@@ -41,6 +41,8 @@ type Host interface {
 	Acknowledged(b *Block) bool
 	// SupportedBy returns the watermark of the lanes as far as another operator says that it holds them.
 	SupportedBy(operator int) protocol.Stamp
+	// Clock returns the time, as lanes stamp it.
+	Clock() protocol.Stamp
 	// Delay returns how far Supported trails the clock.
 	Delay() time.Duration
 	// Rested returns the part of Delay for which lanes have rested on purpose, because no block takes them.

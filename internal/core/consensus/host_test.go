@@ -247,6 +247,7 @@ func (n *node) Check(parent, b *Block) Verdict {
 }
 
 func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() }
+func (n *node) Clock() protocol.Stamp             { return protocol.SpanOf(n.now) }
 func (n *node) Delay() time.Duration              { return n.now - n.Supported().Duration() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
 

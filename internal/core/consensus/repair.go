@@ -32,8 +32,8 @@ type repair struct {
 	behind bool
 
 	finalAt, resentAt time.Duration
-	// headAt is when it last learned of a higher final block.
-	headAt time.Duration
+	// headAt is when it last learned of a higher final block, and timelyAt when it last held one, of those that were recent.
+	headAt, timelyAt time.Duration
 }
 
 // search is a standing attempt to fill one kind of gap.
@@ -43,7 +43,7 @@ type search struct {
 }
 
 func (r *repair) restart(now time.Duration) {
-	r.oldest, r.behind, r.finalAt = search{}, false, now
+	r.oldest, r.behind, r.finalAt, r.timelyAt = search{}, false, now, now
 }
 
 // due notes the current gap, and reports whether it is time to ask for it.
@@ -91,7 +91,7 @@ func (m *Machine) fetchGaps() {
 // An uncertified block is asked of the leader too, who may be alone in having it.
 func (m *Machine) fetch(missing gap, certified bool) {
 	r := &m.repair
-	// While blocks become final, one that is out of reach takes a checkpoint instead. Once they stop, there may be no other.
+	// While recent blocks become final, one that is out of reach takes a checkpoint instead. Once they stop, there may be no other.
 	if anyDistance := certified && m.now-r.headAt >= m.resendInterval(); !anyDistance && !m.chain.reaches(missing.height) {
 		return
 	}
@@ -177,11 +177,17 @@ func (m *Machine) onBlocks(from int, reply *Blocks) {
 
 func (m *Machine) resendInterval() time.Duration { return baseSilence + patienceTicks*m.tick }
 
-// resendIfStalled repeats this operator's latest messages while nothing becomes
+// recent reports whether a certificate shows that the network goes on. Liars whom the
+// quorum needs can keep hundreds to themselves, and let them out one by one during a halt.
+func (m *Machine) recent(c *protocol.Certificate) bool {
+	return (m.host.Clock() - c.Result.Time).Duration() <= protocol.MaxLag.Duration()+m.pace.rest
+}
+
+// resendIfStalled repeats this operator's latest messages while nothing recent becomes
 // final. The latest are enough: a vote for a block stands for its ancestors.
 func (m *Machine) resendIfStalled() {
 	r := &m.repair
-	if m.now-max(r.finalAt, r.resentAt) < m.resendInterval()+m.pace.rest {
+	if m.now-max(r.timelyAt, r.resentAt) < m.resendInterval()+m.pace.rest {
 		return
 	}
 	r.resentAt = m.now
