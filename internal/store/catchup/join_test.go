@@ -82,7 +82,8 @@ func refuse(n *node, position uint64, code protocol.Code, end uint64) {
 func TestAPeerThatIsBehindCountsAgainstAProofOnlyOnceAnHonestVoterHasLetItGo(t *testing.T) {
 	const behind, replaying, hole, pruned = 'b', 'r', 'h', 'p' // any other is silent
 	for peers, want := range map[string]bool{"bbbb": false, "phbb": false, "pp--": false, "ppb-": true, "phh-": true, "hhh-": true,
-		"hhrr": false, "hhhhbbrr": false, "hhhhhb--": true, "hhhhh---": false} {
+		"hhrr": false, "hhhhbbrr": false, "hhhhhb--": true, "hhhhh---": false,
+		"hhhhhhhbb---": false, "hhhhhhhhb---": true} { // among 13, four need not sign
 		s := small
 		s.n = 1 + len(peers)
 		w := newNetwork(t, s, 1, archive.Options{})

@@ -100,13 +100,15 @@ type scheduler struct {
 	sources []source
 	order   []int // The peers.
 	faulty  int
+	absent  int // How many operators a certificate can do without. From 13 up, that is more than faulty.
 	lastID  uint64
 	waits   []time.Duration // Of the latest answers.
 }
 
 func newScheduler(config Config) *scheduler {
 	n := config.Genesis.N()
-	s := &scheduler{send: config.Send, shrunk: config.shrunk, sources: make([]source, n), faulty: config.Genesis.F(), lastID: config.Nonce}
+	s := &scheduler{send: config.Send, shrunk: config.shrunk, sources: make([]source, n), faulty: config.Genesis.F(),
+		absent: n - config.Genesis.Quorum(), lastID: config.Nonce}
 	// Each node starts with a different peer, so that those who return together spread out.
 	for i := 1; i < n; i++ {
 		peer := (config.Self + i) % n
@@ -258,10 +260,10 @@ func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
 }
 
 // denied returns those of a job's units that are gone for good. All but f peers must lack them, but those may be voters that have
-// yet to archive them. So f+1 must also have pruned them, or 2f+1 gone on without them, which is more than liars and absentees can make.
+// yet to archive them. So f+1 must also have pruned them, or more gone on without them than liars and absentees can make.
 func (s *scheduler) denied(j job, units []span) []span {
 	units = s.refusedByMost(j, units)
-	return common([][]span{s.lackedBy(s.faulty+1, j, units, isPruned), s.lackedBy(2*s.faulty+1, j, units, isPassed)}, 1)
+	return common([][]span{s.lackedBy(s.faulty+1, j, units, isPruned), s.lackedBy(s.faulty+s.absent+1, j, units, isPassed)}, 1)
 }
 
 // refusedByMost returns those of a job's units that all but f peers have lately refused.
