@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/join"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/net/peer"
@@ -21,6 +22,7 @@ const (
 	startYield = 10 * time.Second
 	// catchupTick is how often catch-up is driven.
 	catchupTick = 20 * time.Millisecond
+	shareEvery  = 500 * time.Millisecond
 )
 
 // joining is the way back for a node that is too far behind to replay. The machine decides, and the service fetches.
@@ -29,7 +31,8 @@ type joining struct {
 	service *catchup.Service
 	now     atomic.Int64 // the replica's time, for other goroutines
 	ticked  time.Duration
-	polling atomic.Bool // the Find stage is driving the service
+	shared  time.Duration // see shareDoubted
+	polling atomic.Bool   // the Find stage is driving the service
 
 	// target is what the service last said of this search, which is fresh until the service has heard of it.
 	target catchup.Target
@@ -104,10 +107,29 @@ func (ex *execution) decodeCatchup(from int, message []byte) error {
 	return ex.joining.service.Handle(time.Duration(ex.joining.now.Load()), from, message)
 }
 
-// offer lets peers join from a checkpoint, if its own block has a certificate.
+// offer lets peers join from a checkpoint, once its own block has a certificate.
 func (ex *execution) offer(checkpoint []byte, certificate *protocol.Certificate) {
-	if certificate != nil {
-		ex.joining.service.Offer(time.Duration(ex.joining.now.Load()), certificate, checkpoint)
+	if certificate == nil {
+		ex.joining.service.Hold(checkpoint)
+		return
+	}
+	ex.joining.service.Offer(time.Duration(ex.joining.now.Load()), certificate, checkpoint)
+}
+
+// certify takes a certificate that agreement has no use for. It is safe from any goroutine.
+func (ex *execution) certify(certificate *protocol.Certificate) error {
+	return ex.joining.service.Certify(time.Duration(ex.joining.now.Load()), certificate)
+}
+
+// shareDoubted lets the peers offer this operator's newest checkpoint too, if a joiner needs that and no later one is coming.
+func (ex *execution) shareDoubted() {
+	j := &ex.joining
+	if ex.finalLag() <= maxLag || ex.now.Since-j.shared < shareEvery {
+		return
+	}
+	j.shared = ex.now.Since
+	if certificate := j.service.Doubted(); certificate != nil {
+		ex.Env.Send(Everyone, peer.Urgent, consensus.Encode([]byte{TagConsensus}, &consensus.Finalized{Certificate: certificate}))
 	}
 }
 
@@ -129,6 +151,7 @@ func (ex *execution) tickJoining() {
 	}
 	j.ticked = ex.now.Since
 	j.now.Store(int64(ex.now.Since))
+	ex.shareDoubted()
 	if ex.stepJoin(); j.polling.Swap(true) {
 		return
 	}

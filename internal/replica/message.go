@@ -78,7 +78,13 @@ func (r *Replica) decode(from int, message []byte) (Event, error) {
 
 func (r *Replica) decodeConsensus(from int, message []byte) (Event, error) {
 	m, err := consensus.Decode(message[1:])
-	if err != nil || !r.machine.Needs(m) {
+	if err != nil {
+		return nil, err
+	}
+	if !r.machine.Needs(m) {
+		if late, ok := m.(*consensus.Finalized); ok {
+			err = r.execution.certify(late.Certificate)
+		}
 		return nil, err
 	}
 	if err := consensus.Verify(r.Genesis, from, m); err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
 )
 
 // committing returns the commit that a message is, or nil.
@@ -79,6 +80,34 @@ func TestALaggardThatIsNeededPassesOnTheCertificateOfALiarsCheckpoint(t *testing
 			}
 			w.machines[liar].lose()
 			w.network.loses = nil
+		})
+	}
+}
+
+// Each checkpoint's certificate reaches one honest operator, and the keys that signed it are then retired. The laggard
+// may take such a checkpoint only from f+1 peers, who once had no way to offer the same one.
+func TestALaggardIsNeededAfterALiarDealtOutCertificatesAndKeysWereRetired(t *testing.T) {
+	t.Parallel()
+	const liar, absent = 0, 4
+	for _, restart := range []bool{false, true} {
+		direct(t, seamStory(34*second, Change{At: 26500 * ms, Rotate: []int{1, 2, 3}}), func(w *world) {
+			w.startsSafely = true
+			w.runUntil(second)
+			w.machines[absent].end(Kill, w.Storm-w.now)
+			w.network.loses = func(from, to int, message []byte) bool {
+				if commit := committing(message); from == liar && commit != nil && commit.Result.HasCheckpoint() {
+					return !w.inFirstTerm() || to != 1+int(commit.Result.Time/ledger.CheckpointInterval)%3
+				}
+				return from == liar && carries[*consensus.Finalized](message)
+			}
+			w.runWhile(30*second, w.inFirstTerm)
+			w.runUntil(w.Storm - 100*ms)
+			w.machines[liar].lose()
+			if w.network.loses = nil; restart {
+				for _, m := range w.machines[liar+1 : absent] {
+					m.end(PowerCut, 0)
+				}
+			}
 		})
 	}
 }

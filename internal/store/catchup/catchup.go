@@ -118,6 +118,9 @@ func New(config Config) *Service {
 // must be of the checkpoint's own block. The newest few are kept, and their bytes must not change.
 func (s *Service) Offer(now time.Duration, certificate *protocol.Certificate, checkpoint []byte) {
 	s.server.offer(now, certificate, checkpoint)
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	s.server.uncertified = nil
 }
 
 // Passed says that the ledger goes on from a stored checkpoint of this size. Until then its log may

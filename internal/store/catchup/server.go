@@ -36,7 +36,9 @@ type server struct {
 
 	mu      sync.Mutex
 	clients []client
-	kept    []*kept // Oldest first.
+	// Both are oldest first.
+	kept        []*kept
+	uncertified []uncertified
 	// The newest was withheld from each peer that asked from withheldSince to withheldAt, which were never long apart.
 	withheldSince, withheldAt time.Duration
 }
@@ -48,11 +50,11 @@ type client struct {
 }
 
 type kept struct {
-	height    uint64
-	data      []byte
-	offer     func() *offer // Hashes the chunks when a peer first asks.
-	window    func() (span, error)
-	keepUntil time.Duration
+	certificate *protocol.Certificate
+	data        []byte
+	offer       func() *offer // Hashes the chunks when a peer first asks.
+	window      func() (span, error)
+	keepUntil   time.Duration
 }
 
 func newServer(config Config, p *pace) *server {
@@ -62,11 +64,10 @@ func newServer(config Config, p *pace) *server {
 func (s *server) offer(now time.Duration, certificate *protocol.Certificate, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	height := certificate.Result.Height
-	if n := len(s.kept); len(data) == 0 || n > 0 && height <= s.kept[n-1].height {
+	if n := len(s.kept); len(data) == 0 || n > 0 && certificate.Result.Height <= s.kept[n-1].certificate.Result.Height {
 		return
 	}
-	s.kept = append(s.kept, &kept{height: height, data: data, offer: sync.OnceValue(func() *offer {
+	s.kept = append(s.kept, &kept{certificate: certificate, data: data, offer: sync.OnceValue(func() *offer {
 		o := &offer{certificate: certificate, length: uint64(len(data))}
 		for part := range slices.Chunk(data, chunkBytes) {
 			o.chunks = append(o.chunks, sha256.Sum256(part))
@@ -178,7 +179,7 @@ func (s *server) chunk(now time.Duration, m *getChunk) message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, k := range s.kept {
-		if k.height == m.height && m.index <= uint64(len(k.data)-1)/chunkBytes {
+		if k.certificate.Result.Height == m.height && m.index <= uint64(len(k.data)-1)/chunkBytes {
 			k.keepUntil = now + keptFor
 			rest := k.data[m.index*chunkBytes:]
 			return &chunk{m.id, m.index, rest[:min(len(rest), chunkBytes)]}
