@@ -59,6 +59,7 @@ func TestIdleCallersKeepNoReaderWaiting(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = socket.CloseNow() })
+		receive(t, socket) // Dial can return before the server has marked the stream.
 		return socket
 	}
 	before := open()
