@@ -64,15 +64,28 @@ type rig struct {
 	kill    context.CancelCauseFunc
 }
 
+// heldQueue puts off what New takes up, since a resend reads the credit that the rig has yet to set.
+type heldQueue struct {
+	Queue
+	takeUp func(common.Address, *types.Transaction)
+}
+
+func (q *heldQueue) Each(takeUp func(common.Address, *types.Transaction)) error {
+	q.takeUp = takeUp
+	return nil
+}
+
 // start gives the rig a new gateway on its chain and its disk.
 func (r *rig) start(chain *rollup.Chain) *rig {
 	var ctx context.Context
 	ctx, r.kill = context.WithCancelCause(r.t.Context())
+	queue := &heldQueue{Queue: r.disk}
 	r.Gateway = must(New(ctx, Config{
-		Chain: chain, Queue: r.disk, Secret: "secret", Clock: func() protocol.Stamp { return protocol.Stamp(r.now.Load()) }, MaxPayload: 4096,
+		Chain: chain, Queue: queue, Secret: "secret", Clock: func() protocol.Stamp { return protocol.Stamp(r.now.Load()) }, MaxPayload: 4096,
 		NewStream: func() (Stream, error) { return &stream{r}, nil },
 	}))
 	r.carriers.credit = func(protocol.PublicKey) uint64 { return 1 }
+	must(0, r.disk.Each(queue.takeUp))
 	return r
 }
 
