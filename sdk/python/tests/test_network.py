@@ -219,13 +219,17 @@ class ProxiedTest(NetworkCase):
             proxy.darken()
         for link in self.client._nodes.links:
             link._misses = 2  # so that it keeps a silent connection for 12 s
-        self.stream.send(*[Call(KEY, bytes(1000))] * 100)
+        large = self.stream.send(*[Call(KEY, bytes(1000))] * 100)
         await asyncio.sleep(0.05)
         cancel = self.stream.send(Call(KEY, "cancel"), urgent=True)
         await eventually(lambda: any(proxy.received for proxy in self.proxies))
         first = next(proxy for proxy in self.proxies if proxy.received)
         self.assertEqual((id_of(first.received[0]), [client.closed for client in first.dark]), (cancel.ids()[0], [False]))
         await cancel
+        for proxy in self.proxies:  # or the client's patience could outlast the bundle
+            for client in proxy.dark:
+                await client.close()
+        self.assertEqual(len(await large), 100)
 
     async def test_a_cancel_gets_through_though_its_side_connections_hang_too(self) -> None:
         for proxy in self.proxies:
