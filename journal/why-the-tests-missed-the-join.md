@@ -70,8 +70,9 @@ The judge does not check the digests with which an operator vouches for a peer's
 | The rate from which to join, final calls without a certificate, what is kept for slow peers, the unsynced log, lingering and held bundles, recent pages | Each seed's scale |
 | A window's requests, heads in memory and early entries, scraps, small holes, one read's bytes and pieces | The same, through `Shrink` |
 | 32 sizes of batches, pages, chunks, tables and files in agreement, the ledger, the pool, the replica and the store | `lab/sim/small-constants`, which changes them only for its own build. CI does not run it. |
-| Refusals and drops past a bound: `maxRelays`, `maxConfirmations`, `maxDoubts`, `maxAwaited`, `maxOwed`, `maxWaiting`, `maxMentions`, `entryLimits`, a lane's backlog and budget, `maxDoubtfulBytes`, and the rates of exchange | No seed. Small values break promises by design, so the judge must first learn what each may cost. |
-| Agreed limits: `MaxSegmentTxs`, `maxCutSegments`, `maxUnfinal`, `maxNotes`, the valve's credit | No seed. A few stories flood some of them. |
+| Agreement's limits on blocks | [Each seed's scale](seeds-that-keep-an-operator-behind.md), through `ShrinkBlocks` |
+| Refusals and drops past a bound: `maxRelays`, `maxConfirmations`, `maxDoubts`, the replica's `maxAwaited`, `maxOwed`, `maxWaiting`, `maxMentions`, `entryLimits`, a lane's backlog and budget, `maxDoubtfulBytes`, and the rates of exchange | No seed. Small values break promises by design, so the judge must first learn what each may cost. |
+| Agreed limits: `MaxSegmentTxs`, `maxCutSegments`, `maxNotes`, the valve's credit | No seed. A few stories flood some of them. |
 | The order's sieve, rebuilds and huge pages, and `answerBytes` and `pieceEntries` in the store | No seed aims at them. |
 | Direct writes, eviction, the scrub, buckets, copies of reports, and all of `internal/node` | No seed aims at them, and the simulator leaves most out. |
 

@@ -84,10 +84,11 @@ func TestStudyAStraggle(t *testing.T) {
 }
 
 // Six of nine restart, two of them on empty disks. In the second run one of five must join, and then cross two seams.
+// In the third it must order 15 s of the longest calls, since liars left no later checkpoint to join from.
 func TestReceiptsResumeInTimeThoughTheQuorumNeedsSeveralJoiners(t *testing.T) {
 	t.Parallel()
 	var seen error
-	for _, s := range []Scenario{Draw(21001139), Stretch(DrawSeams(3000535))} {
+	for _, s := range []Scenario{Draw(21001139), Stretch(DrawSeams(3000535)), Conspire(Stretch(Draw(632)))} {
 		if violation := Run(s, nil).Violation; violation != nil {
 			if seen = violation; !strings.Contains(seen.Error(), "receipts resume") {
 				t.Fatal(seen)
