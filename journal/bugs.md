@@ -56,6 +56,8 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Joiners fetched old data while the quorum waited for their votes](bug-joiners-fetched-old-data-in-a-halt.md)
 - [Liars could halt the network for good by keeping a needed operator behind](bug-a-needed-laggard-could-not-catch-up.md)
 - [Operators that restored their own checkpoints left a needed laggard behind for good](bug-a-restored-checkpoint-stranded-a-laggard.md)
+- [A liar could draw out a halt for minutes by letting out old certificates one by one](bug-a-trickle-of-certificates-hid-a-halt.md)
+- [A liar could halt the network for good if keys were rotated while an operator was away](bug-retired-keys-left-a-laggard-no-checkpoint.md)
 
 ## Clients and their outcomes
 

@@ -8,6 +8,7 @@ Model testers that wrote none of a fix read each existing test that it changed. 
 |---|---|---|
 | `TestTakersGoOnAndPassNoCancelThoughShortStallsRecur`, `TestTakersGoOnThoughTwoOperatorsPauseBrieflyEveryFewSeconds` | Takers must go on with gaps of 6.5 and 7 s, from 3.6 and 4 s. | As strict for cancels, and [the proof](one-wait-for-makers.md#no-rule-gives-both) holds. It is a real loss for takers. The old form is an expected failure. |
 | `TestAMakerThatOnlyReplacesItsQuoteKeepsItsRoom` | It demands admission, where it demanded a refusal. | Right. |
+| `TestTakersWaitForCancelsThatTheFreePartCannotHold` | Reversed, within these fixes. | Right: it demanded a hold that any key with no pass could renew for free. |
 | `TestTheWaitsOfRealStepsCostLittleOfThemWithNoOperatorToSpare` | It plays six traces. Two are expected failures with no ceiling. | Both met their limits before, so that is a regression. It is a known issue. |
 | `TestALaterKeySpendsNoNonceTwice` | It no longer bounds a lasting key's memory. | By design. The check on double spending is unchanged. |
 | The follower's tests of words and drafts | They went with their code. | No liar may close an expiry, which is now tested with a lone one. Nothing tests a follower of 0.7.0 behind an upgraded one. |
