@@ -8,7 +8,7 @@
 | Fix | An operator denies a bundle only once the horizon has passed its expiry. So about once a second, a follower makes up a bundle that has just expired, and gets its proof of never. That proves the horizon for all calls. The words, their drafts and the count of hops are gone. |
 | Test | `TestAFollowerTakesNoUpstreamsWordThatACallHasExpired`, `TestAProofOfTheHorizonClosesNothingUntilTheFeedHasCaughtUp`, `TestAnUpstreamThatClosesNothingKeepsNoExpiryOpen` and `TestTheCrossoverIsTheSeamToEditionEight` |
 
-**A proof names no block.** A liar could pass it on, and hold back the block that orders an earlier call. So the follower then has the operators sign their clocks, and waits for a certificate from 500 ms after that time. This needs no clock of its own, but honest operators' clocks must not trail a final block by more.
+**A proof names no block.** A liar could pass it on, and hold back the block that orders an earlier call. So the follower then has the operators sign their clocks, and waits for a certificate from [1.25 s](bug-a-trailing-clock-closed-an-expiry.md) after that time. This needs no clock of its own, but honest operators' clocks must not trail a final block by more.
 
 **Format 1 below the crossover** does not die by the horizon. Such an ID gets a proof of its own, as does any ID before the first proof of the horizon.
 

@@ -252,6 +252,7 @@ Each entry is one bug: who found it, how it showed, its cause, fix, test and cos
 - [Followers of one operator used up its searches for proofs of never](bug-followers-used-up-the-searches.md)
 - [A follower with too few addresses died without a reason](bug-cramped-follower-died-without-a-reason.md)
 - [Hung dials stopped a follower's sections for good](bug-hung-dials-stopped-sections.md)
+- [An honest clock that trailed let a liar close an expiry early](bug-a-trailing-clock-closed-an-expiry.md)
 
 ## Disks, history and buckets
 

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/net/clock"
 	"tidewater/internal/recency"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -15,8 +16,9 @@ import (
 // once the horizon has passed its expiry. So the proof of never for a made-up bundle is a proof of the horizon.
 
 const (
-	// clockSlack is how far an honest operator's clock may trail a block that is final already.
-	clockSlack = 500 * protocol.Millisecond
+	// clockSlack is how far an honest operator's clock may trail a block that is final already: until it next
+	// compares, it is in step within Tolerance.
+	clockSlack = clock.Tolerance + protocol.Stamp(clock.Interval/time.Millisecond)*protocol.Millisecond
 	// proofPatience ends the wait for one proof, since operators that have restarted may deny only later expiries.
 	proofPatience = 10 * time.Second
 )
@@ -29,14 +31,14 @@ type horizon struct {
 
 // proveHorizons keeps the follower's horizon rising. It takes no node's word.
 func (f *follower) proveHorizons(ctx context.Context) {
-	clock := f.newClock(func() protocol.Stamp { return 0 })
+	operators := f.newClock(func() protocol.Stamp { return 0 })
 	for wait.Sleep(ctx, judgeInterval) {
 		head := f.archive.Head()
 		if head == nil || f.State().Behind != "" {
 			continue
 		}
 		expiry := head.Result.Time.WholeMilliseconds()
-		if f.provePassed(ctx, expiry) && f.reachPresent(ctx, clock) {
+		if f.provePassed(ctx, expiry) && f.reachPresent(ctx, operators) {
 			f.horizon.Store(&horizon{expiry + protocol.Millisecond, crossoverBy(f.config.Genesis, head)})
 		} else {
 			wait.Sleep(ctx, time.Second) // the judge reports on nodes that do not answer
@@ -77,8 +79,8 @@ func (f *follower) forwarding() int {
 }
 
 // reachPresent waits for the archive to know of every block that is final now, since a liar could hold back the one that orders a call.
-func (f *follower) reachPresent(ctx context.Context, clock *recency.Clock) bool {
-	present, known := clock.Check(ctx)
+func (f *follower) reachPresent(ctx context.Context, operators *recency.Clock) bool {
+	present, known := operators.Check(ctx)
 	for known && f.archive.Head().Result.Time < present+clockSlack {
 		known = wait.Sleep(ctx, judgeInterval)
 	}

@@ -2,9 +2,11 @@ package follower
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/net/clock"
 	"tidewater/internal/recency"
 	"tidewater/protocol"
 )
@@ -195,5 +198,33 @@ func TestAnUpstreamSetsNoClockAndClosesNothingPastWhatIsSigned(t *testing.T) {
 	}
 	if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(network.Sign(1, 8))); code == protocol.CodeExpired {
 		t.Error("a fresh transaction is called expired")
+	}
+}
+
+// One operator signs a low clock, an honest one trails as far as it may, and the upstream holds back the block that orders a call.
+func TestAnHonestClockThatTrailsClosesNoExpiryEarly(t *testing.T) {
+	t.Parallel()
+	var made atomic.Pointer[doortest.Sequencer]
+	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) {
+		c.Clocks.Sources = func() []recency.Source {
+			return []recency.Source{func(_ context.Context, nonce protocol.Hash, _ int) ([]protocol.SignedClock, error) {
+				n, now := made.Load(), protocol.StampOf(time.Now())
+				return []protocol.SignedClock{n.SignClock(1, nonce, now-5*protocol.Second), n.SignClock(2, nonce, now-clock.Tolerance), n.SignClock(3, nonce, now)}, nil
+			}}
+		}
+	})
+	made.Store(network)
+	tx := network.SignUntil(1, 8, network.State().Clock-protocol.Second)
+	network.SetState(desk.State{Crossover: 1, Horizon: tx.Expiry()})
+	network.Seal()
+	f := start(t, Config{Genesis: network.Genesis, Upstreams: []string{network.URL()}})
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		network.Seal()
+	}
+	withheld := network.State().Clock
+	time.Sleep(100 * time.Millisecond)
+	network.SetState(desk.State{Crossover: 1, Horizon: withheld})
+	if time.Sleep(900 * time.Millisecond); f.closed(t).Has(tx.Expiry()) {
+		t.Error("it closed the expiry of a call that the withheld block may order")
 	}
 }
