@@ -15,3 +15,5 @@ So all come to offer the highest, and each still vouches only for what it has or
 **Test.** `TestALaggardIsNeededAfterALiarDealtOutCertificatesAndKeysWereRetired` fails without the fix. On real operators, receipts then resumed in 2.9 s, and in 2.6 s after all had crashed.
 
 **Cost.** After a restart, up to eight checkpoints stay in memory until a later one has a certificate, as they do without a restart. No format changed.
+
+A second model tester found that an operator which restored its own checkpoint held it twice, and so forgot the oldest. `TestACheckpointThatIsHeldAgainPushesOutNoOther` shows that. With two of three honest peers on 0.7.0, the network still halted.

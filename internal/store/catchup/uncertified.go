@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ func (s *Service) Hold(checkpoint []byte) {
 	})}
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
+	if slices.ContainsFunc(s.server.uncertified, func(u uncertified) bool { return bytes.Equal(u.data, checkpoint) }) {
+		return // a node that restores its own checkpoint gives it again
+	}
 	if len(s.server.uncertified) == maxUncertified {
 		s.server.uncertified = slices.Delete(s.server.uncertified, 0, 1)
 	}
