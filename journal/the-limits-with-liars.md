@@ -42,3 +42,18 @@ So the new code gained 8 points in both pairs whose hosts were alike. The third 
 ## Beside 0.7.0
 
 Admission, the doors and the join have changed again since then. Do the healthy step, five deaths and the retail burst still do as well as 0.7.0 or better, on one set of machines?
+
+[The manual](../docs/performance.md#twenty-one-operators) has the runs of b19840b6. They were on Zen 5, where all earlier sets were Zen 3 or 4. The four of 0.7.0 came first, and then the new ones. All eight kept every promise.
+
+| Seconds 2 to 13 of `retail` | 0.7.0 | b19840b6 | With five dead |
+|---|---|---|---|
+| Certified at half, 90% and all, ms | 447, 470, 568 | 322, 339, 369 | 617, 659, 661 |
+| Published | 622, 836, 1,791 | 432, 524, 815 | 816, 847, 1,212 |
+| The median operator's cores | 3.8 | 3.2 | 2.9 |
+| Computing; kernel and packets; disk; idle; stolen | 41; 22; 1; 25; 6% | 35; 22; 1; 32; 8% | 32; 21; 1; 35; 9% |
+| The voter is busy, at half, 90% and all | 52, 78, 87% | 33, 49, 53% | 28, 35, 68% |
+| Joins | 11 | 2 | 1, beside the five that came back |
+
+**A ninth run, `five-dead`, broke promise 4 for 101,506 calls.** A host took 82% of a needed machine. That operator ordered nothing from the step on, and its lane and votes kept the rest going at 81% of the step. At 30.6 s, with the load back at 150,000, its trace has no sample for 6 s. Its lane stopped for as long, and receipts for 6.9 s. So six operators were out, which is beyond f. Receipts resumed about a second after its lane did.
+
+A repeat on the same machines kept every promise. That host then took 64%, and 94% of the step was ordered. It was no quiet control, and 0.7.0 did not play this case there.

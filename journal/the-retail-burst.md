@@ -106,7 +106,16 @@ In `panic-five-dead`, the ordinary load's median wait fell from 924 to 627 ms th
 
 ### The last code (4167b335)
 
-It also has the testers' fixes, and neither the leader's shorter cut nor the refusal behind dead bundles. [The manual](../docs/performance.md#twenty-one-operators) has its runs beside 0.7.0's, and all eight kept every promise. `retail` was all ordered, though six joins showed that some machines were still full. **`retail-five-dead` ordered 49%,** against 74% for aaac4a71 on other machines. A host took 28% of a needed machine, and the median one was 45% idle. We did not trace whether the machines or the later commits made that difference.
+It also has the testers' fixes, and neither the leader's shorter cut nor the refusal behind dead bundles. The table below has its runs beside 0.7.0's, on Zen 4, and all eight kept every promise. `retail` was all ordered, though six joins showed that some machines were still full. **`retail-five-dead` ordered 49%,** against 74% for aaac4a71 on other machines. A host took 28% of a needed machine, and the median one was 45% idle. We did not trace whether the machines or the later commits made that difference.
+
+| Case | File | Ordered | p99, ms | 0.7.0 |
+|---|---|---|---|---|
+| 150,000 | `step-short.json` | All | 547 | All, 575 ms |
+| The step | The same | All | 664 | All, 700 ms |
+| The step, in which five die | `step-five-die.json` | All | 909 | 75% |
+| The step, with five dead from before it | The same, with deaths at 5 s | All | 1,421 | Not run |
+| The step, with half of the calls from retail | `retail.json` | All | 827 | 75% |
+| That, with five dead | `retail-five-dead.json` | 49% | | Not run |
 
 One operator of 8 Zen 5 cores with eight doors and 8 GiB played `crowd-retail.json` in `tidelab solo --scripted`, at 191a6858. It ordered 8% of the step, and broke promise 4. Scripted clients ignore allowances, and the generators had 12 cores beside other work and ran 3.8 s late. So this shows only that the step does not fit. The run of `crowd.json` was cut off at 170 s.
 
